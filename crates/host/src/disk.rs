@@ -1,0 +1,56 @@
+//! The few things that Tallyfold asks of a file system. Every call may block.
+
+use std::{io::Result, sync::Arc};
+
+use bytes::Bytes;
+
+/// A node's data folder. Paths are relative to it, with `/` between their parts.
+///
+/// After a power loss, a file has the bytes that it had at its last [`File::sync`] and perhaps any
+/// part of those written since. A name is created, changed or removed for sure only after
+/// [`Disk::sync_folder`].
+pub trait Disk: Send + Sync + 'static {
+    /// Makes an empty file, in place of any that has the path. Missing folders are made, durably.
+    fn create(&self, path: &str) -> Result<Arc<dyn File>>;
+    /// Opens a file that exists.
+    fn open(&self, path: &str) -> Result<Arc<dyn File>>;
+    /// The names in a folder, sorted; none if there is no such folder.
+    fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// Gives a file another name at one stroke, in place of any that has it.
+    fn rename(&self, from: &str, to: &str) -> Result<()>;
+    /// Removes a file, or a folder with all in it. Files that are open stay readable.
+    fn remove(&self, path: &str) -> Result<()>;
+    /// Makes the names in a folder durable.
+    fn sync_folder(&self, folder: &str) -> Result<()>;
+
+    /// All of a file.
+    fn read(&self, path: &str) -> Result<Bytes> {
+        let file = self.open(path)?;
+        file.read_at(0, file.size()? as usize)
+    }
+
+    /// Gives a file new contents, durably. A crash leaves either the old or the new.
+    fn replace(&self, path: &str, contents: &[u8]) -> Result<()> {
+        let draft = format!("{path}.draft");
+        let file = self.create(&draft)?;
+        file.write_at(0, contents)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_folder(path.rsplit_once('/').map_or("", |(folder, _)| folder))
+    }
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> Result<u64>;
+    /// Exactly `length` bytes from `offset`.
+    fn read_at(&self, offset: u64, length: usize) -> Result<Bytes>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    /// Cuts the file to `length` bytes.
+    fn truncate(&self, length: u64) -> Result<()>;
+    /// Makes its contents durable. After a failure, what was written since the last success may be
+    /// lost even if a later call succeeds.
+    fn sync(&self) -> Result<()>;
+}

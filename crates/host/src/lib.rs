@@ -1,0 +1,99 @@
+//! What a node takes from its machine: a disk, threads for slow work, the time of day and chance.
+//!
+//! Protocol code reaches all four only through a [`Host`], and waits only on tokio's timers. A
+//! simulation can therefore run that same code on a disk that forgets what was not synced, and
+//! replay a failure from its seed. This crate must not know what the bytes mean.
+
+mod disk;
+mod local;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio_util::sync::CancellationToken;
+
+pub use disk::{Disk, File};
+pub use local::LocalMachine;
+
+/// A piece of work that would stall an async task.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Where slow work runs. The two are kept apart so that a long scan never delays an fsync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Waits for the disk.
+    Disk,
+    /// Keeps a core busy. Only so many run at once, in order of arrival.
+    Compute,
+}
+
+/// A real or simulated machine.
+pub trait Machine: Disk {
+    /// Runs a job. Dropping the future cancels a job only if it has not started.
+    fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()>;
+    /// Microseconds since 1970. It may jump either way, so nothing's safety may rest on it.
+    fn wall_clock_micros(&self) -> i64;
+    /// 64 random bits.
+    fn random(&self) -> u64;
+}
+
+/// A cheap handle on the machine.
+#[derive(Clone)]
+pub struct Host {
+    machine: Arc<dyn Machine>,
+    stop: CancellationToken,
+}
+
+impl Host {
+    /// Wraps a machine.
+    pub fn new(machine: impl Machine) -> Self {
+        Self { machine: Arc::new(machine), stop: CancellationToken::new() }
+    }
+
+    /// Runs a task in the background until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Ends every task of this node, wherever it stands.
+    pub fn stop(&self) {
+        self.stop.cancel();
+    }
+
+    /// Returns once the node has been stopped.
+    pub async fn stopped(&self) {
+        self.stop.cancelled().await;
+    }
+
+    /// Runs work that waits for the disk.
+    pub async fn io<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_in(Lane::Disk, work).await
+    }
+
+    /// Runs work that keeps a core busy.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_in(Lane::Compute, work).await
+    }
+
+    async fn run_in<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.machine.run(lane, Box::new(move || drop(done.send(work())))).await;
+        match result.await {
+            Ok(value) => value,
+            // The job was dropped unrun, which happens only while the machine is stopping.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl std::ops::Deref for Host {
+    type Target = dyn Machine;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.machine
+    }
+}

@@ -1,0 +1,126 @@
+//! The machine that this process runs on.
+
+use std::{
+    fs,
+    io::{ErrorKind, Result},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::Semaphore;
+
+use crate::{Disk, File, Job, Lane, Machine};
+
+/// A real folder, real threads and the real clock.
+pub struct LocalMachine {
+    root: PathBuf,
+    cores: Arc<Semaphore>,
+}
+
+impl LocalMachine {
+    /// Keeps its files under `root`, and runs at most `cores` computations at once.
+    pub fn new(root: impl AsRef<Path>, cores: usize) -> Result<Self> {
+        let root = std::path::absolute(root)?;
+        make_folder(&root)?;
+        Ok(Self { root, cores: Arc::new(Semaphore::new(cores)) })
+    }
+}
+
+fn make_folder(folder: &Path) -> Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_folder(parent)?;
+    fs::create_dir_all(folder)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Machine for LocalMachine {
+    fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
+        let cores = (lane == Lane::Compute).then(|| self.cores.clone());
+        Box::pin(async move {
+            let core = match cores {
+                Some(cores) => cores.acquire_owned().await.ok(),
+                None => None,
+            };
+            let ended = tokio::task::spawn_blocking(move || {
+                job();
+                drop(core);
+            });
+            if let Some(panic) = ended.await.err().and_then(|error| error.try_into_panic().ok()) {
+                std::panic::resume_unwind(panic);
+            }
+        })
+    }
+
+    fn wall_clock_micros(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}
+
+impl Disk for LocalMachine {
+    fn create(&self, path: &str) -> Result<Arc<dyn File>> {
+        let path = self.root.join(path);
+        make_folder(path.parent().unwrap_or(&self.root))?;
+        let mut options = fs::File::options();
+        Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(path)?))
+    }
+
+    fn open(&self, path: &str) -> Result<Arc<dyn File>> {
+        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.root.join(path))?))
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, path: &str) -> Result<()> {
+        let path = self.root.join(path);
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+    }
+
+    fn sync_folder(&self, folder: &str) -> Result<()> {
+        fs::File::open(self.root.join(folder))?.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.into())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, length: u64) -> Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,217 @@
+//! A batch as the ledger sees it: a name, a hash and an outline, but no rows.
+
+use std::{collections::BTreeSet, fmt};
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::{DataType, Date32Type, Decimal128Type, Int32Type, Int64Type},
+    datatypes::{TimeUnit, TimestampMicrosecondType},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Snapshot, TableSpec, WriterId};
+
+/// A batch's identity within its table, chosen by the client.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId {
+    /// Who sent it.
+    pub producer: String,
+    /// Its number among that producer's batches. Any order, with gaps.
+    pub seq: u64,
+}
+
+impl fmt::Display for BatchId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.producer, self.seq)
+    }
+}
+
+/// One try at saving a batch in one partition. Copies are stored under this name, so that two
+/// tries at the same batch can never be mistaken for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The gateway's life.
+    pub writer: WriterId,
+    /// Counts up within that life.
+    pub serial: u64,
+}
+
+/// A hash of a batch's values in their order, whatever format carried them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+/// A committed batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its identity.
+    pub batch: BatchId,
+    /// The first snapshot that holds it. Many batches may share one.
+    pub snapshot: Snapshot,
+    /// The copies that count.
+    pub attempt: Attempt,
+    /// What those copies must hash to.
+    pub digest: Digest,
+    /// How many rows it has.
+    pub rows: u32,
+    /// What the rows span.
+    pub extent: Extent,
+}
+
+/// An outline of some rows: enough to know that a question does not concern them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The times in the table's time column, if it has one and they are not all NULL.
+    pub times: Option<TimeSpan>,
+    /// The values in the table's `cluster_by` column; empty if it has none.
+    pub keys: KeySet,
+}
+
+impl Extent {
+    /// The outline of `rows`, which have the table's schema.
+    pub fn of(table: &TableSpec, rows: &RecordBatch) -> Self {
+        Self {
+            times: table.time_column.and_then(|at| TimeSpan::of(rows.column(at))),
+            keys: table.cluster_by.map(|at| KeySet::of(rows.column(at))).unwrap_or_default(),
+        }
+    }
+
+    /// Widens this outline to take in another.
+    pub fn include(&mut self, other: &Self) {
+        self.times = match (self.times, other.times) {
+            (Some(ours), Some(theirs)) => Some(ours.hull(theirs)),
+            (ours, theirs) => ours.or(theirs),
+        };
+        self.keys.include(&other.keys);
+    }
+}
+
+/// The times from `first` to `last`, both included, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimeSpan {
+    /// The earliest.
+    pub first: i64,
+    /// The latest.
+    pub last: i64,
+}
+
+impl TimeSpan {
+    /// Every time.
+    pub const ALL: Self = Self { first: i64::MIN, last: i64::MAX };
+    /// A `DATE` stands for its midnight.
+    pub const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+    fn of(column: &dyn Array) -> Option<Self> {
+        use arrow::compute::{max, min};
+        if let Some(days) = column.as_primitive_opt::<Date32Type>() {
+            let midnight = |day: i32| i64::from(day).saturating_mul(Self::MICROS_PER_DAY);
+            return Some(Self { first: midnight(min(days)?), last: midnight(max(days)?) });
+        }
+        let times = column.as_primitive::<TimestampMicrosecondType>();
+        Some(Self { first: min(times)?, last: max(times)? })
+    }
+
+    /// Whether some time lies in both.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first.max(other.first) <= self.last.min(other.last)
+    }
+
+    /// The smallest span that holds both.
+    pub fn hull(self, other: Self) -> Self {
+        Self { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+}
+
+/// A value of a `cluster_by` column.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ClusterKey {
+    /// NULL.
+    Null,
+    /// The integer that Arrow holds for a boolean, integer, decimal, date or timestamp.
+    Number(i128),
+    /// Text.
+    Text(String),
+}
+
+impl ClusterKey {
+    /// The value in one row of a column, or `None` if the column's type cannot be clustered by.
+    pub fn at(column: &dyn Array, row: usize) -> Option<Self> {
+        if column.is_null(row) {
+            return Some(Self::Null);
+        }
+        Some(Self::Number(match column.data_type() {
+            DataType::Utf8 => return Some(Self::Text(column.as_string::<i32>().value(row).into())),
+            DataType::Boolean => column.as_boolean().value(row).into(),
+            DataType::Int32 => column.as_primitive::<Int32Type>().value(row).into(),
+            DataType::Int64 => column.as_primitive::<Int64Type>().value(row).into(),
+            DataType::Decimal128(..) => column.as_primitive::<Decimal128Type>().value(row),
+            DataType::Date32 => column.as_primitive::<Date32Type>().value(row).into(),
+            DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                column.as_primitive::<TimestampMicrosecondType>().value(row).into()
+            }
+            _ => return None,
+        }))
+    }
+}
+
+/// Some `cluster_by` values: listed while they are few and short, or else unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeySet {
+    /// Exactly these.
+    Only(BTreeSet<ClusterKey>),
+    /// Too many to list.
+    Any,
+}
+
+impl Default for KeySet {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl KeySet {
+    /// A batch's outline is a ledger record, and those must stay small.
+    const MOST_IN_A_BATCH: usize = 16;
+    const LONGEST_TEXT_BYTES: usize = 128;
+    const MOST_IN_A_UNION: usize = 1024;
+
+    fn of(column: &dyn Array) -> Self {
+        let repeats = arrow::array::make_comparator(column, column, Default::default());
+        let Ok(compare) = repeats else { return Self::Any };
+        let mut keys = BTreeSet::new();
+        for row in (0..column.len()).filter(|&row| row == 0 || compare(row - 1, row).is_ne()) {
+            match ClusterKey::at(column, row) {
+                Some(ClusterKey::Text(text)) if text.len() > Self::LONGEST_TEXT_BYTES => {
+                    return Self::Any;
+                }
+                Some(key) => keys.insert(key),
+                None => return Self::Any,
+            };
+            if keys.len() > Self::MOST_IN_A_BATCH {
+                return Self::Any;
+            }
+        }
+        Self::Only(keys)
+    }
+
+    /// Widens this set to take in another.
+    pub fn include(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => {
+                let new: Vec<_> = theirs.difference(ours).cloned().collect();
+                ours.extend(new);
+                if ours.len() > Self::MOST_IN_A_UNION {
+                    *self = Self::Any;
+                }
+            }
+            _ => *self = Self::Any,
+        }
+    }
+
+    /// Whether some value may lie in both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => !ours.is_disjoint(theirs),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The tables and views that exist.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Error, Result, Snapshot, TableId, TableSpec, ViewId};
+
+/// A table that the ledger has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its id.
+    pub id: TableId,
+    /// The first snapshot in which it exists.
+    pub created: Snapshot,
+    /// What was declared.
+    pub spec: TableSpec,
+}
+
+/// A materialized view: a standing request that each partition keep some states ready.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Its id.
+    pub id: ViewId,
+    /// Its name, which no table or other view has.
+    pub name: String,
+    /// The table that it summarises.
+    pub table: TableId,
+    /// Its `SELECT`. Text outlives any version of the planner.
+    pub select: String,
+}
+
+/// All tables and views, as of some snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The snapshot of the last change, so that equal versions mean equal catalogs.
+    pub version: Snapshot,
+    /// The tables.
+    pub tables: BTreeMap<TableId, Arc<Table>>,
+    /// The views.
+    pub views: BTreeMap<ViewId, Arc<View>>,
+}
+
+impl Catalog {
+    /// The table with this name.
+    pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
+        let found = self.tables.values().find(|table| table.spec.name == name);
+        found.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {name:?}")))
+    }
+
+    /// The view with this name, if there is one.
+    pub fn view(&self, name: &str) -> Option<&Arc<View>> {
+        self.views.values().find(|view| view.name == name)
+    }
+
+    /// The views over one table.
+    pub fn views_of(&self, table: TableId) -> impl Iterator<Item = &Arc<View>> {
+        self.views.values().filter(move |view| view.table == table)
+    }
+}

@@ -1,0 +1,124 @@
+//! The one error type. It crosses the wire between nodes and reaches the client unchanged.
+
+use serde::{Deserialize, Serialize};
+
+/// The result of anything that a client may come to hear about.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What went wrong: a code for programs and a message for people.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// The kind of failure.
+    pub code: Code,
+    /// Names the place: the row and column, the word, the node.
+    pub message: String,
+}
+
+impl Error {
+    /// An error of the given kind.
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    /// Bytes from a disk or a socket are not what was written.
+    pub fn corrupt(message: impl Into<String>) -> Self {
+        Self::new(Code::Corrupt, message)
+    }
+
+    /// Something that the request needs is out of reach for now.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(Code::Unavailable, message)
+    }
+
+    /// Puts the place before the message.
+    pub fn at(self, place: impl std::fmt::Display) -> Self {
+        Self::new(self.code, format!("{place}: {}", self.message))
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(Code::Disk, error.to_string())
+    }
+}
+
+/// The kinds of failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Code {
+    /// The request is malformed.
+    BadRequest,
+    /// A row of a batch does not fit its table.
+    BadRow,
+    /// The SQL does not parse, or names something that is not there.
+    BadSql,
+    /// Valid SQL that Tallyfold refuses to run.
+    Unsupported,
+    /// An expression failed on the data: a division by zero, a cast.
+    BadValue,
+    /// A value is too large for its type.
+    Overflow,
+    /// No such table or view.
+    UnknownTable,
+    /// The name is taken.
+    AlreadyExists,
+    /// That batch identity is saved with other rows.
+    Conflict,
+    /// Retention has removed what the request needs.
+    Expired,
+    /// The request is over a size limit.
+    TooLarge,
+    /// The only possible answer lacks a batch that the session has already seen.
+    WouldGoBackwards,
+    /// A queue or a memory budget is full.
+    Overloaded,
+    /// A node, a quorum or a partition is out of reach, or not yet caught up.
+    Unavailable,
+    /// The time allowed has passed. What was asked may still happen.
+    Timeout,
+    /// A disk is full or failing.
+    Disk,
+    /// Bytes from a disk or a socket fail their checks.
+    Corrupt,
+    /// A bug.
+    Internal,
+}
+
+impl Code {
+    /// The code as clients see it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::BadRequest => "bad_request",
+            Self::BadRow => "bad_row",
+            Self::BadSql => "bad_sql",
+            Self::Unsupported => "unsupported",
+            Self::BadValue => "bad_value",
+            Self::Overflow => "overflow",
+            Self::UnknownTable => "unknown_table",
+            Self::AlreadyExists => "already_exists",
+            Self::Conflict => "conflict",
+            Self::Expired => "expired",
+            Self::TooLarge => "too_large",
+            Self::WouldGoBackwards => "would_go_backwards",
+            Self::Overloaded => "overloaded",
+            Self::Unavailable => "unavailable",
+            Self::Timeout => "timeout",
+            Self::Disk => "disk",
+            Self::Corrupt => "corrupt",
+            Self::Internal => "internal",
+        }
+    }
+
+    /// Whether the same request may succeed later, or on another node.
+    pub fn is_retryable(self) -> bool {
+        matches!(
+            self,
+            Self::WouldGoBackwards
+                | Self::Overloaded
+                | Self::Unavailable
+                | Self::Timeout
+                | Self::Disk
+                | Self::Corrupt
+        )
+    }
+}

@@ -1,0 +1,78 @@
+//! Numbers that name things. Each has a type of its own, so that one cannot pass for another.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Error};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($number:ty), $prefix:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $number);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}{}", $prefix, self.0)
+            }
+        }
+    };
+}
+
+id! {
+    /// A position in the ledger, and so a set of batches: those committed at or before it.
+    Snapshot(u64), ""
+}
+id! {
+    /// A process of the cluster, written `n7`.
+    NodeId(u32), "n"
+}
+id! {
+    /// A share of every table's batches, kept on up to three workers.
+    PartitionId(u32), ""
+}
+id! {
+    /// A table. Never reused, so a table dropped and made again under its name is another table.
+    TableId(u32), ""
+}
+id! {
+    /// A materialized view. Never reused.
+    ViewId(u32), ""
+}
+id! {
+    /// One life of one gateway, as the ledger knows it. Never reused.
+    WriterId(u64), ""
+}
+
+impl Snapshot {
+    /// The snapshot that holds nothing.
+    pub const EMPTY: Self = Self(0);
+}
+
+impl FromStr for NodeId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let number = text.strip_prefix('n').and_then(|digits| digits.parse().ok());
+        number.map(Self).ok_or_else(|| {
+            Error::new(Code::BadRequest, format!("a node is named like n7, not {text:?}"))
+        })
+    }
+}
+
+/// One table's batches in one partition: the unit that is stored, repaired and folded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard {
+    /// The table.
+    pub table: TableId,
+    /// The partition.
+    pub partition: PartitionId,
+}
+
+impl fmt::Display for Shard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "table {} in partition {}", self.table, self.partition)
+    }
+}

@@ -1,0 +1,81 @@
+//! The nodes of the cluster, and which of them keep which partition.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, PartitionId, Snapshot};
+
+/// What a node does. Any mix is allowed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    /// Votes in the ledger.
+    pub ledger: bool,
+    /// Takes batches and queries from clients.
+    pub gateway: bool,
+    /// Stores, scans and merges.
+    pub worker: bool,
+}
+
+impl Roles {
+    /// Whether the node has a full copy of the ledger: a gateway that does not vote still does.
+    pub fn keeps_ledger(self) -> bool {
+        self.ledger || self.gateway
+    }
+}
+
+/// A node that the ledger has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub id: NodeId,
+    /// The failure domain that it stands in.
+    pub site: String,
+    /// The `host:port` at which other nodes reach it.
+    pub peer: String,
+    /// What it does.
+    pub roles: Roles,
+    /// Whether its partitions are being moved away, after which it leaves the cluster.
+    pub retiring: bool,
+}
+
+/// Where one partition is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The snapshot at which `replicas` last changed. A commit made under an older one is refused.
+    pub epoch: Snapshot,
+    /// The workers that take its batches: three, in different sites where there are that many.
+    pub replicas: Vec<NodeId>,
+    /// Former replicas, which keep their copies until their successors hold everything.
+    pub leaving: Vec<NodeId>,
+}
+
+impl Partition {
+    /// How many replicas must have a batch on disk before it may be committed.
+    pub fn write_quorum(&self) -> usize {
+        self.replicas.len() / 2 + 1
+    }
+
+    /// Every node that may hold this partition's batches.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().chain(&self.leaving).copied()
+    }
+}
+
+/// All nodes and partitions, as of some snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The snapshot of the last change, so that equal versions mean equal layouts.
+    pub version: Snapshot,
+    /// The nodes.
+    pub members: BTreeMap<NodeId, Member>,
+    /// The partitions. One is never removed, only moved.
+    pub partitions: BTreeMap<PartitionId, Partition>,
+}
+
+impl Layout {
+    /// The site of a node, if it is a member.
+    pub fn site(&self, node: NodeId) -> Option<&str> {
+        self.members.get(&node).map(|member| member.site.as_str())
+    }
+}

@@ -1,0 +1,19 @@
+//! The names that every part of Tallyfold shares: batch, snapshot, coverage, schema, errors.
+//!
+//! Everything here is plain data. This crate must not know about disks, sockets, clocks or SQL.
+
+mod batch;
+mod catalog;
+mod coverage;
+mod error;
+mod ids;
+mod layout;
+mod schema;
+
+pub use batch::{Attempt, BatchId, ClusterKey, Digest, Entry, Extent, KeySet, TimeSpan};
+pub use catalog::{Catalog, Table, View};
+pub use coverage::{Coverage, Overlap, Span};
+pub use error::{Code, Error, Result};
+pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
+pub use layout::{Layout, Member, Partition, Roles};
+pub use schema::{Column, ColumnType, Placement, TableSpec};
