@@ -1,0 +1,219 @@
+//! What can be asked of a group, which state answers it, and what the answer promises.
+
+use std::hash::{Hash, Hasher};
+
+use arrow::datatypes::{DataType, Field, Fields};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Code, ColumnType, Error, Result};
+
+/// A number computed from the values of one group. NULLs never count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Statistic {
+    /// How many values there are.
+    Count,
+    /// Their sum. For doubles, the true sum rounded once.
+    Sum,
+    /// Their true mean, rounded once.
+    Avg,
+    /// Their true sample variance, rounded once.
+    VarSamp,
+    /// Their true population variance, rounded once.
+    VarPop,
+    /// The square root of [`Self::VarSamp`].
+    StddevSamp,
+    /// The square root of [`Self::VarPop`].
+    StddevPop,
+    /// The least.
+    Min,
+    /// The greatest.
+    Max,
+    /// How many differ.
+    CountDistinct,
+    /// The first value that has at least this share of the values at or below it.
+    PercentileDisc(Fraction),
+    /// About how many differ.
+    ApproxCountDistinct,
+    /// One of the values, with about this share of them at or below it.
+    ApproxQuantile(Fraction),
+    /// Up to this many of the most frequent values, each with about its count.
+    ApproxTopK(u32),
+}
+
+impl Statistic {
+    /// The largest k of [`Self::ApproxTopK`]. No more values than this can each have a share that
+    /// stands out from the error of 0.1%.
+    pub const MOST_TOP_K: u32 = 1000;
+
+    /// The state that it is finished from.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Count => Kind::Count,
+            Self::Sum | Self::Avg => Kind::Sum,
+            Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => Kind::Moments,
+            Self::Min => Kind::Min,
+            Self::Max => Kind::Max,
+            Self::CountDistinct => Kind::DistinctValues,
+            Self::PercentileDisc(_) => Kind::Histogram,
+            Self::ApproxCountDistinct => Kind::DistinctSketch,
+            Self::ApproxQuantile(_) => Kind::Quantiles,
+            Self::ApproxTopK(_) => Kind::Frequent,
+        }
+    }
+
+    /// How far it may be from the truth; `None` if it is exact.
+    pub fn bound(&self) -> Option<Bound> {
+        match self {
+            Self::ApproxCountDistinct => Some(Bound::Relative { epsilon: 0.02, confidence: 0.99 }),
+            Self::ApproxQuantile(_) => Some(Bound::Rank { epsilon: 0.01, confidence: 0.99 }),
+            Self::ApproxTopK(_) => Some(Bound::Frequency { epsilon: 0.001, confidence: 1.0 }),
+            _ => None,
+        }
+    }
+
+    /// The type of its result, or why it cannot be taken of such values.
+    pub fn result_type(&self, input: &DataType) -> Result<DataType> {
+        self.kind().check_input(input)?;
+        Ok(match self {
+            Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
+            Self::Sum => match *input {
+                DataType::Int32 => DataType::Int64,
+                DataType::Int64 => DataType::Decimal128(38, 0),
+                DataType::Decimal128(_, scale) => DataType::Decimal128(38, scale),
+                _ => DataType::Float64,
+            },
+            Self::Avg | Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => {
+                DataType::Float64
+            }
+            Self::Min | Self::Max | Self::PercentileDisc(_) | Self::ApproxQuantile(_) => {
+                input.clone()
+            }
+            Self::ApproxTopK(1..=Self::MOST_TOP_K) => {
+                DataType::new_list(DataType::Struct(top_k_fields(input)), true)
+            }
+            Self::ApproxTopK(k) => {
+                let message = format!("k must be from 1 to {}, not {k}", Self::MOST_TOP_K);
+                return Err(Error::new(Code::BadSql, message));
+            }
+        })
+    }
+}
+
+/// The fields of one item of a top-k list.
+pub(crate) fn top_k_fields(input: &DataType) -> Fields {
+    vec![Field::new("value", input.clone(), true), Field::new("count", DataType::Int64, true)]
+        .into()
+}
+
+/// A kind of state. Statistics of one kind over one argument share a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// n.
+    Count,
+    /// n and Σx.
+    Sum,
+    /// n, Σx and Σx².
+    Moments,
+    /// The least value.
+    Min,
+    /// The greatest value.
+    Max,
+    /// Every distinct value.
+    DistinctValues,
+    /// Distinct values while they are few, then a sketch of fixed size.
+    DistinctSketch,
+    /// Every distinct value with its count.
+    Histogram,
+    /// A histogram while it is small, then a weighted sample.
+    Quantiles,
+    /// The values that are frequent, with their counts.
+    Frequent,
+}
+
+impl Kind {
+    /// Whether a state of this kind can finish the other kind's statistics, and be merged into it.
+    pub fn includes(self, other: Self) -> bool {
+        self == other
+            || matches!((self, other), (Self::Moments, Self::Sum | Self::Count))
+            || matches!((self, other), (Self::Sum, Self::Count))
+    }
+
+    pub(crate) fn check_input(self, input: &DataType) -> Result<()> {
+        use ColumnType::{BigInt, Decimal, Double, Int};
+        let message = match (self, ColumnType::from_arrow(input)) {
+            (Self::Count, _) | (_, Some(Int | BigInt | Decimal { .. } | Double)) => return Ok(()),
+            (Self::Sum | Self::Moments, Some(other)) => format!("a number is needed, not {other}"),
+            (_, Some(_)) => return Ok(()),
+            (_, None) => format!("values of type {input} cannot be summarised"),
+        };
+        Err(Error::new(Code::BadSql, message))
+    }
+}
+
+/// How far an estimate may be from the truth, with at least the chance `confidence`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bound {
+    /// Within a share of the true value.
+    Relative {
+        /// That share.
+        epsilon: f64,
+        /// The chance that it holds, for each value.
+        confidence: f64,
+    },
+    /// A value whose rank is within a share of the rows from the rank asked for.
+    Rank {
+        /// That share.
+        epsilon: f64,
+        /// The chance that it holds, for each value.
+        confidence: f64,
+    },
+    /// Counts within a share of the rows.
+    Frequency {
+        /// That share.
+        epsilon: f64,
+        /// The chance that it holds, for each value.
+        confidence: f64,
+    },
+}
+
+/// A share from 0 to 1, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "f64", into = "f64")]
+pub struct Fraction(f64);
+
+impl Fraction {
+    /// Checks the range.
+    pub fn new(share: f64) -> Result<Self> {
+        if (0.0..=1.0).contains(&share) {
+            return Ok(Self(share.abs()));
+        }
+        Err(Error::new(Code::BadSql, format!("the fraction {share} is not between 0 and 1")))
+    }
+
+    /// The share.
+    pub fn get(self) -> f64 {
+        self.0
+    }
+}
+
+// Neither NaN nor -0 gets past `new`, so equal fractions are exactly those with equal bits.
+impl Eq for Fraction {}
+
+impl Hash for Fraction {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.to_bits().hash(state);
+    }
+}
+
+impl TryFrom<f64> for Fraction {
+    type Error = Error;
+
+    fn try_from(share: f64) -> Result<Self> {
+        Self::new(share)
+    }
+}
+
+impl From<Fraction> for f64 {
+    fn from(fraction: Fraction) -> Self {
+        fraction.0
+    }
+}
