@@ -1,0 +1,90 @@
+//! A node as its transport sees it: a name, some handlers and a meter.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use tallyfold_host::Host;
+use tallyfold_model::{Error, Member, NodeId, Result};
+
+use crate::{Method, Purpose, Traffic, request::refusal};
+
+/// Where a call is to go.
+#[derive(Clone, Debug)]
+pub(crate) struct Destination {
+    /// Where to knock.
+    pub address: Arc<str>,
+    /// Who must answer there, unless any node will do.
+    pub node: Option<NodeId>,
+}
+
+/// Carries a node's requests to other endpoints, and their replies back.
+pub(crate) trait Transport: Send + Sync + 'static {
+    /// `Ok` means that the other node was heard, even if what it said is an error. The future may
+    /// never end; dropping it gives up the call.
+    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>>;
+
+    /// Whether the node has gone silent while it owes an answer.
+    fn is_stalled(&self, _node: NodeId) -> bool {
+        false
+    }
+}
+
+/// Turns an encoded request into its encoded reply.
+pub(crate) type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+pub(crate) struct Endpoint {
+    pub id: NodeId,
+    pub site: Arc<str>,
+    pub host: Host,
+    pub traffic: Mutex<Traffic>,
+    pub addresses: RwLock<BTreeMap<NodeId, Arc<str>>>,
+    handlers: RwLock<BTreeMap<u8, (Method, Handler)>>,
+}
+
+impl Endpoint {
+    pub fn new(me: &Member, host: Host) -> Arc<Self> {
+        let endpoint = Arc::new(Self {
+            id: me.id,
+            site: me.site.as_str().into(),
+            host,
+            traffic: Mutex::default(),
+            addresses: RwLock::default(),
+            handlers: RwLock::default(),
+        });
+        let release = ReleaseHandlers(endpoint.clone());
+        endpoint.host.spawn(async move {
+            let _until_the_node_stops = release;
+            std::future::pending().await
+        });
+        endpoint
+    }
+
+    pub fn register(&self, method: Method, handler: Handler) {
+        let earlier = self.handlers.write().insert(method.id, (method, handler));
+        assert!(earlier.is_none(), "method {} is served twice", method.id);
+    }
+
+    /// The work that answers a request. Nothing is done until it is polled.
+    pub fn handle(&self, from: NodeId, id: u8, body: Bytes) -> (Method, BoxFuture<'static, Bytes>) {
+        let Some((method, handler)) = self.handlers.read().get(&id).cloned() else {
+            // A node listens before all of its roles have started, so this is worth a retry.
+            let error = Error::unavailable(format!("{} does not serve method {id}", self.id));
+            let method = Method { id, purpose: Purpose::Upkeep, cancellable: true };
+            return (method, Box::pin(std::future::ready(refusal(error))));
+        };
+        (method, Box::pin(async move { handler(from, body).await }))
+    }
+}
+
+/// Handlers hold a `Net`, which holds the handlers. Without this a stopped node would never be
+/// freed, and its files never closed.
+struct ReleaseHandlers(Arc<Endpoint>);
+
+impl Drop for ReleaseHandlers {
+    fn drop(&mut self) {
+        let handlers = std::mem::take(&mut *self.0.handlers.write());
+        drop(handlers);
+    }
+}

@@ -1,0 +1,17 @@
+//! Metered calls between nodes. This crate must not know what any message means.
+//!
+//! There is one pattern: a [`Request`] and its reply. A big transfer is a series of calls and a
+//! feed is a call that waits. Any call may be lost, doubled, late or overtaken, so every handler
+//! must be idempotent. A [`Net`] runs over TCP, or over a [`MemoryNetwork`] that does all of those
+//! things on purpose.
+
+mod endpoint;
+mod memory;
+mod meter;
+mod net;
+mod request;
+
+pub use memory::{MemoryNetwork, Weather};
+pub use meter::Traffic;
+pub use net::Net;
+pub use request::{MAX_MESSAGE_BYTES, Method, Purpose, Request};

@@ -1,0 +1,275 @@
+//! A network inside one process, which misbehaves as told and as its seed decides.
+//!
+//! Each request, reply and cancellation travels by itself: it draws a delay, may be lost, and is
+//! dropped if its direction is cut when it leaves or arrives. Unequal delays reorder messages. On
+//! one thread with tokio's clock paused, the same seed gives the same run.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tallyfold_host::Host;
+use tallyfold_model::{Error, Member, NodeId, Result};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Method, Net, Purpose, Traffic,
+    endpoint::{Destination, Endpoint, Transport},
+};
+
+/// About what TCP's framing adds to a message, so that byte budgets mean the same on both.
+const FRAMING_BYTES: usize = 8;
+
+/// How messages fare. The default is a perfect network with no delay.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    /// Each message takes some time in this range, one way.
+    pub delay: RangeInclusive<Duration>,
+    /// The share of messages that vanish.
+    pub loss: f64,
+    /// The share of requests that arrive twice.
+    pub duplication: f64,
+    /// The share of messages that are held back for up to `straggle` more.
+    pub stragglers: f64,
+    /// The longest that a straggler is held back.
+    pub straggle: Duration,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        let none = Duration::ZERO;
+        Self { delay: none..=none, loss: 0.0, duplication: 0.0, stragglers: 0.0, straggle: none }
+    }
+}
+
+/// The wires between some simulated nodes. Cheap to clone.
+#[derive(Clone)]
+pub struct MemoryNetwork(Arc<Mutex<Wires>>);
+
+struct Wires {
+    chance: SmallRng,
+    weather: Weather,
+    listeners: BTreeMap<Arc<str>, Life>,
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    isolated: BTreeSet<NodeId>,
+    /// Each token is cancelled when its node resumes.
+    paused: BTreeMap<NodeId, CancellationToken>,
+    traffic: Traffic,
+}
+
+/// A node from when it is attached until it is detached or its host stops.
+#[derive(Clone)]
+struct Life {
+    endpoint: Arc<Endpoint>,
+    detached: CancellationToken,
+}
+
+impl Life {
+    async fn ended(&self) {
+        self.detached.run_until_cancelled(self.endpoint.host.stopped()).await;
+    }
+
+    fn has_ended(&self) -> bool {
+        self.ended().now_or_never().is_some()
+    }
+}
+
+impl MemoryNetwork {
+    /// A network with no nodes, in perfect weather.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(Wires {
+            chance: SmallRng::seed_from_u64(seed),
+            weather: Weather::default(),
+            listeners: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            isolated: BTreeSet::new(),
+            paused: BTreeMap::new(),
+            traffic: Traffic::default(),
+        })))
+    }
+
+    /// Plugs in a node at the address `me.peer`, in place of any earlier life of it. Stopping
+    /// `host` unplugs it, as a crash would.
+    pub fn attach(&self, me: &Member, host: Host) -> Net {
+        self.detach(me.id);
+        let life = Life { endpoint: Endpoint::new(me, host), detached: CancellationToken::new() };
+        self.0.lock().listeners.insert(me.peer.as_str().into(), life.clone());
+        Net::new(life.endpoint.clone(), Arc::new(Plug { network: self.clone(), life }))
+    }
+
+    /// Unplugs a node for good: calls to it and from it fail. Those it has sent may yet arrive.
+    pub fn detach(&self, node: NodeId) {
+        let mut wires = self.0.lock();
+        let lives = wires.listeners.extract_if(.., |_, life| life.endpoint.id == node);
+        lives.for_each(|(_, life)| life.detached.cancel());
+    }
+
+    /// Changes how messages fare from now on.
+    pub fn set_weather(&self, weather: Weather) {
+        self.0.lock().weather = weather;
+    }
+
+    /// Silently drops all that `from` sends to `to`.
+    pub fn cut_one_way(&self, from: NodeId, to: NodeId) {
+        self.0.lock().cuts.insert((from, to));
+    }
+
+    /// Silently drops all between two nodes.
+    pub fn cut(&self, one: NodeId, other: NodeId) {
+        self.0.lock().cuts.extend([(one, other), (other, one)]);
+    }
+
+    /// Silently drops all to and from a node.
+    pub fn isolate(&self, node: NodeId) {
+        self.0.lock().isolated.insert(node);
+    }
+
+    /// Ends every cut and isolation.
+    pub fn heal(&self) {
+        let mut wires = self.0.lock();
+        wires.cuts.clear();
+        wires.isolated.clear();
+    }
+
+    /// Holds back all to and from a node until it resumes. Its timers go on running.
+    pub fn pause(&self, node: NodeId) {
+        self.0.lock().paused.entry(node).or_default();
+    }
+
+    /// Delivers what was held back.
+    pub fn resume(&self, node: NodeId) {
+        if let Some(resumed) = self.0.lock().paused.remove(&node) {
+            resumed.cancel();
+        }
+    }
+
+    /// What all nodes together have sent, in all their lives.
+    pub fn traffic(&self) -> Traffic {
+        self.0.lock().traffic.clone()
+    }
+
+    fn count(&self, from: &Endpoint, to: &Endpoint, purpose: Purpose, body_bytes: usize) {
+        from.traffic.lock().count(purpose, &to.site, body_bytes + FRAMING_BYTES);
+        self.0.lock().traffic.count(purpose, &to.site, body_bytes + FRAMING_BYTES);
+    }
+
+    async fn awake(&self, node: NodeId) {
+        let resumed = self.0.lock().paused.get(&node).cloned();
+        if let Some(resumed) = resumed {
+            resumed.cancelled().await;
+        }
+    }
+
+    /// Takes as long as one message does, and says whether it arrived.
+    async fn travel(&self, from: NodeId, to: NodeId) -> bool {
+        self.awake(from).await;
+        let Some(delay) = self.0.lock().draw_delay(from, to) else { return false };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let arrived = self.0.lock().connects(from, to);
+        self.awake(to).await;
+        arrived
+    }
+}
+
+impl Wires {
+    fn connects(&self, from: NodeId, to: NodeId) -> bool {
+        !(self.cuts.contains(&(from, to))
+            || self.isolated.contains(&from)
+            || self.isolated.contains(&to))
+    }
+
+    fn draw_delay(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
+        if !self.connects(from, to) || self.chance.random_bool(self.weather.loss) {
+            return None;
+        }
+        let mut delay = self.chance.random_range(self.weather.delay.clone());
+        if self.chance.random_bool(self.weather.stragglers) {
+            delay += self.chance.random_range(Duration::ZERO..=self.weather.straggle);
+        }
+        Some(delay)
+    }
+}
+
+/// One life's end of the network.
+struct Plug {
+    network: MemoryNetwork,
+    life: Life,
+}
+
+impl Transport for Plug {
+    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            let (callee, doubled) = {
+                let wires = &mut *self.network.0.lock();
+                let doubled = wires.chance.random_bool(wires.weather.duplication);
+                (wires.listeners.get(&to.address).cloned(), doubled)
+            };
+            let callee = callee
+                .filter(|life| to.node.is_none_or(|node| node == life.endpoint.id))
+                .filter(|_| !self.life.has_ended())
+                .ok_or_else(|| Error::unavailable("connection refused"))?;
+            self.network.count(&self.life.endpoint, &callee.endpoint, method.purpose, body.len());
+
+            let (replies, mut first_reply) = mpsc::channel(1);
+            let abandoned = CancellationToken::new();
+            let _abandon_on_drop = abandoned.clone().drop_guard();
+            for _ in 0..=usize::from(doubled) {
+                let exchange = Exchange {
+                    network: self.network.clone(),
+                    caller: self.life.clone(),
+                    callee: callee.clone(),
+                    abandoned: abandoned.clone(),
+                };
+                let (body, replies) = (body.clone(), replies.clone());
+                // A message on the wire outlives its sender, so this task belongs to neither host.
+                tokio::spawn(async move {
+                    if let Some(reply) = exchange.run(method, body).await {
+                        replies.try_send(reply).ok();
+                    }
+                });
+            }
+            // `replies` is still held here, so a call whose messages are lost waits for ever.
+            let reply = self.life.detached.run_until_cancelled(first_reply.recv()).await;
+            reply.flatten().unwrap_or_else(|| Err(Error::unavailable("connection reset")))
+        })
+    }
+}
+
+/// One copy of a request, and what comes of it.
+struct Exchange {
+    network: MemoryNetwork,
+    caller: Life,
+    callee: Life,
+    abandoned: CancellationToken,
+}
+
+impl Exchange {
+    /// What the caller gets to hear, if anything.
+    async fn run(self, method: Method, body: Bytes) -> Option<Result<Bytes>> {
+        let (network, from, to) = (&self.network, &self.caller.endpoint, &self.callee.endpoint);
+        network.travel(from.id, to.id).await.then_some(())?;
+        let cancelled = async {
+            self.abandoned.cancelled().await;
+            network.travel(from.id, to.id).await
+        };
+        let reply = tokio::select! { biased;
+            () = self.callee.ended() => Err(Error::unavailable("connection reset")),
+            reply = to.handle(from.id, method.id, body).1 => Ok(reply),
+            true = cancelled, if method.cancellable => return None,
+        };
+        if let Ok(reply) = &reply {
+            network.count(to, from, method.purpose, reply.len());
+        }
+        network.travel(to.id, from.id).await.then_some(reply)
+    }
+}

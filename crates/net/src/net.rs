@@ -1,0 +1,136 @@
+//! Typed calls with timeouts, over any transport.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, Member, NodeId, Result};
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    Method, Request, Traffic,
+    endpoint::{Destination, Endpoint, Transport},
+    request::{decode, encode, refusal},
+};
+
+/// How long a failed call is held against a node that is not heard from again.
+const SUSPICION: Duration = Duration::from_secs(3);
+
+/// One node's way to the others. Cheap to clone.
+#[derive(Clone)]
+pub struct Net {
+    endpoint: Arc<Endpoint>,
+    transport: Arc<dyn Transport>,
+    last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+}
+
+impl Net {
+    pub(crate) fn new(endpoint: Arc<Endpoint>, transport: Arc<dyn Transport>) -> Self {
+        Self { endpoint, transport, last_failures: Arc::default() }
+    }
+
+    /// This node.
+    pub fn me(&self) -> NodeId {
+        self.endpoint.id
+    }
+
+    /// Notes where a node is to be found.
+    pub fn learn(&self, member: &Member) {
+        self.endpoint.addresses.write().insert(member.id, member.peer.as_str().into());
+    }
+
+    /// Answers all requests of one type from now on, each in a task of its own.
+    ///
+    /// # Panics
+    /// If the method's id is already served.
+    pub fn serve<R, F>(&self, handler: impl Fn(NodeId, R) -> F + Send + Sync + 'static)
+    where
+        R: Request,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        self.endpoint.register(
+            R::METHOD,
+            Arc::new(move |from, body| {
+                let work = decode(&body).map(|request| handler(from, request));
+                Box::pin(async move {
+                    let reply = async { encode(&work?.await) };
+                    reply.await.unwrap_or_else(refusal)
+                })
+            }),
+        );
+    }
+
+    /// Asks a node, which may be this one. After `Timeout` or `Unavailable` the request may or may
+    /// not have been handled, and may be yet.
+    pub fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
+        let (net, body) = (self.clone(), encode(request));
+        async move {
+            let body = body?;
+            if to == net.me() {
+                return decode(&within(timeout, to, net.call_self(R::METHOD, body)).await?)?;
+            }
+            let address = net.endpoint.addresses.read().get(&to).cloned();
+            let address =
+                address.ok_or_else(|| Error::unavailable(format!("{to} has no known address")))?;
+            let call = net.transport.call(Destination { address, node: Some(to) }, R::METHOD, body);
+            let reply = within(timeout, to, call).await;
+            match reply {
+                Ok(_) => net.last_failures.lock().remove(&to),
+                Err(_) => net.last_failures.lock().insert(to, Instant::now()),
+            };
+            decode(&reply?)?
+        }
+    }
+
+    /// Asks whichever node listens at `address`: for a node that so far knows only its seeds.
+    pub fn call_address<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
+        let (net, body, address) = (self.clone(), encode(request), Arc::<str>::from(address));
+        async move {
+            let to = Destination { address: address.clone(), node: None };
+            decode(&within(timeout, address, net.transport.call(to, R::METHOD, body?)).await?)?
+        }
+    }
+
+    /// Whether the node's last calls failed or have stalled. Only a hint for whom to ask first,
+    /// which clears by itself.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        let failed = self.last_failures.lock().get(&node).copied();
+        failed.is_some_and(|at| at.elapsed() < SUSPICION) || self.transport.is_stalled(node)
+    }
+
+    /// What this node has sent since it started.
+    pub fn traffic(&self) -> Traffic {
+        self.endpoint.traffic.lock().clone()
+    }
+
+    async fn call_self(&self, method: Method, body: Bytes) -> Result<Bytes> {
+        let (_, work) = self.endpoint.handle(self.me(), method.id, body);
+        if method.cancellable {
+            return Ok(work.await);
+        }
+        let (done, reply) = oneshot::channel();
+        self.endpoint.host.spawn(async move { drop(done.send(work.await)) });
+        reply.await.map_err(|_| Error::unavailable("this node is stopping"))
+    }
+}
+
+async fn within(
+    timeout: Duration,
+    who: impl std::fmt::Display,
+    call: impl Future<Output = Result<Bytes>>,
+) -> Result<Bytes> {
+    match tokio::time::timeout(timeout, call).await {
+        Ok(reply) => reply.map_err(|error| error.at(who)),
+        Err(_) => Err(Error::new(Code::Timeout, format!("{who} did not answer in {timeout:?}"))),
+    }
+}

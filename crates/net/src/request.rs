@@ -1,0 +1,81 @@
+//! What a message must declare in order to be sent.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tallyfold_model::{Code, Error, Result};
+
+/// The most that a request or a reply may take, once encoded.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// Why bytes are sent. Every byte is metered under one of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Purpose {
+    /// Consensus, commits and reads of the newest snapshot.
+    Ledger,
+    /// Workers following the ledger. Such calls are expected to wait long for their replies.
+    Feed,
+    /// New batches on their way to replicas.
+    Copy,
+    /// Old batches on their way to replicas that lack them.
+    Repair,
+    /// Questions and partials.
+    Query,
+    /// Greetings, probes and health.
+    Upkeep,
+}
+
+impl Purpose {
+    /// The purpose as metrics name it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Ledger => "ledger",
+            Self::Feed => "feed",
+            Self::Copy => "copy",
+            Self::Repair => "repair",
+            Self::Query => "query",
+            Self::Upkeep => "upkeep",
+        }
+    }
+}
+
+/// A kind of call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Method {
+    /// Its number on the wire: 1-31 for the ledger, 32-63 ingest, 64-95 query, 96-127 node.
+    pub id: u8,
+    /// What its requests and replies are metered under.
+    pub purpose: Purpose,
+    /// Whether the handler is dropped when its caller stops waiting. If not, it runs to its end.
+    pub cancellable: bool,
+}
+
+/// A message that asks for a reply.
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// What comes back.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    /// How it travels.
+    const METHOD: Method;
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
+    let bytes = postcard::to_stdvec(message)
+        .map_err(|error| Error::new(Code::Internal, format!("cannot encode a message: {error}")))?;
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        let message = format!("a message of {} bytes is too large to send", bytes.len());
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    Ok(bytes.into())
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        Ok(_) => Err(Error::corrupt("a message has bytes after its end")),
+        Err(error) => Err(Error::corrupt(format!("a message cannot be read: {error}"))),
+    }
+}
+
+/// An error as the reply to any request: replies are `Result`s, whose `Err`s all look alike.
+pub(crate) fn refusal(error: Error) -> Bytes {
+    encode(&Err::<(), _>(error)).unwrap_or_default()
+}
