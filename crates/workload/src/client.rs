@@ -1,0 +1,345 @@
+//! Tallyfold's HTTP interface, typed.
+//!
+//! Each method is one request to one node. Whether and where to try again is the caller's policy.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::RequestBuilder;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::metrics::Metrics;
+
+/// Longer than the server's own default, so that its reason for giving up is heard.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// The way to one node. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client of the node at `address`: a URL, or `host:port`.
+    pub fn new(address: &str) -> Self {
+        let scheme = if address.contains("://") { "" } else { "http://" };
+        // A proxy would put its own latency and failures into every measurement.
+        let http = reqwest::Client::builder().no_proxy().build();
+        Self {
+            http: http.expect("a client without TLS has nothing that can fail"),
+            url: format!("{scheme}{}", address.trim_end_matches('/')),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// The same client, giving up on each request after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Where requests go.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Saves a batch.
+    pub async fn put(
+        &self,
+        table: &str,
+        producer: &str,
+        seq: u64,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt, Failure> {
+        let url = format!("{}/v1/tables/{table}/batches/{producer}/{seq}", self.url);
+        let request = self.http.put(url).header("content-type", format.content_type()).body(body);
+        parse(&self.send(request).await?)
+    }
+
+    /// Asks a question, or runs DDL.
+    pub async fn ask(&self, question: &Question) -> Result<Answer, Failure> {
+        parse(&self.ask_unparsed(question).await?)
+    }
+
+    /// Asks, and leaves the JSON of the [`Answer`] to be parsed when no clock is running.
+    pub async fn ask_unparsed(&self, question: &Question) -> Result<Bytes, Failure> {
+        self.send(self.http.post(format!("{}/v1/query", self.url)).json(question)).await
+    }
+
+    /// The batches first held by the snapshots in `(after, snapshot]`.
+    pub async fn batches(
+        &self,
+        table: &str,
+        after: u64,
+        snapshot: u64,
+    ) -> Result<Vec<Listed>, Failure> {
+        let path = format!("/v1/tables/{table}/batches?snapshot={snapshot}&after={after}");
+        let lines = self.get(&path).await?;
+        lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(parse).collect()
+    }
+
+    /// The cluster as this gateway sees it.
+    pub async fn status(&self) -> Result<Status, Failure> {
+        parse(&self.get("/v1/cluster").await?)
+    }
+
+    /// This node's counters.
+    pub async fn metrics(&self) -> Result<Metrics, Failure> {
+        Ok(Metrics::parse(&String::from_utf8_lossy(&self.get("/metrics").await?)))
+    }
+
+    /// The body of any other resource, such as `/healthz`.
+    pub async fn get(&self, path: &str) -> Result<Bytes, Failure> {
+        self.send(self.http.get(format!("{}{path}", self.url))).await
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
+        #[derive(Deserialize)]
+        struct Envelope {
+            error: Refusal,
+        }
+
+        let response = request.timeout(self.timeout).send().await?;
+        let status = response.status();
+        let body = response.bytes().await?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let Envelope { error } = parse(&body)?;
+        Err(Failure::Refused(Refusal { status: status.as_u16(), ..error }))
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(body).map_err(|error| {
+        let opening = String::from_utf8_lossy(&body[..body.len().min(200)]);
+        Failure::Malformed(format!("{error} in {opening:?}"))
+    })
+}
+
+/// Why a request has no result.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// The node said no.
+    #[error("{} {}: {}", .0.status, .0.code, .0.message)]
+    Refused(Refusal),
+    /// No whole reply came. What was asked may or may not have happened.
+    #[error("no reply: {0}")]
+    Unanswered(String),
+    /// The reply is not what the interface promises.
+    #[error("a malformed reply: {0}")]
+    Malformed(String),
+}
+
+impl Failure {
+    /// Whether the same request may succeed later, or at another gateway.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => refusal.retryable || refusal.status >= 500,
+            Self::Unanswered(_) => true,
+            Self::Malformed(_) => false,
+        }
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Unanswered(format!("{:#}", anyhow::Error::new(error)))
+    }
+}
+
+/// An error, in the node's own words.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The HTTP status.
+    #[serde(default)]
+    pub status: u16,
+    /// Such as `would_go_backwards`.
+    pub code: String,
+    /// For people.
+    pub message: String,
+    /// Whether to try again.
+    pub retryable: bool,
+}
+
+/// How a batch's rows are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// With a header row.
+    Csv,
+    /// One JSON object a line.
+    Ndjson,
+    /// An Arrow IPC stream.
+    Arrow,
+    /// A Parquet file.
+    Parquet,
+}
+
+impl Format {
+    fn content_type(self) -> &'static str {
+        match self {
+            Self::Csv => "text/csv",
+            Self::Ndjson => "application/x-ndjson",
+            Self::Arrow => "application/vnd.apache.arrow.stream",
+            Self::Parquet => "application/vnd.apache.parquet",
+        }
+    }
+}
+
+/// The acknowledgement of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first snapshot that holds it.
+    pub snapshot: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Whether it had been saved before.
+    pub duplicate: bool,
+}
+
+/// A query with its options. `None` leaves the choice to the gateway.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Question {
+    /// One statement.
+    pub sql: String,
+    /// From the client's last answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
+    /// An earlier snapshot to look back to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<u64>,
+    /// What to do about a partition that is out of reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_unreachable: Option<OnUnreachable>,
+    /// How long the gateway may take.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// `false` forbids using what earlier queries left in any cache.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache: Option<bool>,
+}
+
+impl Question {
+    /// A question with no options set.
+    pub fn new(sql: impl Into<String>) -> Self {
+        Self { sql: sql.into(), ..Self::default() }
+    }
+}
+
+/// What a query does about a partition that is out of reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OnUnreachable {
+    /// Until the timeout.
+    Wait,
+    /// At once.
+    Refuse,
+    /// Answer without it, and say so.
+    Partial,
+}
+
+/// The answer to a question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// What each value of a row is.
+    pub columns: Vec<Column>,
+    /// Integers keep all their digits; decimals and timestamps are strings.
+    pub rows: Vec<Vec<Value>>,
+    /// The snapshot that it covers.
+    pub snapshot: u64,
+    /// Whether it covers all of that snapshot.
+    pub complete: bool,
+    /// What it does not cover.
+    pub missing: Vec<Missing>,
+    /// To send with the client's next question.
+    pub session: String,
+    /// What it cost, by the gateway's own account.
+    pub stats: Stats,
+}
+
+/// One column of an answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its SQL type.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+    /// Whether its values are exact.
+    pub exact: bool,
+    /// How far off an estimate may be.
+    pub bound: Option<Bound>,
+}
+
+/// The promise that comes with an estimate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bound {
+    /// What `epsilon` measures: `relative`, `rank`, and so on.
+    pub kind: String,
+    /// The largest error.
+    pub epsilon: Option<f64>,
+    /// How often it holds.
+    pub confidence: Option<f64>,
+}
+
+/// A gap in a partial answer: one partition's batches first held by snapshots above `after`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Missing {
+    /// The partition.
+    pub partition: u64,
+    /// The last snapshot through which it is covered.
+    pub after: u64,
+    /// The rest of what is said about the gap: its batches, rows, keys and times.
+    #[serde(flatten)]
+    pub extent: serde_json::Map<String, Value>,
+}
+
+/// What an answer cost.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// Payload between nodes.
+    pub bytes_moved: u64,
+    /// Time at the gateway.
+    pub elapsed_ms: f64,
+}
+
+/// One batch of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Who sent it.
+    pub producer: String,
+    /// Its number among that producer's.
+    pub seq: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// The first snapshot that holds it.
+    pub snapshot: u64,
+    /// Where it lives.
+    pub partition: u64,
+}
+
+/// The cluster as a gateway sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that leads the ledger, if one does.
+    pub ledger_leader: Option<String>,
+    /// Every partition.
+    pub partitions: Vec<Partition>,
+}
+
+/// One partition, over all tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Partition {
+    /// Its number.
+    pub id: u64,
+    /// The nodes that hold it.
+    pub replicas: Vec<String>,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Whether some batch of it has too few copies.
+    pub under_replicated: bool,
+}

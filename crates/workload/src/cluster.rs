@@ -1,0 +1,167 @@
+//! A cluster on this machine, started the way an operator would: by running `tallyfold cluster`.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::client::Client;
+
+/// A node listens for peers, HTTP and PostgreSQL clients.
+const PORTS_PER_NODE: usize = 3;
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// The `tallyfold` binary.
+    pub binary: PathBuf,
+    /// Where the nodes keep their data. It must not exist yet, since it is deleted at the end.
+    pub dir: PathBuf,
+    /// How many nodes.
+    pub nodes: usize,
+    /// How many sites they are spread over.
+    pub sites: usize,
+    /// The first port to use; `None` looks for a free range.
+    pub base_port: Option<u16>,
+}
+
+/// One node, as `cluster.json` lists it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Such as `n0`.
+    pub id: String,
+    /// Such as `s0`.
+    pub site: String,
+    /// Its process, when it was last started.
+    pub pid: u32,
+    /// Its disk.
+    pub data_dir: PathBuf,
+    /// Any of `ledger`, `gateway` and `worker`.
+    pub roles: Vec<String>,
+    /// Where other nodes reach it.
+    pub peer: SocketAddr,
+    /// Where clients reach it.
+    pub http: SocketAddr,
+}
+
+impl Node {
+    /// Whether it has this role.
+    pub fn is(&self, role: &str) -> bool {
+        self.roles.iter().any(|own| own == role)
+    }
+
+    /// A client of this node.
+    pub fn client(&self) -> Client {
+        Client::new(&self.http.to_string())
+    }
+}
+
+/// The nodes of the cluster that lives in `dir`.
+pub fn nodes_in(dir: &Path) -> Result<Vec<Node>> {
+    #[derive(Deserialize)]
+    struct File {
+        nodes: Vec<Node>,
+    }
+
+    let path = dir.join("cluster.json");
+    let text = std::fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+    Ok(serde_json::from_slice::<File>(&text).context("reading cluster.json")?.nodes)
+}
+
+/// A running cluster. Dropping it stops the nodes and deletes their data.
+///
+/// The methods block. To clean up after Ctrl-C too, race the owner against `tokio::signal::ctrl_c`.
+#[derive(Debug)]
+pub struct LocalCluster {
+    spec: Spec,
+    base_port: u16,
+    keep_data: bool,
+}
+
+impl LocalCluster {
+    /// Starts a fresh cluster, and returns once it takes writes.
+    pub fn start(spec: Spec) -> Result<Self> {
+        ensure!(!spec.dir.exists(), "{} exists already; name a new folder", spec.dir.display());
+        let base_port = spec.base_port.map_or_else(|| free_ports(spec.nodes), Ok)?;
+        let cluster = Self { spec, base_port, keep_data: false };
+        cluster.up()?;
+        Ok(cluster)
+    }
+
+    /// Starts every node that is not running.
+    pub fn up(&self) -> Result<()> {
+        let [nodes, sites, port] =
+            [self.spec.nodes, self.spec.sites, self.base_port.into()].map(|n| n.to_string());
+        self.command(&["up", "--nodes", &nodes, "--sites", &sites, "--base-port", &port])
+    }
+
+    /// Starts one node again, on whatever its data folder now holds.
+    pub fn start_node(&self, id: &str) -> Result<()> {
+        self.command(&["start", "--node", id])
+    }
+
+    /// The nodes, with their current process ids.
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        nodes_in(&self.spec.dir)
+    }
+
+    /// The folder that holds everything.
+    pub fn dir(&self) -> &Path {
+        &self.spec.dir
+    }
+
+    /// Leaves the data and logs behind at the end, for a post-mortem.
+    pub fn keep_data(&mut self) {
+        self.keep_data = true;
+    }
+
+    /// Runs `tallyfold cluster ARGUMENTS --dir DIR`.
+    pub fn command(&self, arguments: &[&str]) -> Result<()> {
+        let mut command = Command::new(&self.spec.binary);
+        command.arg("cluster").args(arguments).arg("--dir").arg(&self.spec.dir);
+        let output = command.stdin(Stdio::null()).output();
+        let output = output.with_context(|| format!("running {}", self.spec.binary.display()))?;
+        ensure!(
+            output.status.success(),
+            "`tallyfold cluster {}` failed: {}",
+            arguments.join(" "),
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if !self.spec.dir.exists() {
+            return;
+        }
+        // The folder is the only record of the process ids, so it stays if they may still run.
+        let mut outcome = self.command(&["down"]);
+        if outcome.is_ok() && !self.keep_data {
+            outcome = std::fs::remove_dir_all(&self.spec.dir).map_err(Into::into);
+        }
+        if let Err(error) = outcome {
+            eprintln!("could not clean up {}: {error:#}", self.spec.dir.display());
+        }
+    }
+}
+
+/// The start of a range of free ports, below those that the kernel hands to outgoing connections.
+fn free_ports(nodes: usize) -> Result<u16> {
+    const FIRST: usize = 10_000;
+    const END: usize = 32_000;
+    let count = nodes * PORTS_PER_NODE;
+    ensure!(count < END - FIRST, "{nodes} nodes need more ports than there are");
+    // Clusters that start at the same moment must not all try the same range.
+    let scatter = SystemTime::now().duration_since(UNIX_EPOCH)?.subsec_nanos() as usize;
+    let is_free = |port: usize| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok();
+    (0..100)
+        .map(|attempt| FIRST + (scatter + attempt * 7_919) % (END - FIRST - count))
+        .find(|&base| (base..base + count).all(is_free))
+        .map(|base| base as u16)
+        .with_context(|| format!("found no {count} free ports in a row"))
+}
