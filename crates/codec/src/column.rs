@@ -1,0 +1,178 @@
+//! An Arrow column: which rows are NULL, and then the values of the others.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, StringArray},
+    array::{make_array, new_empty_array, new_null_array},
+    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
+    compute::cast,
+    datatypes::{ArrowNativeType, DataType},
+};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt, unwritable};
+
+const NO_NULLS: u8 = 0;
+const SOME_NULLS: u8 = 1;
+const ONLY_NULLS: u8 = 2;
+
+/// How a type's values lie in memory, which is all that their coding depends on.
+#[derive(Clone, Copy, PartialEq)]
+enum Shape {
+    Bits,
+    Signed { bytes: usize },
+    Unsigned { bytes: usize },
+    Doubles,
+    Wide,
+    Text,
+    Other,
+}
+
+impl Shape {
+    fn of(data_type: &DataType) -> Self {
+        match (data_type, data_type.primitive_width()) {
+            (DataType::Boolean, _) => Self::Bits,
+            (DataType::Float64, _) => Self::Doubles,
+            (DataType::Decimal128(..), _) => Self::Wide,
+            (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View, _) => Self::Text,
+            (DataType::Interval(_), _) | (_, None | Some(9..)) => Self::Other,
+            (_, Some(bytes)) if data_type.is_unsigned_integer() => Self::Unsigned { bytes },
+            (_, Some(bytes)) => Self::Signed { bytes },
+        }
+    }
+}
+
+/// Nothing may be written that a reader would refuse.
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    if bytes > LARGEST_COLUMN_BYTES {
+        let message = format!("a column of {bytes} bytes is over {LARGEST_COLUMN_BYTES}");
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    Ok(())
+}
+
+impl Writer {
+    /// A column of any type. Neither its type nor its length is written.
+    pub fn column(&mut self, column: &dyn Array) -> Result<()> {
+        if column.is_empty() || column.data_type().is_null() {
+            return Ok(());
+        }
+        check_size(column.len().saturating_mul(size_of::<i128>()))?;
+        let shape = Shape::of(column.data_type());
+        match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+            _ if shape == Shape::Other => {}
+            None => self.u8(NO_NULLS),
+            Some(nulls) if nulls.null_count() == column.len() => {
+                self.u8(ONLY_NULLS);
+                return Ok(());
+            }
+            Some(nulls) => {
+                self.u8(SOME_NULLS);
+                self.ints(&nulls.iter().map(i64::from).collect::<Vec<_>>());
+            }
+        }
+        match shape {
+            Shape::Bits => {
+                self.ints(&column.as_boolean().iter().flatten().map(i64::from).collect::<Vec<_>>());
+            }
+            Shape::Signed { bytes: 1 } => self.ints(&present::<i8, _>(column)),
+            Shape::Signed { bytes: 2 } => self.ints(&present::<i16, _>(column)),
+            Shape::Signed { bytes: 4 } => self.ints(&present::<i32, _>(column)),
+            Shape::Unsigned { bytes: 1 } => self.ints(&present::<u8, _>(column)),
+            Shape::Unsigned { bytes: 2 } => self.ints(&present::<u16, _>(column)),
+            Shape::Unsigned { bytes: 4 } => self.ints(&present::<u32, _>(column)),
+            Shape::Signed { .. } | Shape::Unsigned { .. } => self.ints(&present::<i64, _>(column)),
+            Shape::Doubles => self.floats(&present::<f64, _>(column)),
+            Shape::Wide => self.i128s(&present::<i128, _>(column)),
+            Shape::Text => {
+                let text = cast(column, &DataType::Utf8).map_err(unwritable)?;
+                let values: Vec<_> = text.as_string::<i32>().iter().flatten().collect();
+                check_size(values.iter().map(|value| value.len()).sum())?;
+                self.text(&values);
+            }
+            Shape::Other => self.ipc(column)?,
+        }
+        Ok(())
+    }
+}
+
+/// The values that are not NULL, of a column that holds them as `Held`.
+fn present<Held: ArrowNativeType, T: From<Held>>(column: &dyn Array) -> Vec<T> {
+    let data = column.to_data();
+    let values = &data.buffer::<Held>(0)[..column.len()];
+    match column.nulls() {
+        None => values.iter().map(|&value| value.into()).collect(),
+        Some(nulls) => nulls.valid_indices().map(|row| values[row].into()).collect(),
+    }
+}
+
+impl Reader<'_> {
+    /// The inverse of [`Writer::column`].
+    pub fn column(&mut self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
+        self.afford(rows, size_of::<i128>())?;
+        let shape = Shape::of(data_type);
+        let nulls = match data_type {
+            _ if rows == 0 => return Ok(new_empty_array(data_type)),
+            DataType::Null => return Ok(new_null_array(data_type, rows)),
+            _ if shape == Shape::Other => return self.ipc(data_type, rows),
+            _ => match self.u8()? {
+                NO_NULLS => None,
+                SOME_NULLS => Some(NullBuffer::new(bits(&self.ints(rows)?))),
+                ONLY_NULLS => return Ok(new_null_array(data_type, rows)),
+                _ => return Err(corrupt("its NULLs have no known coding")),
+            },
+        };
+        let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
+        let values = match shape {
+            Shape::Bits => {
+                let values = bits(&spread(self.ints(count)?, &nulls));
+                return Ok(Arc::new(BooleanArray::new(values, nulls)));
+            }
+            Shape::Signed { bytes } | Shape::Unsigned { bytes } => {
+                narrowed(spread(self.ints(count)?, &nulls), bytes)
+            }
+            Shape::Doubles => Buffer::from_vec(spread(self.floats(count)?, &nulls)),
+            Shape::Wide => Buffer::from_vec(spread(self.i128s(count)?, &nulls)),
+            Shape::Text | Shape::Other => {
+                let text = spread_text(self.text(count)?, nulls)?;
+                return match data_type {
+                    DataType::Utf8 => Ok(Arc::new(text)),
+                    other => cast(&text, other).map_err(corrupt),
+                };
+            }
+        };
+        let data = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls).add_buffer(values);
+        data.build().map(make_array).map_err(corrupt)
+    }
+}
+
+fn bits(ints: &[i64]) -> BooleanBuffer {
+    BooleanBuffer::collect_bool(ints.len(), |row| ints[row] != 0)
+}
+
+fn narrowed(ints: Vec<i64>, bytes: usize) -> Buffer {
+    match bytes {
+        1 => ints.iter().map(|&value| value as i8).collect::<Vec<_>>().into(),
+        2 => ints.iter().map(|&value| value as i16).collect::<Vec<_>>().into(),
+        4 => ints.iter().map(|&value| value as i32).collect::<Vec<_>>().into(),
+        _ => ints.into(),
+    }
+}
+
+/// Puts values back in their rows, with zeros under the NULLs.
+fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
+    let Some(nulls) = nulls else { return values };
+    let mut rows = vec![T::default(); nulls.len()];
+    nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);
+    rows
+}
+
+fn spread_text(text: StringArray, nulls: Option<NullBuffer>) -> Result<StringArray> {
+    if nulls.is_none() {
+        return Ok(text);
+    }
+    let lengths = spread(text.offsets().lengths().collect(), &nulls);
+    StringArray::try_new(OffsetBuffer::from_lengths(lengths), text.values().clone(), nulls)
+        .map_err(corrupt)
+}

@@ -1,0 +1,68 @@
+//! A column of doubles, and one of 128-bit integers: both are turned into ordinary integers.
+//!
+//! Most doubles began as short decimals, such as 229.7. If every value of a column comes back, bit
+//! for bit, from a whole number over one power of ten, those whole numbers are stored. Any other
+//! column is stored as its bit patterns.
+
+use tallyfold_model::Result;
+
+use crate::{Reader, Writer, corrupt};
+
+const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
+const BIT_PATTERNS: u8 = u8::MAX;
+
+impl Writer {
+    /// A whole column of doubles, exact to the bit. Its length is not written.
+    pub fn floats(&mut self, values: &[f64]) {
+        for (digits, scale) in POWERS_OF_TEN.into_iter().enumerate() {
+            let whole = |value: &f64| {
+                let whole = (value * scale).round() as i64;
+                ((whole as f64 / scale).to_bits() == value.to_bits()).then_some(whole)
+            };
+            if let Some(wholes) = values.iter().map(whole).collect::<Option<Vec<_>>>() {
+                self.u8(digits as u8);
+                return self.ints(&wholes);
+            }
+        }
+        self.u8(BIT_PATTERNS);
+        self.ints(&values.iter().map(|value| value.to_bits() as i64).collect::<Vec<_>>());
+    }
+
+    /// A whole column of wide integers. Its length is not written.
+    pub fn i128s(&mut self, values: &[i128]) {
+        // What is left over the signed low half: nothing, for a value that fits 64 bits.
+        let high = |value: &i128| (value.wrapping_sub((*value as i64).into()) >> 64) as i64;
+        let wide = values.iter().any(|value| high(value) != 0);
+        self.u8(wide.into());
+        self.ints(&values.iter().map(|&value| value as i64).collect::<Vec<_>>());
+        if wide {
+            self.ints(&values.iter().map(high).collect::<Vec<_>>());
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// The inverse of [`Writer::floats`].
+    pub fn floats(&mut self, count: usize) -> Result<Vec<f64>> {
+        let digits = self.u8()?;
+        let ints = self.ints(count)?.into_iter();
+        match POWERS_OF_TEN.get(usize::from(digits)) {
+            Some(scale) => Ok(ints.map(|whole| whole as f64 / scale).collect()),
+            None if digits == BIT_PATTERNS => Ok(ints.map(|i| f64::from_bits(i as u64)).collect()),
+            None => Err(corrupt("its doubles have no known coding")),
+        }
+    }
+
+    /// The inverse of [`Writer::i128s`].
+    pub fn i128s(&mut self, count: usize) -> Result<Vec<i128>> {
+        self.afford(count, size_of::<i128>())?;
+        let wide = self.u8()? != 0;
+        let mut values: Vec<_> = self.ints(count)?.into_iter().map(i128::from).collect();
+        if wide {
+            for (value, high) in values.iter_mut().zip(self.ints(count)?) {
+                *value = value.wrapping_add(i128::from(high) << 64);
+            }
+        }
+        Ok(values)
+    }
+}

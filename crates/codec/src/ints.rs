@@ -1,0 +1,198 @@
+//! A column of integers, in the smallest of a few codings.
+//!
+//! Two codings hold values: bit packing (of which a constant is the case of no bits) and varints.
+//! Three turn a column into simpler ones, which are then coded in turn: runs, differences, and
+//! multiples of a common step. Hourly timestamps in microseconds thus shrink to a start, a step and
+//! a constant. pco, which models the distribution, competes once the column is long enough to pay
+//! for its header and its tables.
+
+use pco::standalone::{simple_compress, simple_decompress_into};
+use tallyfold_model::{Error, Result};
+
+use crate::scalars::{varint_bytes, zigzag};
+use crate::{Reader, Writer, corrupt, packing};
+
+/// Tags up to this one mean bit packing, in that many bits.
+const WIDEST: u8 = 64;
+const VARINTS: u8 = 65;
+const NATURAL_VARINTS: u8 = 66;
+const RUNS: u8 = 67;
+const DIFFERENCES: u8 = 68;
+const MULTIPLES: u8 = 69;
+const PCO: u8 = 70;
+
+/// How many times over a column may be turned into simpler ones.
+const DEEPEST: u8 = 3;
+const PCO_FROM_VALUES: usize = 64;
+const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
+
+impl Writer {
+    /// A whole column. Its length is not written.
+    pub fn ints(&mut self, values: &[i64]) {
+        let start = self.len();
+        self.plain_ints(values, DEEPEST);
+        let enough = if self.for_scans { PCO_FROM_VALUES_FOR_SCANS } else { PCO_FROM_VALUES };
+        // A column that is down to a few bytes has nothing left for pco to find.
+        if values.len() >= enough && self.len() - start > PCO_FROM_VALUES / 2 {
+            let modelled = simple_compress(values, &pco::ChunkConfig::default());
+            let modelled = modelled.expect("pco takes any integers in its default configuration");
+            self.keep_shorter(start, |writer| {
+                writer.u8(PCO);
+                writer.bytes(&modelled);
+            });
+        }
+    }
+
+    fn plain_ints(&mut self, values: &[i64], depth: u8) {
+        let (first, rest) = match values {
+            [] => return,
+            [only] => return self.signed(*only),
+            [first, rest @ ..] => (*first, rest),
+        };
+        let start = self.len();
+        let (min, max) = rest.iter().fold((first, first), |(lo, hi), &v| (lo.min(v), hi.max(v)));
+        self.literal_ints(values, min, max);
+        if depth == 0 || min == max {
+            return;
+        }
+        let pairs = || values.iter().zip(rest);
+        let runs = 1 + pairs().filter(|(a, b)| a != b).count();
+        if runs <= values.len() / 3 {
+            let runs = values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as i64));
+            let (heads, lengths): (Vec<_>, Vec<_>) = runs.unzip();
+            self.keep_shorter(start, |writer| {
+                writer.u8(RUNS);
+                writer.varint(heads.len() as u64);
+                writer.plain_ints(&heads, depth - 1);
+                writer.plain_ints(&lengths[..lengths.len() - 1], depth - 1);
+            });
+        }
+        let step = common_step(values, min);
+        if step > 1 {
+            let multiples: Vec<_> =
+                values.iter().map(|v| (v.abs_diff(min) / step) as i64).collect();
+            return self.keep_shorter(start, |writer| {
+                writer.u8(MULTIPLES);
+                writer.signed(min);
+                writer.varint(step);
+                writer.plain_ints(&multiples, depth - 1);
+            });
+        }
+        // Unordered values lie a third of their range apart, on average, and would gain nothing.
+        let travelled: u128 = pairs().map(|(a, b)| u128::from(a.abs_diff(*b))).sum();
+        if travelled <= u128::from(max.abs_diff(min)) * (rest.len() as u128 / 8 + 1) {
+            let differences: Vec<_> = pairs().map(|(a, b)| b.wrapping_sub(*a)).collect();
+            self.keep_shorter(start, |writer| {
+                writer.u8(DIFFERENCES);
+                writer.signed(first);
+                writer.plain_ints(&differences, depth - 1);
+            });
+        }
+    }
+
+    /// Bit packing, or varints where a few large values would widen all the others.
+    fn literal_ints(&mut self, values: &[i64], min: i64, max: i64) {
+        let width = packing::width(max.abs_diff(min));
+        let packed = varint_bytes(zigzag(min)) + packing::packed_bytes(values.len(), width);
+        let natural = |value: i64| if min < 0 { zigzag(value) } else { value as u64 };
+        let varints = || values.iter().map(|&value| varint_bytes(natural(value))).sum::<usize>();
+        // Varints decode several times slower, so for scans they must win by a third.
+        let to_beat = if self.for_scans { packed * 2 / 3 } else { packed };
+        if values.len() < to_beat && varints() < to_beat {
+            self.u8(if min < 0 { VARINTS } else { NATURAL_VARINTS });
+            values.iter().for_each(|&value| self.varint(natural(value)));
+        } else {
+            self.u8(width);
+            self.signed(min);
+            packing::pack(values, min, width, &mut self.out);
+        }
+    }
+
+    /// Writes another coding of what stands from `start` on, and keeps the better of the two.
+    pub(crate) fn keep_shorter(&mut self, start: usize, write: impl FnOnce(&mut Self)) {
+        let end = self.len();
+        write(self);
+        // Each later coding is slower to decode than the one that it challenges.
+        let handicap = if self.for_scans { (end - start) / 8 } else { 0 };
+        if self.len() - end + handicap < end - start {
+            self.out.drain(start..end);
+        } else {
+            self.out.truncate(end);
+        }
+    }
+}
+
+/// The greatest common divisor of the values' distances from `min`.
+fn common_step(values: &[i64], min: i64) -> u64 {
+    let mut step = 0;
+    for value in values {
+        let mut other = value.abs_diff(min);
+        while step != 0 {
+            (other, step) = (step, other % step);
+        }
+        step = other;
+        if step == 1 {
+            break;
+        }
+    }
+    step
+}
+
+impl Reader<'_> {
+    /// The inverse of [`Writer::ints`].
+    pub fn ints(&mut self, count: usize) -> Result<Vec<i64>> {
+        self.afford(count, size_of::<i64>())?;
+        self.nested_ints(count, DEEPEST)
+    }
+
+    fn nested_ints(&mut self, count: usize, depth: u8) -> Result<Vec<i64>> {
+        if count < 2 {
+            return (0..count).map(|_| self.signed()).collect();
+        }
+        match self.u8()? {
+            width @ ..=WIDEST => {
+                let base = self.signed()?;
+                let packed = self.raw(packing::packed_bytes(count, width))?;
+                Ok(packing::unpack(packed, count, base, width))
+            }
+            VARINTS => (0..count).map(|_| self.signed()).collect(),
+            NATURAL_VARINTS => (0..count).map(|_| Ok(self.varint()? as i64)).collect(),
+            RUNS if depth > 0 => self.runs(count, depth - 1),
+            DIFFERENCES if depth > 0 => {
+                let mut sum = self.signed()?;
+                let mut values = Vec::with_capacity(count);
+                values.push(sum);
+                values.extend(self.nested_ints(count - 1, depth - 1)?.iter().map(|difference| {
+                    sum = sum.wrapping_add(*difference);
+                    sum
+                }));
+                Ok(values)
+            }
+            MULTIPLES if depth > 0 => {
+                let (base, step) = (self.signed()?, self.varint()? as i64);
+                let multiples = self.nested_ints(count, depth - 1)?.into_iter();
+                Ok(multiples.map(|times| base.wrapping_add(times.wrapping_mul(step))).collect())
+            }
+            PCO => {
+                let mut values = vec![0; count];
+                let read = simple_decompress_into(self.bytes()?, &mut values).map_err(corrupt)?;
+                (read.n_processed == count).then_some(values).ok_or_else(|| corrupt("it is short"))
+            }
+            tag => Err(Error::corrupt(format!("{tag} is no known coding of integers"))),
+        }
+    }
+
+    /// The last run's length is left out: it fills the column.
+    fn runs(&mut self, count: usize, depth: u8) -> Result<Vec<i64>> {
+        let misfit = || corrupt("its runs do not fit it");
+        let runs = Some(self.count()?).filter(|runs| (1..=count).contains(runs));
+        let heads = self.nested_ints(runs.ok_or_else(misfit)?, depth)?;
+        let mut values = Vec::with_capacity(count);
+        for (&head, length) in heads.iter().zip(self.nested_ints(heads.len() - 1, depth)?) {
+            let end = values.len().checked_add(length as usize).filter(|&end| end <= count);
+            values.resize(end.ok_or_else(misfit)?, head);
+        }
+        values.resize(count, heads[heads.len() - 1]);
+        Ok(values)
+    }
+}

@@ -1,0 +1,35 @@
+//! Compact bytes for numbers and Arrow columns.
+//!
+//! A [`Writer`] appends values and a [`Reader`] takes them back in the same order. The bytes do not
+//! describe themselves: both sides know the types and counts already, so a column of one small
+//! number costs two bytes. A reader trusts nothing. Whatever it is given, it returns a value or a
+//! `Corrupt` error, and it never makes a column larger than its limit.
+//!
+//! This crate must not know about disks, sockets or what the numbers mean.
+
+mod column;
+mod digest;
+mod floats;
+mod ints;
+mod ipc;
+mod packing;
+mod rows;
+mod scalars;
+mod text;
+
+pub use digest::digest;
+pub use scalars::{Reader, Writer};
+
+/// No column takes more memory than this once it is decoded.
+pub const LARGEST_COLUMN_BYTES: usize = 1 << 30;
+
+/// For whatever a library finds wrong with bytes that we hand it.
+fn corrupt(error: impl std::fmt::Display) -> tallyfold_model::Error {
+    tallyfold_model::Error::corrupt(format!("a column does not decode: {error}"))
+}
+
+/// For whatever Arrow finds wrong with a column that we are asked to write.
+fn unwritable(error: arrow::error::ArrowError) -> tallyfold_model::Error {
+    let message = format!("a column cannot be encoded: {error}");
+    tallyfold_model::Error::new(tallyfold_model::Code::Unsupported, message)
+}

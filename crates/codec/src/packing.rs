@@ -1,0 +1,50 @@
+//! Frame-of-reference bit packing: each value as its distance from the smallest, in a fixed width.
+//!
+//! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
+
+/// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
+/// it starts, so one load gets it; wider ones take whole words for the same reason.
+pub fn width(range: u64) -> u8 {
+    match u64::BITS - range.leading_zeros() {
+        bits @ ..=56 => bits as u8,
+        _ => 64,
+    }
+}
+
+pub fn packed_bytes(count: usize, width: u8) -> usize {
+    (count * usize::from(width)).div_ceil(8)
+}
+
+pub fn pack(values: &[i64], base: i64, width: u8, out: &mut Vec<u8>) {
+    let (mut pending, mut pending_bits) = (0u128, 0);
+    for value in values {
+        pending |= u128::from(value.wrapping_sub(base) as u64) << pending_bits;
+        pending_bits += usize::from(width);
+        if pending_bits >= 64 {
+            out.extend_from_slice(&(pending as u64).to_le_bytes());
+            pending >>= 64;
+            pending_bits -= 64;
+        }
+    }
+    out.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8)]);
+}
+
+/// `packed` must be [`packed_bytes`] long.
+pub fn unpack(packed: &[u8], count: usize, base: i64, width: u8) -> Vec<i64> {
+    if width == 0 {
+        return vec![base; count];
+    }
+    let mask = u64::MAX >> (64 - width);
+    let value_at = |index: usize| {
+        let bit = index * usize::from(width);
+        let rest = &packed[bit / 8..];
+        let word = rest.first_chunk().map_or_else(|| last_word(rest), |w| u64::from_le_bytes(*w));
+        base.wrapping_add((word >> (bit % 8) & mask) as i64)
+    };
+    (0..count).map(value_at).collect()
+}
+
+#[cold]
+fn last_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}

@@ -1,0 +1,181 @@
+//! The writer and the reader, and the single values that all else is built from.
+
+use tallyfold_model::{Error, Result};
+
+use crate::LARGEST_COLUMN_BYTES;
+
+/// Appends values to a buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Writer {
+    pub(crate) out: Vec<u8>,
+    /// Whether these bytes will be decoded many times, so that speed is worth a few of them.
+    pub(crate) for_scans: bool,
+}
+
+impl Writer {
+    /// An empty buffer.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The bytes written so far.
+    pub fn len(&self) -> usize {
+        self.out.len()
+    }
+
+    /// Whether nothing has been written.
+    pub fn is_empty(&self) -> bool {
+        self.out.is_empty()
+    }
+
+    /// All that was written.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.out
+    }
+
+    /// One byte.
+    pub fn u8(&mut self, value: u8) {
+        self.out.push(value);
+    }
+
+    /// A number in seven bits a byte.
+    pub fn varint(&mut self, value: u64) {
+        self.wide_varint(value.into());
+    }
+
+    /// A number that is short when it is near zero, on either side.
+    pub fn signed(&mut self, value: i64) {
+        self.varint(zigzag(value));
+    }
+
+    /// As [`Self::signed`], for 128 bits.
+    pub fn i128(&mut self, value: i128) {
+        self.wide_varint(((value << 1) ^ (value >> 127)) as u128);
+    }
+
+    /// Bytes, after their length.
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.varint(bytes.len() as u64);
+        self.raw(bytes);
+    }
+
+    /// Bytes whose length the reader knows.
+    pub fn raw(&mut self, bytes: &[u8]) {
+        self.out.extend_from_slice(bytes);
+    }
+
+    fn wide_varint(&mut self, mut value: u128) {
+        while value >= 0x80 {
+            self.out.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.out.push(value as u8);
+    }
+}
+
+pub(crate) fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+pub(crate) fn varint_bytes(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
+/// Takes values back, in the order in which a [`Writer`] wrote them.
+#[derive(Clone, Debug)]
+pub struct Reader<'a> {
+    rest: &'a [u8],
+    pub(crate) limit_bytes: usize,
+}
+
+impl<'a> Reader<'a> {
+    /// Reads from the start of `bytes`.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self::with_limit(bytes, LARGEST_COLUMN_BYTES)
+    }
+
+    /// Refuses any column that would take more than `limit_bytes` of memory. The input's length is
+    /// no such bound, since a constant column of any size takes a few bytes.
+    pub fn with_limit(bytes: &'a [u8], limit_bytes: usize) -> Self {
+        Self { rest: bytes, limit_bytes }
+    }
+
+    /// How many bytes are still unread.
+    pub fn remaining(&self) -> usize {
+        self.rest.len()
+    }
+
+    /// Checks that everything has been read.
+    pub fn finish(self) -> Result<()> {
+        match self.rest.len() {
+            0 => Ok(()),
+            extra => Err(Error::corrupt(format!("{extra} bytes follow the last value"))),
+        }
+    }
+
+    /// The inverse of [`Writer::u8`].
+    pub fn u8(&mut self) -> Result<u8> {
+        Ok(self.raw(1)?[0])
+    }
+
+    /// The inverse of [`Writer::varint`].
+    pub fn varint(&mut self) -> Result<u64> {
+        if let [small @ ..0x80, rest @ ..] = self.rest {
+            self.rest = rest;
+            return Ok((*small).into());
+        }
+        self.wide_varint()?.try_into().map_err(|_| too_long())
+    }
+
+    /// A varint that counts values, refused if that many numbers would pass the limit.
+    pub fn count(&mut self) -> Result<usize> {
+        let count = self.varint()?.try_into().map_err(|_| too_long())?;
+        self.afford(count, size_of::<i64>())?;
+        Ok(count)
+    }
+
+    /// The inverse of [`Writer::signed`].
+    pub fn signed(&mut self) -> Result<i64> {
+        self.varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+
+    /// The inverse of [`Writer::i128`].
+    pub fn i128(&mut self) -> Result<i128> {
+        self.wide_varint().map(|value| (value >> 1) as i128 ^ -((value & 1) as i128))
+    }
+
+    /// The inverse of [`Writer::bytes`].
+    pub fn bytes(&mut self) -> Result<&'a [u8]> {
+        let length = self.varint()?.try_into().map_err(|_| too_long())?;
+        self.raw(length)
+    }
+
+    /// The inverse of [`Writer::raw`].
+    pub fn raw(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.rest.split_off(..length).ok_or_else(|| Error::corrupt("the bytes end too soon"))
+    }
+
+    pub(crate) fn afford(&self, count: usize, bytes_each: usize) -> Result<()> {
+        if count.saturating_mul(bytes_each) > self.limit_bytes {
+            let limit = self.limit_bytes;
+            return Err(Error::corrupt(format!("a column claims to be over {limit} bytes")));
+        }
+        Ok(())
+    }
+
+    fn wide_varint(&mut self) -> Result<u128> {
+        let mut value = 0;
+        for shift in (0..u128::BITS).step_by(7) {
+            let byte = self.u8()?;
+            value |= u128::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(too_long())
+    }
+}
+
+fn too_long() -> Error {
+    Error::corrupt("a number is too long")
+}

@@ -1,0 +1,148 @@
+//! A column of text: a dictionary and codes where values repeat, and zstd where that still helps.
+
+use std::{borrow::Cow, collections::HashMap};
+
+use arrow::{
+    array::{Array, StringArray},
+    buffer::{Buffer, OffsetBuffer},
+};
+use tallyfold_model::Result;
+
+use crate::{Reader, Writer, corrupt};
+
+/// Below these sizes, zstd's header or the time that it takes to start outweighs what it saves.
+const ZSTD_FROM_BYTES: usize = 64;
+const ZSTD_FROM_BYTES_FOR_SCANS: usize = 512;
+const ZSTD_LEVEL: i32 = 1;
+/// Words up to this long are copied in one move of fixed size, which is far faster than `memcpy`.
+const SHORT_WORD_BYTES: usize = 16;
+
+impl Writer {
+    /// The values of a column that are not NULL.
+    pub(crate) fn text(&mut self, values: &[&str]) {
+        // A dictionary of no words stands for none.
+        match dictionary(values) {
+            Some((words, codes)) => {
+                self.varint(words.len() as u64);
+                self.words(&words);
+                self.ints(&codes);
+            }
+            None => {
+                self.varint(0);
+                self.words(values);
+            }
+        }
+    }
+
+    fn words(&mut self, words: &[&str]) {
+        self.ints(&words.iter().map(|word| word.len() as i64).collect::<Vec<_>>());
+        self.squeezed(words.concat().as_bytes());
+    }
+
+    /// Bytes whose length the reader knows, compressed if that is worth it.
+    pub(crate) fn squeezed(&mut self, bytes: &[u8]) {
+        let start = self.len();
+        self.bytes(&[]);
+        self.raw(bytes);
+        let enough = if self.for_scans { ZSTD_FROM_BYTES_FOR_SCANS } else { ZSTD_FROM_BYTES };
+        if bytes.len() >= enough
+            && let Ok(compressed) = zstd::bulk::compress(bytes, ZSTD_LEVEL)
+        {
+            self.keep_shorter(start, |writer| writer.bytes(&compressed));
+        }
+    }
+}
+
+/// The distinct values in order of appearance and each value's place among them, if they are few.
+fn dictionary<'a>(values: &[&'a str]) -> Option<(Vec<&'a str>, Vec<i64>)> {
+    let (mut words, mut codes, mut places) = (Vec::new(), Vec::new(), HashMap::new());
+    for run in values.chunk_by(|a, b| a == b) {
+        let code = *places.entry(run[0]).or_insert_with(|| {
+            words.push(run[0]);
+            words.len() as i64 - 1
+        });
+        if words.len() > values.len() * 2 / 3 {
+            return None;
+        }
+        codes.resize(codes.len() + run.len(), code);
+    }
+    Some((words, codes))
+}
+
+impl<'a> Reader<'a> {
+    pub(crate) fn text(&mut self, count: usize) -> Result<StringArray> {
+        let (offsets, bytes) = match self.count()? {
+            0 => self.words(count).map(|(offsets, bytes)| (offsets, bytes.into_owned()))?,
+            words => {
+                let (offsets, bytes) = self.words(words)?;
+                let codes = self.ints(count)?;
+                self.spell_out(&offsets, &bytes, &codes)?
+            }
+        };
+        let offsets = OffsetBuffer::new(offsets.into());
+        let column = StringArray::try_new(offsets, Buffer::from_vec(bytes), None);
+        column.map_err(corrupt).inspect(|column| debug_assert_eq!(column.len(), count))
+    }
+
+    fn words(&mut self, count: usize) -> Result<(Vec<i32>, Cow<'a, [u8]>)> {
+        let lengths = self.ints(count)?;
+        let offsets = self.offsets(lengths.iter().map(|&length| length as usize))?;
+        let bytes = self.squeezed(offsets[count] as usize)?;
+        Ok((offsets, bytes))
+    }
+
+    /// Where each word starts, and the last one ends.
+    fn offsets(&self, lengths: impl ExactSizeIterator<Item = usize>) -> Result<Vec<i32>> {
+        let mut offsets = Vec::with_capacity(lengths.len() + 1);
+        let mut end = 0usize;
+        offsets.push(0);
+        offsets.extend(lengths.map(|length| {
+            end = end.saturating_add(length);
+            end as i32
+        }));
+        self.afford(end, 1)?;
+        i32::try_from(end).map_err(corrupt)?;
+        Ok(offsets)
+    }
+
+    fn spell_out(
+        &self,
+        starts: &[i32],
+        words: &[u8],
+        codes: &[i64],
+    ) -> Result<(Vec<i32>, Vec<u8>)> {
+        let word = |code: &i64| {
+            let bounds = starts.get(*code as usize..)?.first_chunk::<2>()?;
+            Some(bounds[0] as usize..bounds[1] as usize)
+        };
+        // A code with no word counts as endless, which no limit allows.
+        let offsets =
+            self.offsets(codes.iter().map(|c| word(c).map_or(usize::MAX, |w| w.len())))?;
+        let total = offsets[codes.len()] as usize;
+        let words = [words, &[0; SHORT_WORD_BYTES]].concat();
+        let mut bytes = vec![0; total + SHORT_WORD_BYTES];
+        for (word, &at) in codes.iter().filter_map(word).zip(&offsets) {
+            let (from, to) = (&words[word.start..], &mut bytes[at as usize..]);
+            if word.len() <= SHORT_WORD_BYTES {
+                to[..SHORT_WORD_BYTES].copy_from_slice(&from[..SHORT_WORD_BYTES]);
+            } else {
+                to[..word.len()].copy_from_slice(&from[..word.len()]);
+            }
+        }
+        bytes.truncate(total);
+        Ok((offsets, bytes))
+    }
+
+    pub(crate) fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
+        self.afford(length, 1)?;
+        match self.bytes()? {
+            [] => self.raw(length).map(Cow::Borrowed),
+            compressed => {
+                let bytes = zstd::bulk::decompress(compressed, length).map_err(corrupt)?;
+                (bytes.len() == length)
+                    .then_some(bytes.into())
+                    .ok_or_else(|| corrupt("it is short"))
+            }
+        }
+    }
+}

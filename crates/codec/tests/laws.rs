@@ -1,0 +1,176 @@
+//! What goes in comes out, in few bytes; and what never went in does no harm.
+
+use std::sync::Arc;
+
+use arrow::{array::*, compute::cast, datatypes::*};
+use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
+use tallyfold_codec::{Reader, Writer, digest};
+
+/// Columns that favour each coding in turn.
+fn ints() -> impl Strategy<Value = Vec<i64>> {
+    let length = || prop_oneof![0..30usize, 0..400usize];
+    let within = move |bits: u32| {
+        length().prop_flat_map(move |n| vec(any::<i64>().prop_map(move |v| v >> (64 - bits)), n))
+    };
+    let noise = (1..=64u32).prop_flat_map(within);
+    (noise, 0..6, any::<i64>()).prop_map(|(noise, pattern, seed)| {
+        let mut sum = seed;
+        let values = noise.iter().enumerate().map(|(at, &value)| match pattern {
+            0 => value,
+            1 => noise[at / 9],
+            2 => value.wrapping_mul(3_600_000_000).wrapping_add(seed >> 8),
+            3 => (value & i64::MAX) >> (at % 60),
+            4 => [i64::MIN, i64::MAX, 0][at % 3],
+            _ => {
+                sum = sum.wrapping_add(value.wrapping_abs());
+                sum
+            }
+        });
+        values.collect()
+    })
+}
+
+/// One column of every table type and then several of other types, all made from `ints`.
+fn rows_from(ints: &[i64], null_each: usize) -> RecordBatch {
+    let present = |at: usize| null_each == 0 || !at.is_multiple_of(null_each);
+    let values = || ints.iter().enumerate().map(|(at, &value)| present(at).then_some(value));
+    macro_rules! column {
+        ($array:ty, $make:expr) => {
+            Arc::new(values().map(|value| value.map($make)).collect::<$array>()) as ArrayRef
+        };
+    }
+    let text = column!(StringArray, |v| format!("é{}", "ab".repeat(v as usize % 13)));
+    let list = values().map(|value| value.map(|v| vec![Some(v); v as usize % 3]));
+    let field = Arc::new(Field::new("word", DataType::Utf8, true));
+    let columns = [
+        column!(BooleanArray, |v| v % 2 == 0),
+        column!(Int32Array, |v| v as i32),
+        column!(Int64Array, |v| v),
+        column!(Decimal128Array, i128::from),
+        column!(Decimal128Array, |v| i128::from(v).wrapping_mul(i128::MAX / 77)),
+        column!(Float64Array, |v| v as f64 / 100.0),
+        column!(Float64Array, |v| f64::from_bits(v as u64)),
+        column!(Date32Array, |v| v as i32),
+        column!(TimestampMicrosecondArray, |v| v),
+        column!(StringArray, |v| format!("meter {v}")),
+        text.clone(),
+        column!(UInt8Array, |v| v as u8),
+        column!(Int16Array, |v| v as i16),
+        column!(UInt64Array, |v| v as u64),
+        column!(Float32Array, |v| v as f32),
+        cast(&text, &DataType::Utf8View).unwrap(),
+        Arc::new(NullArray::new(ints.len())),
+        Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(list)),
+        Arc::new(StructArray::from(vec![(field, text)])),
+    ];
+    let named = columns.into_iter().enumerate().map(|(at, column)| (at.to_string(), column, true));
+    RecordBatch::try_from_iter_with_nullable(named).unwrap()
+}
+
+fn written(write: impl FnOnce(&mut Writer)) -> Vec<u8> {
+    let mut writer = Writer::new();
+    write(&mut writer);
+    writer.into_bytes()
+}
+
+fn table_digest(rows: &RecordBatch) -> [u8; 16] {
+    digest(&rows.project(&Vec::from_iter(0..11)).unwrap()).0
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::with_cases(400)
+    })]
+
+    #[test]
+    fn numbers_come_back(values in ints(), small: u64, signed: i64, wide: i128) {
+        let bytes = written(|writer| {
+            writer.varint(small);
+            writer.ints(&values);
+            writer.signed(signed);
+            writer.i128(wide);
+        });
+        let mut reader = Reader::new(&bytes);
+        prop_assert_eq!(reader.varint()?, small);
+        prop_assert_eq!(reader.ints(values.len())?, values);
+        prop_assert_eq!(reader.signed()?, signed);
+        prop_assert!(reader.clone().finish().is_err());
+        prop_assert_eq!(reader.i128()?, wide);
+        reader.finish()?;
+    }
+
+    #[test]
+    fn rows_come_back_whole_or_projected(values in ints(), null_each in 0..5usize, skip: Index) {
+        let skip = skip.index(values.len() + 1);
+        let rows = rows_from(&values, null_each).slice(skip, values.len() - skip);
+        let bytes = written(|writer| writer.rows(&rows).unwrap());
+        let back = Reader::new(&bytes).rows(&rows.schema(), None)?;
+        prop_assert_eq!(&back, &rows);
+        prop_assert_eq!(table_digest(&back), table_digest(&rows));
+        for wanted in [&[10, 2, 2][..], &[]] {
+            let back = Reader::new(&bytes).rows(&rows.schema(), Some(wanted))?;
+            prop_assert_eq!(back, rows.project(wanted)?);
+        }
+    }
+
+    #[test]
+    fn damaged_bytes_never_panic(
+        values in ints(),
+        null_each in 0..4usize,
+        damage in vec(any::<(Index, u8)>(), 24),
+    ) {
+        let rows = rows_from(&values, null_each);
+        let damaged = |bytes: Vec<u8>| damage.iter().flat_map(move |(at, byte)| {
+            let mut bytes = [&bytes[..], &[0]].concat();
+            // Most of what steers a decoder lies in the first few bytes.
+            let at = at.index(if byte % 2 == 0 { bytes.len() } else { bytes.len().min(24) });
+            bytes[at] = *byte;
+            [bytes[..at].to_vec(), bytes]
+        });
+        for bytes in damaged(written(|writer| writer.rows(&rows).unwrap())) {
+            let _ = Reader::with_limit(&bytes, 1 << 20).rows(&rows.schema(), None);
+        }
+        for column in rows.columns() {
+            for bytes in damaged(written(|writer| writer.column(column).unwrap())) {
+                let back = Reader::with_limit(&bytes, 1 << 20).column(column.data_type(), column.len());
+                prop_assert!(back.is_err() || back?.len() == column.len());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_few_bytes_cannot_claim_a_huge_column() {
+    let constant = written(|writer| writer.ints(&[7, 7]));
+    assert!(Reader::new(&constant).ints(1 << 40).is_err());
+    let word = "w".repeat(1000);
+    let text = written(|writer| writer.column(&StringArray::new_repeated(word, 2000)).unwrap());
+    assert!(Reader::with_limit(&text, 1 << 20).column(&DataType::Utf8, 2000).is_err());
+    assert!(Reader::with_limit(&text, 1 << 21).column(&DataType::Utf8, 2000).is_ok());
+}
+
+#[test]
+fn the_digest_sees_values_order_and_nulls() {
+    let of = |ints: &[i64], null_each| table_digest(&rows_from(ints, null_each));
+    let mut digests = vec![of(&[0, 2], 0), of(&[2, 0], 0), of(&[0, 2], 2), of(&[0, 3], 0)];
+    for words in [["ab", "c"], ["a", "bc"]] {
+        let column = Arc::new(StringArray::from(words.to_vec())) as ArrayRef;
+        digests.push(digest(&RecordBatch::try_from_iter([("text", column)]).unwrap()).0);
+    }
+    assert_eq!(digests.iter().collect::<std::collections::BTreeSet<_>>().len(), digests.len());
+}
+
+#[test]
+fn columns_keep_to_their_byte_budgets() {
+    let size = |values: Vec<i64>| written(|writer| writer.ints(&values)).len();
+    let scrambled = |at: i64| at * at * 7919 % 1009;
+    assert_eq!(size(vec![5]), 1);
+    assert_eq!(size(vec![5; 100_000]), 2);
+    assert!(size((0..24).map(|hour| 1_798_761_600_000_000 + hour * 3_600_000_000).collect()) <= 18);
+    assert!(size((0..24).map(|at| 1_000_000 + scrambled(at)).collect()) <= 4 + 30);
+    assert!(size((0..2400).map(|at| at / 24).collect()) <= 12);
+    let volts: Vec<_> = (0..200).map(|at| (2200 + scrambled(at) % 200) as f64 / 10.0).collect();
+    assert!(written(|writer| writer.floats(&volts)).len() <= 204);
+}
