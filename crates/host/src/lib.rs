@@ -6,6 +6,7 @@
 
 mod disk;
 mod local;
+mod memory;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
+pub use memory::{DiskImage, MemoryMachine};
 
 /// A piece of work that would stall an async task.
 pub type Job = Box<dyn FnOnce() + Send>;

@@ -1,0 +1,324 @@
+//! A machine for tests and the simulation, on which every mishap can be ordered and replayed.
+//!
+//! A [`MemoryMachine`] is a handle on one *life* of a machine. A crash ends that life: its files
+//! fail from then on, so that a task which lingers cannot touch the disk of the next. The methods
+//! that order faults work through a handle on any life.
+
+mod volume;
+
+use std::{
+    io::{Error, ErrorKind, Result},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tokio::time::Instant;
+
+use crate::{Disk, File, Job, Lane, Machine};
+pub use volume::DiskImage;
+use volume::{Change, Inode, Volume};
+
+/// 2027-01-01, when every simulated machine is switched on.
+const FIRST_MICROS: i64 = 1_798_761_600_000_000;
+
+/// A simulated machine. All that it does follows from its seed.
+#[derive(Clone)]
+pub struct MemoryMachine {
+    state: Arc<Mutex<State>>,
+    life: u64,
+}
+
+struct State {
+    life: u64,
+    volume: Volume,
+    chance: SmallRng,
+    switched_on: Instant,
+    clock_offset_micros: i64,
+    capacity_bytes: Option<u64>,
+    syncs_fail: bool,
+    steps_left: Option<u64>,
+}
+
+impl MemoryMachine {
+    /// A machine with an empty disk.
+    pub fn new(seed: u64) -> Self {
+        let state = State {
+            life: 0,
+            volume: Volume::default(),
+            chance: SmallRng::seed_from_u64(seed),
+            switched_on: Instant::now(),
+            clock_offset_micros: 0,
+            capacity_bytes: None,
+            syncs_fail: false,
+            steps_left: None,
+        };
+        Self { state: Arc::new(Mutex::new(state)), life: 0 }
+    }
+
+    /// Kills the process and returns the next life, which sees all that this one wrote. What was
+    /// not synced is still not safe from a power loss.
+    pub fn restart(&self) -> Self {
+        let mut state = self.state.lock();
+        state.life += 1;
+        state.steps_left = None;
+        Self { state: self.state.clone(), life: state.life }
+    }
+
+    /// Cuts the power and returns the next life. Each write and name that was not synced is kept,
+    /// lost or torn.
+    pub fn power_loss(&self) -> Self {
+        let next = self.restart();
+        let state = &mut *self.state.lock();
+        state.volume = std::mem::take(&mut state.volume).after_power_loss(&mut state.chance);
+        next
+    }
+
+    /// A copy of the disk as a program would read it now.
+    pub fn image(&self) -> DiskImage {
+        self.state.lock().volume.image()
+    }
+
+    /// Kills the process and returns the next life, on another disk: old, damaged or empty.
+    pub fn restart_from(&self, image: DiskImage) -> Self {
+        self.state.lock().volume = Volume::from_image(image);
+        self.restart()
+    }
+
+    /// Lets so many more changes and syncs reach the disk, and then ends this life in the midst of
+    /// whatever it does. Follow it with [`Self::power_loss`] or [`Self::restart`].
+    pub fn halt_after(&self, steps: u64) {
+        self.state.lock().steps_left = Some(steps);
+    }
+
+    /// Whether this life has ended.
+    pub fn has_halted(&self) -> bool {
+        self.state.lock().life != self.life
+    }
+
+    /// Flips one bit, drawn from the files whose paths start with `prefix`, and says in which file.
+    pub fn flip_bit(&self, prefix: &str) -> Option<String> {
+        let state = &mut *self.state.lock();
+        let files = state.volume.names.iter().filter(|(path, _)| path.starts_with(prefix));
+        let files: Vec<_> = files.filter(|(_, file)| !file.lock().seen.is_empty()).collect();
+        let (path, file) = files.get(state.chance.random_range(0..files.len().max(1)))?;
+        let file = &mut *file.lock();
+        let at = state.chance.random_range(0..file.seen.len());
+        let bit = 1 << state.chance.random_range(0..8);
+        for byte in file.seen.get_mut(at).into_iter().chain(file.durable.get_mut(at)) {
+            *byte ^= bit;
+        }
+        Some((*path).clone())
+    }
+
+    /// The size of all files together.
+    pub fn used_bytes(&self) -> u64 {
+        self.state.lock().volume.used_bytes()
+    }
+
+    /// Sets or lifts a limit on [`Self::used_bytes`]. A write that passes it is cut short and fails.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state.lock().capacity_bytes = bytes;
+    }
+
+    /// Makes every sync fail, or work again. As on Linux, the writes that a failed sync was to save
+    /// can still be read, but no later sync saves them.
+    pub fn fail_syncs(&self, fail: bool) {
+        self.state.lock().syncs_fail = fail;
+    }
+
+    /// Moves the wall clock, either way.
+    pub fn jump_clock(&self, micros: i64) {
+        self.state.lock().clock_offset_micros += micros;
+    }
+
+    fn alive(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.state.lock();
+        (state.life == self.life).then_some(state).ok_or_else(|| Error::other("the machine is off"))
+    }
+
+    /// Comes before each change to the disk.
+    fn step(&self) -> Result<MutexGuard<'_, State>> {
+        let mut state = self.alive()?;
+        match &mut state.steps_left {
+            Some(0) => state.life += 1,
+            Some(steps) => *steps -= 1,
+            None => {}
+        }
+        drop(state);
+        self.alive()
+    }
+
+    fn handle(&self, inode: Inode) -> Arc<dyn File> {
+        Arc::new(MemoryFile { machine: self.clone(), inode })
+    }
+}
+
+impl Machine for MemoryMachine {
+    fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
+        let longest_ms = if lane == Lane::Disk { 4 } else { 1 };
+        let wait_ms = self.state.lock().chance.random_range(0..=longest_ms);
+        Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+            job();
+        })
+    }
+
+    fn wall_clock_micros(&self) -> i64 {
+        let state = self.state.lock();
+        FIRST_MICROS + state.switched_on.elapsed().as_micros() as i64 + state.clock_offset_micros
+    }
+
+    fn random(&self) -> u64 {
+        self.state.lock().chance.random()
+    }
+}
+
+impl Disk for MemoryMachine {
+    fn create(&self, path: &str) -> Result<Arc<dyn File>> {
+        Ok(self.handle(self.step()?.volume.create(path)))
+    }
+
+    fn open(&self, path: &str) -> Result<Arc<dyn File>> {
+        Ok(self.handle(self.alive()?.volume.open(path)?))
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        Ok(self.alive()?.volume.list(folder))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.step()?.volume.rename(from, to)
+    }
+
+    fn remove(&self, path: &str) -> Result<()> {
+        self.step()?.volume.remove(path)
+    }
+
+    fn sync_folder(&self, folder: &str) -> Result<()> {
+        let mut state = self.step()?;
+        if state.syncs_fail { Err(sync_failure()) } else { state.volume.sync_folder(folder) }
+    }
+}
+
+fn sync_failure() -> Error {
+    Error::other("input/output error in fsync")
+}
+
+struct MemoryFile {
+    machine: MemoryMachine,
+    inode: Inode,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> Result<u64> {
+        self.machine.alive().map(|_state| self.inode.lock().seen.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let _state = self.machine.alive()?;
+        let file = self.inode.lock();
+        let bytes = file.seen.get(offset as usize..).and_then(|rest| rest.get(..length));
+        bytes.map(Bytes::copy_from_slice).ok_or_else(|| ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let state = self.machine.step()?;
+        let free = state.capacity_bytes.map(|all| all.saturating_sub(state.volume.used_bytes()));
+        let mut file = self.inode.lock();
+        let room = free.map(|free| (file.seen.len() as u64 + free).saturating_sub(offset) as usize);
+        let fits = &bytes[..room.map_or(bytes.len(), |room| room.min(bytes.len()))];
+        if !fits.is_empty() {
+            file.change(Change::Write { offset: offset as usize, bytes: fits.to_vec() });
+        }
+        (fits.len() == bytes.len()).then_some(()).ok_or_else(|| ErrorKind::StorageFull.into())
+    }
+
+    fn truncate(&self, length: u64) -> Result<()> {
+        self.machine.step().map(|_state| self.inode.lock().change(Change::Resize(length as usize)))
+    }
+
+    fn sync(&self) -> Result<()> {
+        let state = self.machine.step()?;
+        let mut file = self.inode.lock();
+        if state.syncs_fail {
+            file.unsynced.retain(|change| matches!(change, Change::Resize(_)));
+            return Err(sync_failure());
+        }
+        file.sync();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Each thing that the file `a/b` can hold after `story` and a power loss.
+    fn outcomes(story: impl Fn(&MemoryMachine) -> Result<()>) -> BTreeSet<Option<Bytes>> {
+        let outcome = |seed| {
+            let machine = MemoryMachine::new(seed);
+            assert!(story(&machine).is_ok() || machine.has_halted());
+            machine.power_loss().read("a/b").ok()
+        };
+        (0..300).map(outcome).collect()
+    }
+
+    fn holding<const N: usize>(contents: [&'static str; N]) -> BTreeSet<Option<Bytes>> {
+        contents.map(|bytes| Some(bytes.into())).into()
+    }
+
+    #[test]
+    fn an_unsynced_write_is_kept_lost_or_torn() {
+        let found = outcomes(|machine| {
+            machine.replace("a/b", b"x")?;
+            machine.restart().open("a/b")?.write_at(1, b"yz")
+        });
+        assert_eq!(found, holding(["x", "xy", "xyz", "x\0", "x\0z", "x\0\0"]));
+    }
+
+    #[test]
+    fn an_unsynced_name_may_be_lost() {
+        assert_eq!(
+            outcomes(|machine| machine.create("a/b")?.sync()),
+            [None, Some("".into())].into()
+        );
+    }
+
+    #[test]
+    fn a_replacement_halted_at_any_step_leaves_the_old_or_the_new() {
+        let found = outcomes(|machine| {
+            machine.replace("a/b", b"old")?;
+            machine.halt_after(machine.random() % 6);
+            machine.replace("a/b", b"new")
+        });
+        assert_eq!(found, holding(["old", "new"]));
+    }
+
+    #[test]
+    fn a_later_sync_does_not_make_up_for_a_failed_one() {
+        let found = outcomes(|machine| {
+            machine.replace("a/b", b"x")?;
+            let file = machine.open("a/b")?;
+            file.write_at(1, b"y")?;
+            machine.fail_syncs(true);
+            assert!(file.sync().is_err());
+            machine.fail_syncs(false);
+            file.sync()
+        });
+        assert_eq!(found, holding(["x"]));
+    }
+
+    #[test]
+    fn a_former_life_cannot_touch_the_disk() {
+        let machine = MemoryMachine::new(0);
+        let file = machine.create("a").unwrap();
+        machine.restart();
+        assert!(file.write_at(0, b"late").is_err() && machine.remove("a").is_err());
+    }
+}
