@@ -1,0 +1,274 @@
+//! Arrow arrays of any compatible type, turned into a table's own types.
+//!
+//! Arrow's casts truncate and wrap where we must round or refuse. So only the conversions that are
+//! plainly exact are done on whole arrays; for the rest each value is spelled out and parsed as CSV
+//! would be, which makes the formats agree by construction.
+
+use std::{fmt::Display, sync::Arc};
+
+use arrow::{
+    array::{
+        Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch, new_empty_array, new_null_array,
+    },
+    compute::{cast, concat},
+    datatypes::{
+        ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
+        Decimal256Type, Float32Type, Float64Type, Int32Type, Int64Type, Schema, TimeUnit,
+        TimestampMicrosecondType, UInt64Type,
+    },
+    util::display::array_value_to_string,
+};
+use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan};
+
+use super::{
+    Budget, Matcher, bad,
+    builder::{ColumnBuilder, misfit, null_refused},
+    place_of, text,
+};
+
+/// Gathers the record batches of one body.
+pub(super) struct Gatherer<'a> {
+    table: &'a TableSpec,
+    /// The table's position for each of the body's columns.
+    present: Vec<usize>,
+    /// The converted arrays of each of the table's columns.
+    pieces: Vec<Vec<ArrayRef>>,
+    rows: usize,
+    budget: Budget,
+}
+
+impl<'a> Gatherer<'a> {
+    /// What an array costs to keep, however few rows it has.
+    const PIECE_BYTES: usize = 256;
+
+    pub fn new(table: &'a TableSpec, schema: &Schema, budget: Budget) -> Result<Self> {
+        let (mut matcher, mut present) = (Matcher::new(table), Vec::new());
+        for field in schema.fields() {
+            let at = matcher.position(field.name())?;
+            let (from, column) = (field.data_type(), &table.columns[at]);
+            if !converts(from, column.column_type) {
+                let what = format!("values of type {from} do not fit {}", column.column_type);
+                return Err(bad(what).at(place_of(column)));
+            }
+            present.push(at);
+        }
+        matcher.finish()?;
+        Ok(Self { table, present, pieces: vec![Vec::new(); table.columns.len()], rows: 0, budget })
+    }
+
+    /// Where a failure to read the next record batch lies.
+    pub fn unreadable(&self, error: impl Display) -> Error {
+        bad(error).at(format_args!("row {} or a later one", self.rows + 1))
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.budget.spend_rows(self.table, batch.num_rows())?;
+        for (array, &at) in batch.columns().iter().zip(&self.present) {
+            self.budget.spend(Self::PIECE_BYTES)?;
+            let column = &self.table.columns[at];
+            let conversion = Conversion { column, rows_before: self.rows };
+            self.pieces[at].push(conversion.run(array, &mut self.budget)?);
+        }
+        self.rows += batch.num_rows();
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Vec<ArrayRef>> {
+        let join = |(column, pieces): (&Column, Vec<ArrayRef>)| match &pieces[..] {
+            [] if self.rows == 0 => Ok(new_empty_array(&column.column_type.arrow())),
+            [] => Ok(new_null_array(&column.column_type.arrow(), self.rows)),
+            _ => concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(bad),
+        };
+        self.table.columns.iter().zip(self.pieces).map(join).collect()
+    }
+}
+
+fn converts(from: &DataType, to: ColumnType) -> bool {
+    use ColumnType::{BigInt, Boolean, Date, Decimal, Double, Int, Timestamp};
+    match from {
+        DataType::Dictionary(_, values) => converts(values, to),
+        DataType::Null => true,
+        DataType::Boolean => to == Boolean,
+        DataType::Date32 | DataType::Date64 | DataType::Timestamp(..) => {
+            matches!(to, Date | Timestamp)
+        }
+        _ if from.is_numeric() => matches!(to, Int | BigInt | Decimal { .. } | Double),
+        _ => is_spelled(from),
+    }
+}
+
+fn is_spelled(data_type: &DataType) -> bool {
+    use DataType::{Binary, BinaryView, LargeBinary};
+    data_type.is_string() || matches!(data_type, Binary | LargeBinary | BinaryView)
+}
+
+/// The conversion of one array, whose type [`converts`] to the column's.
+struct Conversion<'a> {
+    column: &'a Column,
+    rows_before: usize,
+}
+
+impl Conversion<'_> {
+    fn run(&self, array: &ArrayRef, budget: &mut Budget) -> Result<ArrayRef> {
+        let converted = self.convert(array, budget)?;
+        let nulls = converted.nulls().filter(|_| !self.column.nullable);
+        match nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
+            Some(row) => Err(self.in_row(row, null_refused(self.column))),
+            None => Ok(converted),
+        }
+    }
+
+    fn convert(&self, array: &ArrayRef, budget: &mut Budget) -> Result<ArrayRef> {
+        use ColumnType::{BigInt, Date, Decimal, Double, Int};
+        let (from, to) = (array.data_type(), self.column.column_type);
+        let cast = |array: &ArrayRef, to: &DataType| cast(array, to).map_err(bad);
+        match (from, to) {
+            (DataType::Null, _) => Ok(new_null_array(&to.arrow(), array.len())),
+            (DataType::Boolean, _) => Ok(array.clone()),
+            // Views repeat a dictionary's long strings without copying them before they are paid for.
+            (DataType::Dictionary(..), _) => {
+                let dictionary = array.as_any_dictionary();
+                let mut values = dictionary.values().clone();
+                if is_spelled(values.data_type()) {
+                    values = self.views(&values)?;
+                }
+                let rows = arrow::compute::take(&values, dictionary.keys(), None).map_err(bad)?;
+                self.convert(&rows, budget)
+            }
+            (DataType::Utf8, ColumnType::Text) => {
+                budget.spend(array.as_string::<i32>().values().len())?;
+                Ok(array.clone())
+            }
+            _ if is_spelled(from) => self.parse(self.views(array)?.as_binary_view().iter(), budget),
+            (DataType::Date32 | DataType::Date64 | DataType::Timestamp(..), _) => {
+                let tick_nanos = i128::from(tick_nanos(from));
+                let micros = |ticks: i64| text::micros_of(i128::from(ticks) * tick_nanos);
+                let ticks = cast(array, &DataType::Int64)?;
+                if to == Date {
+                    self.map::<Int64Type, Date32Type>(&ticks, |it| text::day_of(micros(it)?))
+                } else {
+                    self.map::<Int64Type, TimestampMicrosecondType>(&ticks, micros)
+                }
+            }
+            (DataType::UInt64, _) => self.spell::<UInt64Type>(array, budget, |it| it.to_string()),
+            _ if from.is_integer() => {
+                let wide = cast(array, &DataType::Int64)?;
+                match to {
+                    BigInt => Ok(wide),
+                    Int => self.map::<Int64Type, Int32Type>(&wide, |it| it.try_into().ok()),
+                    _ => self.spell::<Int64Type>(&wide, budget, |it| it.to_string()),
+                }
+            }
+            (&DataType::Decimal128(_, theirs), Decimal { precision, scale })
+                if theirs == scale as i8 =>
+            {
+                let fitting = |units| text::fits_precision(units, precision).then_some(units);
+                self.map::<Decimal128Type, Decimal128Type>(array, fitting)
+            }
+            (&DataType::Decimal32(_, scale), _) => {
+                self.scale::<Decimal32Type>(array, scale, budget)
+            }
+            (&DataType::Decimal64(_, scale), _) => {
+                self.scale::<Decimal64Type>(array, scale, budget)
+            }
+            (&DataType::Decimal128(_, scale), _) => {
+                self.scale::<Decimal128Type>(array, scale, budget)
+            }
+            (&DataType::Decimal256(_, scale), _) => {
+                self.scale::<Decimal256Type>(array, scale, budget)
+            }
+            // A float meant as a decimal is the shortest spelling that reads back as it: 0.1.
+            (DataType::Float32, Decimal { .. }) => {
+                self.spell::<Float32Type>(array, budget, |it| format!("{it:e}"))
+            }
+            _ => {
+                let wide = cast(array, &DataType::Float64)?;
+                if to == Double {
+                    return self
+                        .map::<Float64Type, Float64Type>(&wide, |it| Some(text::canonical(it)));
+                }
+                let whole = |it: f64| matches!(to, Int | BigInt) && it.fract() == 0.0;
+                let spelling = |it| if whole(it) { format!("{it:.0}") } else { format!("{it:?}") };
+                self.spell::<Float64Type>(&wide, budget, spelling)
+            }
+        }
+    }
+
+    /// Any kind of text or bytes as one kind, without copying long values.
+    fn views(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let views = if array.data_type().is_string() {
+            cast(array, &DataType::Utf8View).and_then(|it| cast(&it, &DataType::BinaryView))
+        } else {
+            cast(array, &DataType::BinaryView)
+        };
+        views.map_err(|error| bad(error).at(place_of(self.column)))
+    }
+
+    fn map<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(
+        &self,
+        array: &ArrayRef,
+        convert: impl Fn(From::Native) -> Option<To::Native>,
+    ) -> Result<ArrayRef> {
+        let values = array.as_primitive::<From>();
+        let converted: PrimitiveArray<To> =
+            values.try_unary(|it| convert(it).ok_or(())).map_err(|()| {
+                let refused = |value: Option<_>| value.is_some_and(|it| convert(it).is_none());
+                let row = values.iter().position(refused).unwrap_or_default();
+                let value = array_value_to_string(array, row).unwrap_or_default();
+                self.in_row(row, misfit(self.column, &value))
+            })?;
+        Ok(Arc::new(converted.with_data_type(self.column.column_type.arrow())))
+    }
+
+    fn scale<T: ArrowPrimitiveType<Native: Display>>(
+        &self,
+        array: &ArrayRef,
+        scale: i8,
+        budget: &mut Budget,
+    ) -> Result<ArrayRef> {
+        self.spell::<T>(array, budget, |units| format!("{units}e{}", -i32::from(scale)))
+    }
+
+    fn spell<T: ArrowPrimitiveType>(
+        &self,
+        array: &ArrayRef,
+        budget: &mut Budget,
+        spelling: impl Fn(T::Native) -> String,
+    ) -> Result<ArrayRef> {
+        self.parse(array.as_primitive::<T>().iter().map(|value| value.map(&spelling)), budget)
+    }
+
+    fn parse(
+        &self,
+        values: impl Iterator<Item = Option<impl AsRef<[u8]>>>,
+        budget: &mut Budget,
+    ) -> Result<ArrayRef> {
+        let mut builder = ColumnBuilder::new(self.column);
+        for (row, value) in values.enumerate() {
+            let pushed = match value {
+                Some(value) => builder.push_bytes(value.as_ref(), budget),
+                None => builder.push_null(),
+            };
+            pushed.map_err(|error| self.in_row(row, error))?;
+        }
+        let mut array = builder.finish();
+        // A builder starts with room for many rows, and a body may have many tiny batches.
+        array.shrink_to_fit();
+        Ok(array)
+    }
+
+    fn in_row(&self, row: usize, error: Error) -> Error {
+        error.at(format_args!("row {}", self.rows_before + row + 1))
+    }
+}
+
+/// Arrow counts from 1970 in UTC whatever time zone a type names, so only the unit matters.
+fn tick_nanos(time: &DataType) -> i64 {
+    match time {
+        DataType::Date32 => TimeSpan::MICROS_PER_DAY * 1000,
+        DataType::Timestamp(TimeUnit::Second, _) => 1_000_000_000,
+        DataType::Timestamp(TimeUnit::Microsecond, _) => 1000,
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => 1,
+        _ => 1_000_000,
+    }
+}

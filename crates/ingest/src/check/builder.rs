@@ -1,0 +1,118 @@
+//! One column, built from values that arrive as text.
+
+use arrow::array::{
+    ArrayBuilder, ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder,
+    Int32Builder, Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
+};
+use tallyfold_model::{Column, ColumnType, Error, Result};
+
+use super::{Budget, bad, place_of, text};
+
+/// Parses values as its column's type. Its errors name the column.
+pub(super) struct ColumnBuilder<'a> {
+    column: &'a Column,
+    values: Values,
+}
+
+enum Values {
+    Boolean(BooleanBuilder),
+    Int(Int32Builder),
+    BigInt(Int64Builder),
+    Decimal { units: Decimal128Builder, precision: u8, scale: u8 },
+    Double(Float64Builder),
+    Text(StringBuilder),
+    Date(Date32Builder),
+    Timestamp(TimestampMicrosecondBuilder),
+}
+
+impl<'a> ColumnBuilder<'a> {
+    pub fn new(column: &'a Column) -> Self {
+        let values = match column.column_type {
+            ColumnType::Boolean => Values::Boolean(BooleanBuilder::new()),
+            ColumnType::Int => Values::Int(Int32Builder::new()),
+            ColumnType::BigInt => Values::BigInt(Int64Builder::new()),
+            ColumnType::Decimal { precision, scale } => {
+                let units = Decimal128Builder::new().with_data_type(column.column_type.arrow());
+                Values::Decimal { units, precision, scale }
+            }
+            ColumnType::Double => Values::Double(Float64Builder::new()),
+            ColumnType::Text => Values::Text(StringBuilder::new()),
+            ColumnType::Date => Values::Date(Date32Builder::new()),
+            ColumnType::Timestamp => Values::Timestamp(TimestampMicrosecondBuilder::new()),
+        };
+        Self { column, values }
+    }
+
+    pub fn push_null(&mut self) -> Result<()> {
+        if !self.column.nullable {
+            return Err(null_refused(self.column));
+        }
+        match &mut self.values {
+            Values::Boolean(values) => values.append_null(),
+            Values::Int(values) => values.append_null(),
+            Values::BigInt(values) => values.append_null(),
+            Values::Decimal { units, .. } => units.append_null(),
+            Values::Double(values) => values.append_null(),
+            Values::Text(values) => values.append_null(),
+            Values::Date(values) => values.append_null(),
+            Values::Timestamp(values) => values.append_null(),
+        }
+        Ok(())
+    }
+
+    pub fn push_bytes(&mut self, value: &[u8], budget: &mut Budget) -> Result<()> {
+        match str::from_utf8(value) {
+            Ok(value) => self.push(value, budget),
+            Err(_) => Err(bad("the value is not UTF-8").at(place_of(self.column))),
+        }
+    }
+
+    pub fn push(&mut self, value: &str, budget: &mut Budget) -> Result<()> {
+        let word = value.trim_ascii();
+        let pushed = match &mut self.values {
+            Values::Boolean(values) => text::boolean(word).map(|it| values.append_value(it)),
+            Values::Int(values) => {
+                let narrow = text::integer(word).and_then(|wide| wide.try_into().ok());
+                narrow.map(|it| values.append_value(it))
+            }
+            Values::BigInt(values) => text::integer(word).map(|it| values.append_value(it)),
+            Values::Decimal { units, precision, scale } => {
+                text::decimal(word, *precision, *scale).map(|it| units.append_value(it))
+            }
+            Values::Double(values) => text::double(word).map(|it| values.append_value(it)),
+            Values::Text(values) => {
+                budget.spend(value.len())?;
+                values.append_value(value);
+                Some(())
+            }
+            Values::Date(values) => {
+                text::timestamp(word).and_then(text::day_of).map(|it| values.append_value(it))
+            }
+            Values::Timestamp(values) => text::timestamp(word).map(|it| values.append_value(it)),
+        };
+        pushed.ok_or_else(|| misfit(self.column, value))
+    }
+
+    pub fn finish(mut self) -> ArrayRef {
+        let values: &mut dyn ArrayBuilder = match &mut self.values {
+            Values::Boolean(values) => values,
+            Values::Int(values) => values,
+            Values::BigInt(values) => values,
+            Values::Decimal { units, .. } => units,
+            Values::Double(values) => values,
+            Values::Text(values) => values,
+            Values::Date(values) => values,
+            Values::Timestamp(values) => values,
+        };
+        values.finish()
+    }
+}
+
+pub(super) fn misfit(column: &Column, value: &str) -> Error {
+    let value = text::quoted(value);
+    bad(format_args!("{value} does not fit the type {}", column.column_type)).at(place_of(column))
+}
+
+pub(super) fn null_refused(column: &Column) -> Error {
+    bad("the value is NULL, and the column is NOT NULL").at(place_of(column))
+}

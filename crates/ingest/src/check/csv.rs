@@ -1,0 +1,133 @@
+//! CSV as in RFC 4180, with a header row.
+//!
+//! The fields are split here because the CSV libraries do not say whether a field was quoted, and
+//! that is all that tells NULL from empty text.
+
+use std::borrow::Cow;
+
+use arrow::array::ArrayRef;
+use memchr::{memchr, memchr_iter};
+use tallyfold_model::{Result, TableSpec};
+
+use super::{Budget, Matcher, bad, builder::ColumnBuilder, place_of, without_byte_order_mark};
+
+pub(super) fn read(table: &TableSpec, body: &[u8], mut budget: Budget) -> Result<Vec<ArrayRef>> {
+    let mut builders: Vec<_> = table.columns.iter().map(ColumnBuilder::new).collect();
+    let mut fields = Fields { rest: without_byte_order_mark(body) };
+    if !fields.rest.is_empty() {
+        let header = Header::read(table, &mut fields).map_err(|e| e.at("the header (line 1)"))?;
+        let mut row = 0;
+        while !fields.rest.is_empty() {
+            // Under a header of one column, a blank line is a NULL.
+            if header.present.len() > 1 && fields.take_line_end() {
+                continue;
+            }
+            row += 1;
+            let before = &body[..body.len() - fields.rest.len()];
+            budget.spend_rows(table, 1)?;
+            header.read_row(&mut fields, &mut builders, &mut budget).map_err(|error| {
+                let line = 1 + memchr_iter(b'\n', before).count();
+                error.at(format_args!("row {row} (line {line})"))
+            })?;
+        }
+    }
+    Ok(builders.into_iter().map(ColumnBuilder::finish).collect())
+}
+
+struct Header<'a> {
+    table: &'a TableSpec,
+    /// The table's position for each field of a row.
+    present: Vec<usize>,
+    absent: Vec<usize>,
+}
+
+impl<'a> Header<'a> {
+    fn read(table: &'a TableSpec, fields: &mut Fields) -> Result<Self> {
+        let (mut matcher, mut present) = (Matcher::new(table), Vec::new());
+        loop {
+            let field = fields.next()?;
+            let name = field.value.unwrap_or_default();
+            present.push(matcher.position(String::from_utf8_lossy(&name).as_ref())?);
+            if field.ends_row {
+                return Ok(Self { table, present, absent: matcher.finish()? });
+            }
+        }
+    }
+
+    fn read_row(
+        &self,
+        fields: &mut Fields,
+        builders: &mut [ColumnBuilder],
+        budget: &mut Budget,
+    ) -> Result<()> {
+        let mut ended = false;
+        for &at in &self.present {
+            let place = || place_of(&self.table.columns[at]);
+            if ended {
+                return Err(bad("the row ends before it").at(place()));
+            }
+            let field = fields.next().map_err(|error| error.at(place()))?;
+            match field.value {
+                Some(value) => builders[at].push_bytes(&value, budget)?,
+                None => builders[at].push_null()?,
+            }
+            ended = field.ends_row;
+        }
+        if !ended {
+            let width = self.present.len();
+            return Err(bad(format_args!("it has more fields than the header's {width}")));
+        }
+        self.absent.iter().try_for_each(|&at| builders[at].push_null())
+    }
+}
+
+struct Fields<'a> {
+    rest: &'a [u8],
+}
+
+struct Field<'a> {
+    value: Option<Cow<'a, [u8]>>,
+    ends_row: bool,
+}
+
+impl<'a> Fields<'a> {
+    fn next(&mut self) -> Result<Field<'a>> {
+        let value = if self.take(b"\"") {
+            Some(self.rest_of_quoted()?)
+        } else {
+            let end = self.rest.iter().position(|byte| matches!(byte, b',' | b'\n' | b'\r'));
+            let value;
+            (value, self.rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+            (!value.is_empty()).then_some(value.into())
+        };
+        let ends_row = !self.take(b",");
+        if ends_row && !self.rest.is_empty() && !self.take_line_end() {
+            return Err(bad("a comma or the line's end must follow the field"));
+        }
+        Ok(Field { value, ends_row })
+    }
+
+    fn rest_of_quoted(&mut self) -> Result<Cow<'a, [u8]>> {
+        let mut value = Cow::Borrowed(self.until_quote()?);
+        while self.take(b"\"") {
+            value.to_mut().push(b'"');
+            value.to_mut().extend_from_slice(self.until_quote()?);
+        }
+        Ok(value)
+    }
+
+    fn until_quote(&mut self) -> Result<&'a [u8]> {
+        let end = memchr(b'"', self.rest).ok_or_else(|| bad("the body ends inside quotes"))?;
+        let text = &self.rest[..end];
+        self.rest = &self.rest[end + 1..];
+        Ok(text)
+    }
+
+    fn take_line_end(&mut self) -> bool {
+        self.take(b"\n") || self.take(b"\r\n")
+    }
+
+    fn take<const N: usize>(&mut self, prefix: &[u8; N]) -> bool {
+        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+    }
+}

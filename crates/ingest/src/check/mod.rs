@@ -1,0 +1,165 @@
+//! From a client's bytes to a table's rows.
+//!
+//! Four formats lead to one [`RecordBatch`] with exactly the table's schema, and equal values come
+//! out equal whichever format carried them. The rules are the same for all four:
+//!
+//! - Columns are matched by name, in any order. One that is left out is NULL, as in PostgreSQL's
+//!   `COPY`, and so an error if it is `NOT NULL`. An unknown or doubled name is an error.
+//! - A value that does not fit its column is an error that names the row and the column. Values are
+//!   rounded only where the type says so: to a decimal's scale, to a microsecond, to a double.
+//! - What a body unpacks to is bounded, and paid for before it is unpacked.
+
+mod arrays;
+mod builder;
+mod csv;
+mod ipc;
+mod ndjson;
+mod parquet;
+mod parquet_claims;
+mod text;
+mod thrift;
+
+use std::{
+    fmt::Display,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use bytes::Bytes;
+use tallyfold_model::{Code, Column, Error, Result, TableSpec};
+
+/// How a batch's rows are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// With a header row. An empty field is NULL unless it is quoted.
+    Csv,
+    /// One JSON object a line.
+    Ndjson,
+    /// An Arrow IPC stream, with its end marker.
+    Arrow,
+    /// A Parquet file.
+    Parquet,
+}
+
+impl Format {
+    /// The format that a `Content-Type` header names.
+    pub fn of_content_type(header: &str) -> Result<Self> {
+        const NAMES: [(&str, Format); 4] = [
+            ("text/csv", Format::Csv),
+            ("application/x-ndjson", Format::Ndjson),
+            ("application/vnd.apache.arrow.stream", Format::Arrow),
+            ("application/vnd.apache.parquet", Format::Parquet),
+        ];
+        let media_type = header.split(';').next().unwrap_or_default().trim();
+        let known = NAMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(media_type));
+        known.map(|&(_, format)| format).ok_or_else(|| {
+            let names = NAMES.map(|(name, _)| name).join(", ");
+            let message = format!("the content type must be one of {names}, not {header:?}");
+            Error::new(Code::BadRequest, message)
+        })
+    }
+}
+
+/// Reads `body` as rows of `table`. Fails with [`Code::BadRow`], or with [`Code::TooLarge`] if the
+/// rows, or the body once decompressed, would take more than `limit_bytes` of memory.
+pub fn check(
+    table: &TableSpec,
+    format: Format,
+    body: &Bytes,
+    limit_bytes: usize,
+) -> Result<RecordBatch> {
+    let budget = Budget::new(limit_bytes);
+    let read = || match format {
+        Format::Csv => csv::read(table, body, budget),
+        Format::Ndjson => ndjson::read(table, body, budget),
+        Format::Arrow => ipc::read(table, body, budget),
+        Format::Parquet => parquet::read(table, body, budget),
+    };
+    // The Arrow and Parquet libraries answer some malformed input with a panic.
+    let columns: Vec<ArrayRef> = catch_unwind(AssertUnwindSafe(read))
+        .unwrap_or_else(|_| Err(bad(format_args!("the body is not well-formed {format:?}"))))?;
+    RecordBatch::try_new(table.arrow_schema(), columns).map_err(bad)
+}
+
+/// The memory that a body may still unpack to.
+#[derive(Clone)]
+struct Budget {
+    limit_bytes: usize,
+    spent_bytes: usize,
+}
+
+impl Budget {
+    fn new(limit_bytes: usize) -> Self {
+        // Text is addressed by 32-bit offsets.
+        Self { limit_bytes: limit_bytes.min(i32::MAX as usize), spent_bytes: 0 }
+    }
+
+    fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.spent_bytes = self.spent_bytes.saturating_add(bytes);
+        if self.spent_bytes <= self.limit_bytes {
+            return Ok(());
+        }
+        let message = format!("the batch unpacks to over {} bytes; split it", self.limit_bytes);
+        Err(Error::new(Code::TooLarge, message))
+    }
+
+    /// Pays for rows, apart from their text.
+    fn spend_rows(&mut self, table: &TableSpec, rows: usize) -> Result<()> {
+        let width = |column: &Column| column.column_type.arrow().primitive_width().unwrap_or(4);
+        self.spend(rows.saturating_mul(table.columns.iter().map(width).sum()))
+    }
+}
+
+/// Matches the names in a body's header, or in one JSON object, to a table's columns.
+struct Matcher<'a> {
+    table: &'a TableSpec,
+    named: Vec<bool>,
+    /// Names mostly come in the table's order, so the search starts after the last match.
+    next: usize,
+}
+
+impl<'a> Matcher<'a> {
+    fn new(table: &'a TableSpec) -> Self {
+        Self { table, named: vec![false; table.columns.len()], next: 0 }
+    }
+
+    /// The position in the table of the column with this name.
+    fn position(&mut self, name: &str) -> Result<usize> {
+        let columns = &self.table.columns;
+        let mut order = (self.next..columns.len()).chain(0..self.next);
+        let exact = order.find(|&at| columns[at].name == name);
+        // SQL folds unquoted names to lower case, so `Kwh` in a header means the column `kwh`.
+        let folded = || columns.iter().position(|column| column.name == name.to_lowercase());
+        let Some(at) = exact.or_else(folded) else {
+            let (table, name) = (&self.table.name, text::quoted(name));
+            return Err(bad(format_args!("table {table:?} has no column {name}")));
+        };
+        if std::mem::replace(&mut self.named[at], true) {
+            return Err(bad(format_args!("column {name:?} is given twice")));
+        }
+        self.next = at + 1;
+        Ok(at)
+    }
+
+    /// Ends a list of names, and returns the positions of the columns that it left out.
+    fn finish(&mut self) -> Result<Vec<usize>> {
+        let absent: Vec<_> = (0..self.named.len()).filter(|&at| !self.named[at]).collect();
+        self.named.fill(false);
+        match absent.iter().map(|&at| &self.table.columns[at]).find(|column| !column.nullable) {
+            Some(column) => Err(bad("it is missing, and is NOT NULL").at(place_of(column))),
+            None => Ok(absent),
+        }
+    }
+}
+
+fn bad(what: impl Display) -> Error {
+    Error::new(Code::BadRow, what.to_string())
+}
+
+fn place_of(column: &Column) -> String {
+    format!("column {:?}", column.name)
+}
+
+fn without_byte_order_mark(body: &[u8]) -> &[u8] {
+    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)
+}

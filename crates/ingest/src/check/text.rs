@@ -1,0 +1,107 @@
+//! Values from their spellings, which are PostgreSQL's. `None` means that the text is no such value.
+
+use std::ops::RangeInclusive;
+
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use chrono::Utc;
+use tallyfold_model::TimeSpan;
+
+/// The years 1 to 9999, which are those that an answer can spell in RFC 3339.
+const TIMES_MICROS: RangeInclusive<i64> = -62_135_596_800_000_000..=253_402_300_799_999_999;
+
+pub fn boolean(text: &str) -> Option<bool> {
+    let among = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+    let yes = among(["true", "t", "yes", "y", "on", "1"]);
+    (yes || among(["false", "f", "no", "n", "off", "0"])).then_some(yes)
+}
+
+/// Also takes `12.0` and `1e3`, as data frames write integers that stand next to NULLs.
+pub fn integer(text: &str) -> Option<i64> {
+    text.parse().ok().or_else(|| {
+        let number = Scaled::parse(text, 0).filter(|number| !number.rounded)?;
+        number.units.try_into().ok()
+    })
+}
+
+pub fn decimal(text: &str, precision: u8, scale: u8) -> Option<i128> {
+    Some(Scaled::parse(text, scale)?.units).filter(|&units| fits_precision(units, precision))
+}
+
+pub fn fits_precision(units: i128, precision: u8) -> bool {
+    units.unsigned_abs() < 10u128.pow(precision.into())
+}
+
+/// A number too large or too small for a double is refused, not turned into infinity or zero.
+pub fn double(text: &str) -> Option<f64> {
+    let value: f64 = text.parse().ok()?;
+    let digits = || text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
+    let lost = (value.is_infinite() || value == 0.0) && digits().any(|b| matches!(b, b'1'..=b'9'));
+    (!lost).then(|| canonical(value))
+}
+
+pub fn canonical(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
+}
+
+/// A time with no offset is in UTC.
+pub fn timestamp(text: &str) -> Option<i64> {
+    let time = string_to_datetime(&Utc, text).ok()?;
+    let nanos = i128::from(time.timestamp()) * 1_000_000_000;
+    micros_of(nanos + i128::from(time.timestamp_subsec_nanos()))
+}
+
+pub fn micros_of(nanos: i128) -> Option<i64> {
+    let micros = (nanos + 500).div_euclid(1000).try_into().ok()?;
+    TIMES_MICROS.contains(&micros).then_some(micros)
+}
+
+/// Only a midnight is a date: any other time would lose its hours.
+pub fn day_of(micros: i64) -> Option<i32> {
+    (micros % TimeSpan::MICROS_PER_DAY == 0).then_some((micros / TimeSpan::MICROS_PER_DAY) as i32)
+}
+
+/// A client's text as it appears in an error: quoted, and cut short.
+pub fn quoted(text: &str) -> String {
+    match text.char_indices().nth(60) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+/// A decimal number, in units of 10^-scale.
+struct Scaled {
+    units: i128,
+    /// Whether digits other than zero were dropped. Halves round away from zero.
+    rounded: bool,
+}
+
+impl Scaled {
+    fn parse(text: &str, scale: u8) -> Option<Self> {
+        let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+        let (mantissa, exponent) = match unsigned.bytes().position(|b| matches!(b, b'e' | b'E')) {
+            Some(at) => (&unsigned[..at], unsigned[at + 1..].parse::<i32>().ok()?),
+            None => (unsigned, 0),
+        };
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        if whole.is_empty() && fraction.is_empty() {
+            return None;
+        }
+        // How many of the digits still to come stand before the point, once it has been moved.
+        let mut to_keep = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
+        let (mut units, mut rounded) = (0i128, false);
+        for byte in whole.bytes().chain(fraction.bytes()) {
+            let digit = i128::from(char::from(byte).to_digit(10)?);
+            if to_keep > 0 {
+                units = units.checked_mul(10)?.checked_add(digit)?;
+            } else {
+                units = units.checked_add((to_keep == 0 && digit >= 5).into())?;
+                rounded |= digit != 0;
+            }
+            to_keep -= 1;
+        }
+        if to_keep > 0 && units != 0 {
+            units = units.checked_mul(10i128.checked_pow(to_keep.try_into().ok()?)?)?;
+        }
+        Some(Self { units: if text.starts_with('-') { -units } else { units }, rounded })
+    }
+}

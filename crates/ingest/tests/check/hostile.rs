@@ -1,0 +1,68 @@
+//! Bodies made to hurt. An allocation that fails would end the whole test process.
+
+use arrow::{
+    array::{DictionaryArray, Int8Array, Int64Array, NullArray, StringArray},
+    datatypes::Int8Type,
+};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use super::*;
+
+#[test]
+fn a_binary_body_cut_off_anywhere_is_refused() {
+    for (format, body) in sample_bodies() {
+        if matches!(format, Format::Arrow | Format::Parquet) {
+            for length in 0..body.len() {
+                assert!(
+                    read(&every_type(), format, &body[..length]).is_err(),
+                    "{format:?} {length}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_small_body_cannot_unpack_to_a_large_one() {
+    let long = "x".repeat(100_000);
+    let keys = Int8Array::from(vec![0; 100_000]);
+    let repeated =
+        DictionaryArray::<Int8Type>::new(keys, Arc::new(StringArray::from(vec![&*long])));
+    let texts = batch_of("v", StringArray::from(vec![&*long; 100]));
+    let zeros = [batch_of("n", Int64Array::from(vec![0; 1 << 20]))];
+    let zstd = Compression::ZSTD(Default::default());
+    let bombs = [
+        (Format::Arrow, arrow_stream(&[batch_of("v", repeated)], None)),
+        (Format::Arrow, arrow_stream(&zeros, Some(CompressionType::ZSTD))),
+        (Format::Arrow, arrow_stream(&[batch_of("v", NullArray::new(1 << 22))], None)),
+        (Format::Parquet, parquet_file(&texts, zstd, false)),
+        (Format::Parquet, parquet_file(&texts, zstd, true)),
+        (Format::Parquet, parquet_file(&zeros[0], zstd, false)),
+        (Format::Ndjson, "{}\n".repeat(400_000).into()),
+    ];
+    let table = table(&[("v", ColumnType::Text), ("n", ColumnType::BigInt)]);
+    for (at, (format, body)) in bombs.into_iter().enumerate() {
+        assert!(body.len() < LIMIT_BYTES / 3);
+        assert_eq!(read(&table, format, body).err().map(|e| e.code), Some(Code::TooLarge), "{at}");
+    }
+}
+
+#[test]
+fn mutated_bodies_give_rows_or_a_refusal() {
+    let huge_counts: [&[u8]; 3] =
+        [b"\xfe\xff\xff\xff\x07", b"\xfc\xff\xff\xff\xff\x07", b"\xff\xff\xff\xff\xff\x7f\0\0"];
+    let (mut random, table) = (SmallRng::seed_from_u64(1), every_type());
+    for (format, body) in sample_bodies() {
+        for _ in 0..1500 {
+            let mut body = body.clone();
+            let at = random.random_range(0..body.len());
+            match huge_counts.get(random.random_range(0..6)) {
+                Some(count) => body[at..].iter_mut().zip(*count).for_each(|(old, new)| *old = *new),
+                None => body[at] = random.random(),
+            }
+            if let Err(error) = read(&table, format, body) {
+                assert!(matches!(error.code, Code::BadRow | Code::TooLarge), "{error}");
+            }
+        }
+    }
+}
