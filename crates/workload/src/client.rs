@@ -15,12 +15,15 @@ use crate::metrics::Metrics;
 /// Longer than the server's own default, so that its reason for giving up is heard.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
+/// Added to a question's own timeout, for the same reason.
+const GRACE: Duration = Duration::from_secs(1);
+
 /// The way to one node. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
     url: String,
-    timeout: Duration,
+    timeout: Option<Duration>,
 }
 
 impl Client {
@@ -32,13 +35,13 @@ impl Client {
         Self {
             http: http.expect("a client without TLS has nothing that can fail"),
             url: format!("{scheme}{}", address.trim_end_matches('/')),
-            timeout: DEFAULT_TIMEOUT,
+            timeout: None,
         }
     }
 
     /// The same client, giving up on each request after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout: Some(timeout), ..self.clone() }
     }
 
     /// Where requests go.
@@ -67,7 +70,9 @@ impl Client {
 
     /// Asks, and leaves the JSON of the [`Answer`] to be parsed when no clock is running.
     pub async fn ask_unparsed(&self, question: &Question) -> Result<Bytes, Failure> {
-        self.send(self.http.post(format!("{}/v1/query", self.url)).json(question)).await
+        let request = self.http.post(format!("{}/v1/query", self.url)).json(question);
+        let allowed = question.timeout_ms.map(|ms| Duration::from_millis(ms) + GRACE);
+        send(request.timeout(self.timeout.or(allowed).unwrap_or(DEFAULT_TIMEOUT))).await
     }
 
     /// The batches first held by the snapshots in `(after, snapshot]`.
@@ -98,20 +103,24 @@ impl Client {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
-        #[derive(Deserialize)]
-        struct Envelope {
-            error: Refusal,
-        }
-
-        let response = request.timeout(self.timeout).send().await?;
-        let status = response.status();
-        let body = response.bytes().await?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        let Envelope { error } = parse(&body)?;
-        Err(Failure::Refused(Refusal { status: status.as_u16(), ..error }))
+        send(request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await
     }
+}
+
+async fn send(request: RequestBuilder) -> Result<Bytes, Failure> {
+    #[derive(Deserialize)]
+    struct Envelope {
+        error: Refusal,
+    }
+
+    let response = request.send().await?;
+    let status = response.status();
+    let body = response.bytes().await?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    let Envelope { error } = parse(&body)?;
+    Err(Failure::Refused(Refusal { status: status.as_u16(), ..error }))
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {

@@ -5,4 +5,6 @@
 
 pub mod client;
 pub mod cluster;
+pub mod gateways;
+pub mod meters;
 pub mod metrics;

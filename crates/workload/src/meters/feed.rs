@@ -1,0 +1,158 @@
+//! Sends a fleet's batches to a cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{Stream, StreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use super::{Batch, Delivery, Fleet, Schedule, Variant, body, now_s};
+use crate::client::{Failure, Question, Receipt};
+use crate::gateways::Gateways;
+
+/// Enough batches at once to keep group commits full.
+const IN_FLIGHT: usize = 256;
+
+/// For each attempt at a batch that nobody is timing.
+const UNHURRIED: Duration = Duration::from_secs(30);
+
+/// What became of a batch.
+#[derive(Debug)]
+pub struct Sent {
+    /// The batch.
+    pub batch: Batch,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Its acknowledgement, or why the producer gave up.
+    pub outcome: Result<Receipt, Failure>,
+    /// When that came.
+    pub ended: Instant,
+    /// How many attempts failed before it.
+    pub retries: u32,
+    /// What the cluster said when it was sent again on purpose.
+    pub again: Option<Result<Receipt, Failure>>,
+}
+
+/// A fleet connected to a table.
+#[derive(Debug)]
+pub struct Feed {
+    fleet: Arc<Fleet>,
+    schedule: Mutex<Schedule>,
+    gateways: Gateways,
+    table: String,
+}
+
+impl Feed {
+    /// Nothing is sent yet.
+    pub fn new(schedule: Schedule, gateways: Gateways, table: &str) -> Arc<Self> {
+        let fleet = schedule.fleet().clone();
+        Arc::new(Self { fleet, schedule: schedule.into(), gateways, table: table.into() })
+    }
+
+    /// Whose readings these are.
+    pub fn fleet(&self) -> &Arc<Fleet> {
+        &self.fleet
+    }
+
+    /// Where the next batch comes from.
+    pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
+        self.schedule.lock()
+    }
+
+    /// Where the batches go.
+    pub fn gateways(&self) -> &Gateways {
+        &self.gateways
+    }
+
+    /// The name of the table.
+    pub fn table(&self) -> &str {
+        &self.table
+    }
+
+    /// Creates the table, which must be new.
+    pub async fn create_table(&self) -> Result<()> {
+        let scattered = self.fleet.variant() == Variant::Scattered;
+        let placement = if scattered { ", placement = 'scattered'" } else { "" };
+        let options = format!("time_column = 'ts', cluster_by = 'district'{placement}");
+        self.run(format!("CREATE TABLE {} ({}) WITH ({options})", self.table, body::COLUMNS)).await
+    }
+
+    /// Declares the rollup by district and hour.
+    pub async fn create_rollup(&self) -> Result<()> {
+        let table = &self.table;
+        self.run(format!(
+            "CREATE MATERIALIZED VIEW {table}_by_district_hour AS \
+             SELECT district, date_trunc('hour', ts) AS hour, count(*), sum(kwh), var_samp(kwh), \
+             approx_count_distinct(meter_id), approx_quantile(kwh, 0.5) FROM {table} GROUP BY 1, 2"
+        ))
+        .await
+    }
+
+    /// Drops that rollup.
+    pub async fn drop_rollup(&self) -> Result<()> {
+        self.run(format!("DROP MATERIALIZED VIEW {}_by_district_hour", self.table)).await
+    }
+
+    async fn run(&self, sql: String) -> Result<()> {
+        self.gateways.ask(&Question::new(&sql)).await.outcome.map(drop).context(sql)
+    }
+
+    /// Sends what is left of the history up to the present, with a progress bar on a terminal.
+    pub async fn load_history(self: &Arc<Self>) -> Result<Vec<Sent>> {
+        let history = self.schedule().history(now_s());
+        let style = ProgressStyle::with_template("history {wide_bar} {pos}/{len} batches, {eta}")?;
+        let progress = ProgressBar::new(history.len() as u64).with_style(style);
+        let progress = progress.with_finish(ProgressFinish::AndClear);
+
+        let mut all = Vec::with_capacity(history.len());
+        let mut sending = std::pin::pin!(self.send_all(stream::iter(history)));
+        while let Some(sent) = sending.next().await {
+            sent.outcome.clone().context("loading the history")?;
+            progress.inc(1);
+            all.push(sent);
+        }
+        Ok(all)
+    }
+
+    /// The fleet reporting at its own pace, for as long as the stream is read.
+    pub fn report(self: &Arc<Self>) -> impl Stream<Item = Sent> {
+        let gap = Duration::from_secs_f64(1.0 / self.fleet.size().batches_per_s);
+        self.send_all(stream::unfold(tokio::time::interval(gap), move |mut ticks| async move {
+            ticks.tick().await;
+            Some((self.schedule().live(now_s()), ticks))
+        }))
+    }
+
+    fn send_all(
+        self: &Arc<Self>,
+        deliveries: impl Stream<Item = Delivery>,
+    ) -> impl Stream<Item = Sent> {
+        // A task each, so that batches are made on every core.
+        let send = |delivery| {
+            let feed = self.clone();
+            tokio::spawn(async move { feed.send(delivery, UNHURRIED, |_| ()).await })
+        };
+        let sent = deliveries.map(send).buffer_unordered(IN_FLIGHT);
+        sent.map(|sent| sent.expect("sending a batch does not panic"))
+    }
+
+    /// Sends one batch, allowing `timeout` for each attempt. `acknowledged` hears of it at once.
+    pub async fn send(
+        &self,
+        Delivery { batch, twice }: Delivery,
+        timeout: Duration,
+        acknowledged: impl FnOnce(&Receipt),
+    ) -> Sent {
+        let (body, rows) = body::encode(&self.fleet, &batch).expect("the columns are well formed");
+        let producer = batch.producer();
+        let put = || self.gateways.put(&self.table, &producer, batch.seq.into(), &body, timeout);
+
+        let first = put().await;
+        let (ended, outcome) = (Instant::now(), first.outcome.inspect(acknowledged));
+        let again = if twice && outcome.is_ok() { Some(put().await.outcome) } else { None };
+        Sent { batch, rows, outcome, ended, retries: first.retries, again }
+    }
+}

@@ -1,0 +1,28 @@
+//! Brightwater, an imaginary utility: smart meters that report through collectors.
+//!
+//! - [`Fleet`] says what a batch holds. Rows are a pure function of the seed and a few numbers,
+//!   so none is ever stored: whoever checks an answer makes them again.
+//! - [`Schedule`] says which batch comes next, and which are late or sent twice.
+//! - [`Feed`] sends them to a cluster, as a careful producer would.
+
+mod body;
+mod feed;
+mod fleet;
+mod scale;
+mod schedule;
+
+pub use feed::{Feed, Sent};
+pub use fleet::{Batch, DISTRICTS, Fleet, Reading, TARIFFS, district_name};
+pub use scale::{Scale, Size, Variant};
+pub use schedule::{Delivery, Schedule};
+
+/// Times here are whole seconds since 1970.
+pub const HOUR_S: i64 = 3_600;
+
+/// The history has one reading of each meter this often.
+pub const HISTORY_STEP_S: i64 = HOUR_S / 2;
+
+/// The time of day, in seconds since 1970.
+pub fn now_s() -> i64 {
+    chrono::Utc::now().timestamp()
+}

@@ -1,0 +1,69 @@
+//! The sizes and variants that the benchmark defines.
+
+use clap::ValueEnum;
+use serde::Serialize;
+
+/// A named size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Scale {
+    /// 6 nodes, 20,000 meters
+    Tiny,
+    /// 24 nodes, 400,000 meters
+    Small,
+    /// 600 nodes, 40 million meters
+    Full,
+}
+
+/// How large a fleet is, and the cluster and load that go with it.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Size {
+    /// Nodes in the cluster.
+    pub nodes: usize,
+    /// Producers of batches.
+    pub collectors: u32,
+    /// Meters that report through each collector, before any roams.
+    pub meters_each: u32,
+    /// Feeders in all; each lies within one collector.
+    pub feeders: u32,
+    /// How far back the history reaches.
+    pub history_hours: u32,
+    /// Batches from all collectors together.
+    pub batches_per_s: f64,
+    /// Queries of all kinds together.
+    pub queries_per_s: f64,
+}
+
+impl Scale {
+    /// The numbers behind the name.
+    pub fn size(self) -> Size {
+        const REPORT_EVERY_S: f64 = 20.0;
+        let (nodes, collectors, meters_each, feeders, history_hours, queries_per_s) = match self {
+            Self::Tiny => (6, 100, 200, 2_500, 48, 30.0),
+            Self::Small => (24, 2_000, 200, 50_000, 48, 300.0),
+            Self::Full => (600, 20_000, 2_000, 50_000, 6, 300.0),
+        };
+        let batches_per_s = f64::from(collectors) / REPORT_EVERY_S;
+        Size {
+            nodes,
+            collectors,
+            meters_each,
+            feeders,
+            history_hours,
+            batches_per_s,
+            queries_per_s,
+        }
+    }
+}
+
+/// How kind the data is to an engine that would finish its groups where they are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Variant {
+    /// Each meter always reports through one collector
+    Plain,
+    /// Some meters move to another collector
+    Roaming,
+    /// Batches land anywhere, so that every meter is on every node
+    Scattered,
+}
