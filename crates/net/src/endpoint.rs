@@ -29,6 +29,9 @@ pub(crate) trait Transport: Send + Sync + 'static {
     fn is_stalled(&self, _node: NodeId) -> bool {
         false
     }
+
+    /// What the node has sent.
+    fn traffic(&self) -> Traffic;
 }
 
 /// Turns an encoded request into its encoded reply.

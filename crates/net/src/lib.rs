@@ -10,8 +10,10 @@ mod memory;
 mod meter;
 mod net;
 mod request;
+mod tcp;
 
 pub use memory::{MemoryNetwork, Weather};
-pub use meter::Traffic;
+pub use meter::{KernelCounts, Traffic};
 pub use net::Net;
 pub use request::{MAX_MESSAGE_BYTES, Method, Purpose, Request};
+pub use tcp::listen;

@@ -243,6 +243,10 @@ impl Transport for Plug {
             reply.flatten().unwrap_or_else(|| Err(Error::unavailable("connection reset")))
         })
     }
+
+    fn traffic(&self) -> Traffic {
+        self.life.endpoint.traffic.lock().clone()
+    }
 }
 
 /// One copy of a request, and what comes of it.

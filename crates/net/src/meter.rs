@@ -9,6 +9,17 @@ use crate::Purpose;
 pub struct Traffic {
     /// Bytes of messages with their framing.
     pub sent_bytes: BTreeMap<(Purpose, Arc<str>), u64>,
+    /// The same traffic as the kernel counts it, on sockets open and closed. Only for TCP on Linux.
+    pub kernel_sent: BTreeMap<Arc<str>, KernelCounts>,
+}
+
+/// What the kernel has sent on some sockets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KernelCounts {
+    /// Payload, with retransmissions.
+    pub bytes: u64,
+    /// Packets, with those that only acknowledge. Each has 52 bytes of headers over IPv4.
+    pub segments: u64,
 }
 
 impl Traffic {
@@ -24,5 +35,11 @@ impl Traffic {
 
     pub(crate) fn count(&mut self, purpose: Purpose, site: &Arc<str>, bytes: usize) {
         *self.sent_bytes.entry((purpose, site.clone())).or_default() += bytes as u64;
+    }
+
+    pub(crate) fn count_kernel(&mut self, site: &Arc<str>, more: KernelCounts) {
+        let counts = self.kernel_sent.entry(site.clone()).or_default();
+        counts.bytes += more.bytes;
+        counts.segments += more.segments;
     }
 }

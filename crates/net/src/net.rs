@@ -110,7 +110,7 @@ impl Net {
 
     /// What this node has sent since it started.
     pub fn traffic(&self) -> Traffic {
-        self.endpoint.traffic.lock().clone()
+        self.transport.traffic()
     }
 
     async fn call_self(&self, method: Method, body: Bytes) -> Result<Bytes> {

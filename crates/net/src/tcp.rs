@@ -1,0 +1,34 @@
+//! Calls over TCP: many at once, in both directions, on one long-lived connection a pair of nodes.
+//!
+//! From the bottom: [`frame`] is the bytes; [`outbox`] and [`inbox`] cut and join large messages;
+//! [`session`] matches replies to calls; [`connection`] runs a session over any stream; [`pool`]
+//! opens, chooses and replaces connections. Left out: authentication, which is the stream's job.
+
+mod connection;
+mod frame;
+mod hello;
+mod inbox;
+mod outbox;
+mod pool;
+mod pulse;
+mod session;
+mod socket;
+
+use std::sync::Arc;
+
+use tallyfold_host::Host;
+use tallyfold_model::Member;
+use tokio::net::TcpListener;
+
+pub use socket::listen;
+
+use crate::{Net, endpoint::Endpoint};
+
+impl Net {
+    /// Takes calls on `listener` until `host` stops. Nodes of any other `cluster` are refused.
+    pub fn over_tcp(cluster: &str, me: &Member, listener: TcpListener, host: Host) -> Self {
+        let endpoint = Endpoint::new(me, host);
+        let pool = pool::Pool::start(endpoint.clone(), cluster, listener);
+        Self::new(endpoint, Arc::new(pool))
+    }
+}

@@ -1,0 +1,173 @@
+//! Moves a [`Session`]'s frames over any stream of bytes, and runs the handlers that they call.
+
+use std::{convert::Infallible, io, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, NodeId, Result};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
+    sync::{Notify, oneshot},
+    time::Instant,
+};
+
+use super::{
+    frame::{CallId, Frame, Leg, Packets},
+    inbox::{Inbox, Message},
+    session::Session,
+};
+use crate::{Method, Purpose, endpoint::Endpoint, request::refusal};
+
+/// Enough for a burst of small packets. Larger ones are read past it, into memory of their own.
+const READ_BUFFER_BYTES: usize = 2048;
+
+/// One connection to one node. It takes calls from before it is dialled.
+pub struct Connection {
+    pub peer: NodeId,
+    pub session: Mutex<Session>,
+    /// Signalled after each write.
+    pub wrote: Notify,
+    may_write: Notify,
+}
+
+impl Connection {
+    pub fn new(peer: NodeId) -> Arc<Self> {
+        let session = Mutex::new(Session::new(Instant::now()));
+        Arc::new(Self { peer, session, wrote: Notify::new(), may_write: Notify::new() })
+    }
+
+    pub async fn call(&self, method: Method, body: Bytes) -> Result<Bytes> {
+        let (id, reply) = self.send(|session| session.call(method, body, Instant::now()))?;
+        let mut call = OpenCall { connection: self, id, method, reply };
+        (&mut call.reply).await.unwrap_or_else(|_| Err(Error::unavailable("connection closed")))
+    }
+
+    /// Changes the session in a way that may give it something to write.
+    pub fn send<T>(&self, change: impl FnOnce(&mut Session) -> T) -> T {
+        let outcome = change(&mut self.session.lock());
+        self.may_write.notify_one();
+        outcome
+    }
+
+    /// Reads and writes until the stream fails. `site` is the other node's.
+    pub async fn run(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite,
+        endpoint: &Endpoint,
+        site: &Arc<str>,
+        inbox: Inbox,
+    ) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
+        let (writing, reading) =
+            (self.write(writer, endpoint, site), self.read(reader, endpoint, inbox));
+        let Err(why) = futures::future::try_join(writing, reading).await;
+        why
+    }
+
+    async fn write(
+        &self,
+        mut stream: impl AsyncWrite + Unpin,
+        endpoint: &Endpoint,
+        site: &Arc<str>,
+    ) -> io::Result<Infallible> {
+        let mut packets = Packets::default();
+        loop {
+            let (frames, mut sizes) = self.session.lock().next_packet();
+            if frames.is_empty() {
+                self.may_write.notified().await;
+                // Tasks that are about to send too get into this packet, and share its headers.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let packet = packets.seal(&frames);
+            sizes[0].1 += packet.len() - frames.len();
+            for (purpose, bytes) in sizes {
+                endpoint.traffic.lock().count(purpose, site, bytes);
+            }
+            stream.write_all(&packet).await?;
+            stream.flush().await?;
+            self.wrote.notify_one();
+        }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + Unpin,
+        endpoint: &Endpoint,
+        mut inbox: Inbox,
+    ) -> io::Result<Infallible> {
+        let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let mut packets = Packets::default();
+        loop {
+            let mut packet = packets.read(&mut stream).await?;
+            self.session.lock().pulse.heard(Instant::now());
+            while !packet.is_empty() {
+                match Frame::read(&mut packet)? {
+                    Frame::Piece { call, leg, body, last } => {
+                        let Some(message) = inbox.add((call, leg), body, last)? else { continue };
+                        match leg {
+                            Leg::Request { method } => self.serve(endpoint, call, method, message),
+                            Leg::Reply => {
+                                self.session.lock().replied(call, message.map(|m| m.body))
+                            }
+                        }?;
+                    }
+                    Frame::Cancel(call) => self.session.lock().cancel_serving(call),
+                    Frame::Ping => self.send(Session::pong),
+                    Frame::Pong => {}
+                }
+            }
+        }
+    }
+
+    fn serve(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        id: CallId,
+        method: u8,
+        mut request: Result<Message>,
+    ) -> io::Result<()> {
+        let cancelled = self.session.lock().begin_serving(id)?;
+        if self.session.lock().is_backed_up() {
+            request = Err(Error::new(Code::Overloaded, "too many replies are waiting to be sent"));
+        }
+        match request {
+            Err(error) => self.send(|session| session.reply(id, Purpose::Upkeep, refusal(error))),
+            Ok(Message { body, charge }) => {
+                let (method, work) = endpoint.handle(self.peer, method, body);
+                let connection = self.clone();
+                endpoint.host.spawn(async move {
+                    let reply = tokio::select! { biased;
+                        _ = cancelled, if method.cancellable => Bytes::new(),
+                        reply = work => reply,
+                    };
+                    drop(charge);
+                    connection.send(|session| session.reply(id, method.purpose, reply));
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Gives up a call whose future is dropped.
+struct OpenCall<'a> {
+    connection: &'a Connection,
+    id: CallId,
+    method: Method,
+    reply: oneshot::Receiver<Result<Bytes>>,
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        if self.reply.is_terminated() {
+            return;
+        }
+        self.connection.send(|session| {
+            // Checked under the lock: once the reply is in, the number may be another call's.
+            if self.reply.is_empty() {
+                session.abandon(self.id, self.method, Instant::now());
+            }
+        });
+    }
+}

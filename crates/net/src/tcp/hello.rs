@@ -1,0 +1,55 @@
+//! The first thing that each side says: its version, its cluster and its name.
+//!
+//! Addresses are reused, so no request is sent before the other side's hello shows it to be the
+//! node that was meant.
+
+use std::io::Result;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::NodeId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::frame::{Packets, violation};
+use crate::request::{decode, encode};
+
+const MAGIC: [u8; 4] = *b"TFLD";
+/// Covers the framing and the layout of every message.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub cluster: String,
+    pub node: NodeId,
+    pub site: String,
+}
+
+impl Hello {
+    /// Says this hello and hears the other side's. Also gives the number of bytes sent.
+    pub async fn exchange(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<(Self, usize)> {
+        let body = encode(self).map_err(|error| violation(error.message))?;
+        let ours = [&MAGIC[..], &[VERSION], &Packets::default().seal(&body)].concat();
+        stream.write_all(&ours).await?;
+        stream.flush().await?;
+
+        let mut preamble = [0; 5];
+        stream.read_exact(&mut preamble).await?;
+        let [magic @ .., version] = preamble;
+        if magic != MAGIC {
+            return Err(violation("the other side is not a Tallyfold node's peer port"));
+        }
+        if version != VERSION {
+            let what = format!("the other node speaks version {version}, and this one {VERSION}");
+            return Err(violation(what));
+        }
+        let body = Packets::default().read(stream).await?;
+        let theirs: Self = decode(&body).map_err(|error| violation(error.message))?;
+        if theirs.cluster != self.cluster {
+            let (theirs, ours) = (theirs.cluster, &self.cluster);
+            return Err(violation(format!("the other node's cluster is {theirs:?}, not {ours:?}")));
+        }
+        Ok((theirs, ours.len()))
+    }
+}

@@ -1,0 +1,294 @@
+//! Which connection carries a call, and when one is replaced.
+//!
+//! Two nodes normally share one connection, opened by whichever first has something to ask. When it
+//! stalls, new calls go to a fresh one, which is dialled again and again until it opens. If the
+//! fresh one works while the old stays silent, the fault lay in the old (TCP is backing off, or the
+//! other machine has rebooted), and it is closed. A node that is only slow thus loses no call, and
+//! a healed link is back in use without waiting for TCP.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tallyfold_model::{Error, NodeId, Result};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    connection::Connection,
+    frame::violation,
+    hello::Hello,
+    inbox::Inbox,
+    pulse::PATIENCE,
+    socket::{self, Gauge},
+};
+use crate::{
+    Method, Purpose, Traffic,
+    endpoint::{Destination, Endpoint, Transport},
+};
+
+/// The time allowed to connect and exchange hellos.
+const OPENING: Duration = Duration::from_secs(5);
+/// How often a connection is looked at while it is in use. An idle one is left alone.
+const TICK: Duration = Duration::from_millis(200);
+/// A stalled connection that cannot be replaced is closed after this long.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
+/// An unused connection is closed after this long.
+const LONGEST_IDLE: Duration = Duration::from_secs(600);
+const MAX_ACCEPTED: usize = 8192;
+/// Memory for large messages that are arriving or being handled, on all connections together.
+const INBOX_BUDGET_BYTES: usize = 512 << 20;
+
+pub struct Pool {
+    endpoint: Arc<Endpoint>,
+    hello: Hello,
+    inbox_budget: Arc<Semaphore>,
+    links: Mutex<BTreeMap<NodeId, Vec<Link>>>,
+    /// Who last answered at each address that was called without a name.
+    seeds: Mutex<BTreeMap<Arc<str>, NodeId>>,
+}
+
+struct Link {
+    connection: Arc<Connection>,
+    dialled_by: NodeId,
+    /// When it opened, or while it has not, when it was dialled.
+    since: Instant,
+    /// The other node's site and the socket, once the hellos are done.
+    open: Option<(Arc<str>, Gauge)>,
+}
+
+impl Link {
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.connection.session.lock().pulse.stalled_since(now).is_some()
+    }
+
+    fn works(&self, now: Instant) -> bool {
+        self.open.is_some() && !self.is_stalled(now)
+    }
+}
+
+/// A socket over which hellos have been exchanged.
+struct Greeted {
+    stream: TcpStream,
+    gauge: Gauge,
+    peer: NodeId,
+    site: Arc<str>,
+}
+
+impl Pool {
+    pub fn start(endpoint: Arc<Endpoint>, cluster: &str, listener: TcpListener) -> Arc<Self> {
+        let site = endpoint.site.to_string();
+        let pool = Arc::new(Self {
+            hello: Hello { cluster: cluster.into(), node: endpoint.id, site },
+            endpoint,
+            inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
+            links: Mutex::default(),
+            seeds: Mutex::default(),
+        });
+        pool.endpoint.host.spawn(pool.clone().accept(listener));
+        pool
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
+        let places = Arc::new(Semaphore::new(MAX_ACCEPTED));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Ok((stream, from)) = listener.accept().await else {
+                sleep(TICK).await; // Most likely out of file descriptors.
+                continue;
+            };
+            let pool = self.clone();
+            self.endpoint.host.spawn(async move {
+                match pool.greet(async { Ok(stream) }).await {
+                    Ok(greeted) => pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await,
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        tracing::warn!(%from, %error, "refused a connection");
+                    }
+                    Err(_) => {}
+                }
+                drop(place);
+            });
+        }
+    }
+
+    async fn greet(
+        &self,
+        stream: impl Future<Output = io::Result<TcpStream>>,
+    ) -> io::Result<Greeted> {
+        let greeting = async {
+            let mut stream = stream.await?;
+            let gauge = socket::prepare(&stream)?;
+            let (theirs, sent_bytes) = self.hello.exchange(&mut stream).await?;
+            let site = theirs.site.into();
+            self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
+            Ok(Greeted { stream, gauge, peer: theirs.node, site })
+        };
+        timeout(OPENING, greeting).await?
+    }
+
+    fn add(&self, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
+        add_link(self.links.lock().entry(peer).or_default(), peer, dialled_by)
+    }
+
+    /// The best connection to a node, dialled now if there is none that has not stalled.
+    fn connection(self: &Arc<Self>, peer: NodeId, address: Arc<str>) -> Arc<Connection> {
+        let connection = {
+            let (now, mut links) = (Instant::now(), self.links.lock());
+            let links = links.entry(peer).or_default();
+            // If both dialled at once, both choose the same, and the other one idles out.
+            let usable = links.iter().filter(|link| !link.is_stalled(now));
+            if let Some(best) = usable.min_by_key(|link| (link.open.is_none(), link.dialled_by)) {
+                return best.connection.clone();
+            }
+            add_link(links, peer, self.endpoint.id)
+        };
+        let (pool, dialled) = (self.clone(), connection.clone());
+        self.endpoint.host.spawn(async move {
+            match pool.greet(socket::connect(&address)).await {
+                Ok(greeted) if greeted.peer == peer => pool.carry(dialled, greeted).await,
+                Ok(other) => {
+                    pool.close(&dialled, violation(format!("{} is at {address}", other.peer)))
+                }
+                Err(error) => pool.close(&dialled, error),
+            }
+        });
+        connection
+    }
+
+    /// Finds out which node listens at an address.
+    async fn identify(self: &Arc<Self>, address: &str) -> Result<NodeId> {
+        let greeted = self.greet(socket::connect(address)).await;
+        let greeted = greeted.map_err(|error| Error::unavailable(error.to_string()))?;
+        let (pool, peer) = (self.clone(), greeted.peer);
+        let connection = self.add(peer, self.endpoint.id);
+        self.endpoint.host.spawn(async move { pool.carry(connection, greeted).await });
+        Ok(peer)
+    }
+
+    /// Runs a connection to its end.
+    async fn carry(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
+        let Greeted { mut stream, gauge, site, .. } = greeted;
+        let now = Instant::now();
+        connection.session.lock().pulse.heard(now);
+        for link in self.links.lock().get_mut(&connection.peer).into_iter().flatten() {
+            if Arc::ptr_eq(&link.connection, &connection) {
+                (link.since, link.open) = (now, Some((site.clone(), gauge)));
+            } else if link.open.is_some() {
+                // The other side may know the older one to be dead while a long poll waits on it.
+                link.connection.send(|session| session.ping(now));
+            }
+        }
+        let inbox = Inbox::new(self.inbox_budget.clone());
+        let why = tokio::select! { biased;
+            why = connection.run(&mut stream, &self.endpoint, &site, inbox) => why,
+            why = self.watch(&connection, gauge) => why,
+        };
+        if why.kind() == io::ErrorKind::TimedOut {
+            // Or the kernel would go on sending requests whose callers were told that they failed.
+            stream.set_zero_linger().ok();
+        }
+        self.close(&connection, why);
+    }
+
+    /// Returns once the connection should be closed.
+    async fn watch(self: &Arc<Self>, connection: &Connection, gauge: Gauge) -> io::Error {
+        loop {
+            sleep(TICK).await;
+            let (now, kernel) = (Instant::now(), gauge.read());
+            let (stalled_since, in_doubt) = connection.send(|session| {
+                let owed = session.is_owed_an_answer();
+                if (owed && session.pulse.is_overdue(now)) || kernel.retrying {
+                    session.ping(now);
+                }
+                (session.pulse.stalled_since(now), owed || session.pulse.awaits_pong())
+            });
+            if let Some(since) = stalled_since {
+                if now - since > LONGEST_STALL || self.replace(connection.peer, now) {
+                    return io::Error::new(io::ErrorKind::TimedOut, "the connection went silent");
+                }
+            } else if !in_doubt
+                && !kernel.unacknowledged
+                && timeout(LONGEST_IDLE, connection.wrote.notified()).await.is_err()
+                && connection.session.lock().is_unused()
+            {
+                return io::Error::other("the connection was idle");
+            }
+        }
+    }
+
+    /// Sees to a successor for a stalled connection, and says whether it has proved itself. A node
+    /// that wakes from a pause answers on both, so the old one is given a moment more.
+    fn replace(self: &Arc<Self>, peer: NodeId, now: Instant) -> bool {
+        let address = self.endpoint.addresses.read().get(&peer).cloned();
+        if let Some(address) = address {
+            self.connection(peer, address);
+        }
+        let proved = |link: &Link| link.works(now) && now - link.since >= PATIENCE;
+        self.links.lock().get(&peer).is_some_and(|links| links.iter().any(proved))
+    }
+
+    /// Must be called while the socket is still open, so that its counts can be kept.
+    fn close(&self, connection: &Arc<Connection>, why: io::Error) {
+        if why.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(peer = %connection.peer, %why, "closed a connection");
+        }
+        let mut all_links = self.links.lock();
+        let links = all_links.entry(connection.peer).or_default();
+        let closed = links.extract_if(.., |link| Arc::ptr_eq(&link.connection, connection));
+        for (site, gauge) in closed.filter_map(|link| link.open) {
+            self.endpoint.traffic.lock().count_kernel(&site, gauge.read().sent);
+        }
+        if links.is_empty() {
+            all_links.remove(&connection.peer);
+        }
+        connection.session.lock().end(Error::unavailable(match why.kind() {
+            io::ErrorKind::UnexpectedEof => "the connection was closed".into(),
+            _ => why.to_string(),
+        }));
+    }
+}
+
+fn add_link(links: &mut Vec<Link>, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
+    let connection = Connection::new(peer);
+    let since = Instant::now();
+    links.push(Link { connection: connection.clone(), dialled_by, since, open: None });
+    connection
+}
+
+impl Transport for Arc<Pool> {
+    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            if let Some(node) = to.node {
+                return self.connection(node, to.address).call(method, body).await;
+            }
+            let known = self.seeds.lock().remove(&to.address);
+            let node = match known {
+                Some(node) => node,
+                None => self.identify(&to.address).await?,
+            };
+            let reply = self.connection(node, to.address.clone()).call(method, body).await?;
+            self.seeds.lock().insert(to.address, node);
+            Ok(reply)
+        })
+    }
+
+    fn is_stalled(&self, node: NodeId) -> bool {
+        let now = Instant::now();
+        let links = self.links.lock();
+        let Some(links) = links.get(&node) else { return false };
+        !links.iter().any(|link| link.works(now))
+            && links.iter().any(|link| now - link.since >= PATIENCE)
+    }
+
+    fn traffic(&self) -> Traffic {
+        let links = self.links.lock();
+        let mut traffic = self.endpoint.traffic.lock().clone();
+        for (site, gauge) in links.values().flatten().filter_map(|link| link.open.as_ref()) {
+            traffic.count_kernel(site, gauge.read().sent);
+        }
+        traffic
+    }
+}

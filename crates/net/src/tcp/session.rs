@@ -1,0 +1,168 @@
+//! The calls that are open on one connection, in both directions. Knows no socket.
+//!
+//! Every request that is sent gets exactly one reply, even if it is cancelled. Only then is its
+//! number free again, so a late reply can never be taken for another call's.
+
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+use tallyfold_model::{Code, Error, Result};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    frame::{CallId, Frame, Leg, MAX_CALLS, violation},
+    outbox::{Outbox, SMALL_BYTES},
+    pulse::Pulse,
+};
+use crate::{MAX_MESSAGE_BYTES, Method, Purpose};
+
+pub struct Session {
+    pub pulse: Pulse,
+    outbox: Outbox,
+    /// Our calls, by their numbers.
+    calls: Vec<Option<Call>>,
+    /// How many of them should be answered soon.
+    urgent_calls: usize,
+    /// Their calls, until the reply is written. Dropping the sender cancels the handler.
+    serving: BTreeMap<CallId, Option<oneshot::Sender<()>>>,
+    ended: Option<Error>,
+}
+
+struct Call {
+    reply: oneshot::Sender<Result<Bytes>>,
+    urgent: bool,
+}
+
+impl Session {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            pulse: Pulse::new(now),
+            outbox: Outbox::default(),
+            calls: Vec::new(),
+            urgent_calls: 0,
+            serving: BTreeMap::new(),
+            ended: None,
+        }
+    }
+
+    pub fn call(
+        &mut self,
+        method: Method,
+        body: Bytes,
+        now: Instant,
+    ) -> Result<(CallId, oneshot::Receiver<Result<Bytes>>)> {
+        if let Some(why) = &self.ended {
+            return Err(why.clone());
+        }
+        let id = self.calls.iter().position(Option::is_none).unwrap_or(self.calls.len());
+        if id == MAX_CALLS || (body.len() > SMALL_BYTES && self.is_backed_up()) {
+            return Err(Error::new(Code::Overloaded, "too many calls are waiting for this node"));
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.calls.resize_with(self.calls.len().max(id + 1), || None);
+        self.calls[id] = Some(Call { reply, urgent: false });
+        let id = id as CallId;
+        self.outbox.push(id, Leg::Request { method: method.id }, method.purpose, body);
+        if method.purpose != Purpose::Feed {
+            self.expect_soon(id, now);
+        }
+        Ok((id, receiver))
+    }
+
+    /// The caller of an open call has stopped waiting.
+    pub fn abandon(&mut self, id: CallId, method: Method, now: Instant) {
+        if self.outbox.withdraw(id) {
+            self.close_call(id);
+            return;
+        }
+        if method.cancellable {
+            self.outbox.signal(method.purpose, Frame::Cancel(id));
+        }
+        self.expect_soon(id, now);
+    }
+
+    pub fn replied(&mut self, id: CallId, reply: Result<Bytes>) -> io::Result<()> {
+        let call = self.close_call(id).ok_or_else(|| violation("a reply answers no call"))?;
+        call.reply.send(reply).ok();
+        Ok(())
+    }
+
+    /// Takes on a request of theirs. The receiver fires if they cancel it or the connection ends.
+    pub fn begin_serving(&mut self, id: CallId) -> io::Result<oneshot::Receiver<()>> {
+        let (cancel, cancelled) = oneshot::channel();
+        match self.serving.insert(id, Some(cancel)) {
+            None => Ok(cancelled),
+            Some(_) => Err(violation("two open calls have one number")),
+        }
+    }
+
+    pub fn cancel_serving(&mut self, id: CallId) {
+        self.serving.entry(id).and_modify(|cancel| *cancel = None);
+    }
+
+    pub fn reply(&mut self, id: CallId, purpose: Purpose, body: Bytes) {
+        if self.ended.is_none() {
+            self.outbox.push(id, Leg::Reply, purpose, body);
+        }
+    }
+
+    pub fn ping(&mut self, now: Instant) {
+        if self.pulse.ping(now) {
+            self.outbox.signal(Purpose::Upkeep, Frame::Ping);
+        }
+    }
+
+    pub fn pong(&mut self) {
+        self.outbox.signal(Purpose::Upkeep, Frame::Pong);
+    }
+
+    /// The frames of the next packet, and what each of them is for and takes.
+    pub fn next_packet(&mut self) -> (Vec<u8>, Vec<(Purpose, usize)>) {
+        let (mut frames, mut sizes) = (Vec::new(), Vec::new());
+        while let Some((purpose, frame)) = self.outbox.pop(frames.len()) {
+            if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
+                self.serving.remove(&call);
+            }
+            let start = frames.len();
+            frame.write(&mut frames);
+            sizes.push((purpose, frames.len() - start));
+        }
+        (frames, sizes)
+    }
+
+    /// Whether so much waits to be written that no more work should be taken on.
+    pub fn is_backed_up(&self) -> bool {
+        self.outbox.queued_bytes() > MAX_MESSAGE_BYTES
+    }
+
+    pub fn is_owed_an_answer(&self) -> bool {
+        self.urgent_calls > 0
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.serving.is_empty() && self.calls.iter().all(Option::is_none)
+    }
+
+    /// Fails every call, now and later.
+    pub fn end(&mut self, why: Error) {
+        for call in self.calls.drain(..).flatten() {
+            call.reply.send(Err(why.clone())).ok();
+        }
+        *self = Self { ended: Some(why), ..Self::new(self.pulse.heard_at) };
+    }
+
+    fn expect_soon(&mut self, id: CallId, now: Instant) {
+        let call = self.calls.get_mut(usize::from(id)).and_then(Option::as_mut);
+        if let Some(call) = call.filter(|call| !call.urgent) {
+            call.urgent = true;
+            self.pulse.asked(now, self.urgent_calls > 0);
+            self.urgent_calls += 1;
+        }
+    }
+
+    fn close_call(&mut self, id: CallId) -> Option<Call> {
+        let call = self.calls.get_mut(usize::from(id))?.take()?;
+        self.urgent_calls -= usize::from(call.urgent);
+        Some(call)
+    }
+}

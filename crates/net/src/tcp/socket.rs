@@ -1,0 +1,94 @@
+//! Opening TCP sockets, and asking the kernel about them.
+
+use std::{
+    io,
+    os::fd::{AsRawFd, RawFd},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::sleep,
+};
+
+use crate::KernelCounts;
+
+/// Listens with a backlog that a thousand nodes starting at once do not overflow.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next();
+    let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(2048)
+}
+
+/// Connects. The kernel repeats a lost SYN only after a second, and then after two more, so fresh
+/// attempts are begun meanwhile: a link that heals is in use again within one such gap.
+pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    const GAP: Duration = Duration::from_millis(300);
+    let attempt = |number: u32| async move {
+        if number > 0 {
+            sleep(GAP * number).await;
+        }
+        TcpStream::connect(address).await
+    };
+    let mut attempts: FuturesUnordered<_> = (0..8).map(attempt).collect();
+    let stream = attempts.next().await.expect("there are attempts")?;
+    // With nobody listening, a socket on loopback can be handed the very port that it dials.
+    if stream.local_addr()? == stream.peer_addr()? {
+        stream.set_zero_linger()?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+/// Sets a socket up for small, urgent writes, and gives the means to look at it while it is open.
+pub fn prepare(stream: &TcpStream) -> io::Result<Gauge> {
+    stream.set_nodelay(true)?;
+    // Megabytes of a copy queued in the kernel could not be overtaken.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
+    Ok(Gauge(stream.as_raw_fd()))
+}
+
+/// Reads a socket's `TCP_INFO`. Where there is none, every reading is zero.
+#[derive(Clone, Copy)]
+pub struct Gauge(RawFd);
+
+pub struct Reading {
+    pub sent: KernelCounts,
+    /// Whether something written has yet to be acknowledged by the other kernel.
+    pub unacknowledged: bool,
+    /// Whether the kernel is sending it again.
+    pub retrying: bool,
+}
+
+impl Gauge {
+    pub fn read(self) -> Reading {
+        // The offsets of `struct tcp_info` are part of Linux's interface, and it only ever grows.
+        let info = self.tcp_info();
+        let u32_at = |at: usize| u32::from_ne_bytes(std::array::from_fn(|i| info[at + i]));
+        let (retransmits, probes, unacked) = (info[2], info[3], u32_at(24));
+        let (segs_out, notsent_bytes) = (u32_at(136), u32_at(144));
+        let bytes_sent = u64::from_ne_bytes(std::array::from_fn(|i| info[200 + i]));
+        Reading {
+            sent: KernelCounts { bytes: bytes_sent, segments: segs_out.into() },
+            unacknowledged: unacked > 0 || notsent_bytes > 0,
+            retrying: retransmits > 0 || probes > 0,
+        }
+    }
+
+    #[allow(unsafe_code)]
+    fn tcp_info(self) -> [u8; 208] {
+        let mut info = [0; 208];
+        #[cfg(target_os = "linux")]
+        {
+            let (buffer, mut length) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
+            // SAFETY: the kernel writes at most `length` bytes, and none if the call fails.
+            unsafe { libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, buffer, &mut length) };
+        }
+        info
+    }
+}

@@ -1,0 +1,76 @@
+//! Calls between nodes, over real sockets and in memory.
+
+mod memory;
+mod tcp;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyfold_host::{Host, LocalMachine};
+use tallyfold_model::{Member, NodeId, Roles};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::sync::Semaphore;
+
+/// Longer than anything here should take, however busy the machine.
+const LONG: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Request for Echo {
+    type Reply = Bytes;
+    const METHOD: Method = Method { id: 1, purpose: Purpose::Copy, cancellable: false };
+}
+
+/// Is never answered.
+#[derive(Serialize, Deserialize)]
+struct Wait;
+
+impl Request for Wait {
+    type Reply = ();
+    const METHOD: Method = Method { id: 2, purpose: Purpose::Feed, cancellable: true };
+}
+
+fn member(id: u32, peer: impl ToString) -> Member {
+    let (site, peer) = (format!("s{id}"), peer.to_string());
+    Member { id: NodeId(id), site, peer, roles: Roles::default(), retiring: false }
+}
+
+fn host() -> Host {
+    Host::new(LocalMachine::new(std::env::temp_dir(), 1).unwrap())
+}
+
+/// Counts the handlers of [`Wait`] that have begun, and those that have been dropped.
+struct Waits {
+    begun: Semaphore,
+    dropped: Semaphore,
+}
+
+fn serve(net: &Net) -> Arc<Waits> {
+    struct Running(Arc<Waits>);
+    impl Drop for Running {
+        fn drop(&mut self) {
+            self.0.dropped.add_permits(1);
+        }
+    }
+    let waits = Arc::new(Waits { begun: Semaphore::new(0), dropped: Semaphore::new(0) });
+    let counted = waits.clone();
+    net.serve(|_, Echo(bytes)| async { Ok(bytes) });
+    net.serve(move |_, Wait| {
+        let running = Running(counted.clone());
+        async move {
+            running.0.begun.add_permits(1);
+            std::future::pending().await
+        }
+    });
+    waits
+}
+
+async fn one(counter: &Semaphore) {
+    tokio::time::timeout(LONG, counter.acquire()).await.unwrap().unwrap().forget();
+}
+
+async fn echo(from: &Net, to: u32) -> tallyfold_model::Result<Bytes> {
+    from.call(NodeId(to), &Echo("hello".into()), LONG).await
+}

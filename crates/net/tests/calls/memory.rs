@@ -1,0 +1,64 @@
+use tallyfold_model::Code;
+use tallyfold_net::{MemoryNetwork, Weather};
+use tokio::time::Instant;
+
+use super::*;
+
+fn pair(seed: u64) -> (MemoryNetwork, Net, Arc<Waits>) {
+    let network = MemoryNetwork::new(seed);
+    let caller = network.attach(&member(0, "a"), host());
+    caller.learn(&member(1, "b"));
+    let waits = serve(&network.attach(&member(1, "b"), host()));
+    (network, caller, waits)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_replays_its_weather() {
+    let history = async |seed| {
+        let (network, caller, _) = pair(seed);
+        let delay = Duration::ZERO..=Duration::from_millis(50);
+        network.set_weather(Weather { delay, loss: 0.2, duplication: 0.2, ..Weather::default() });
+        let (start, mut history) = (Instant::now(), Vec::new());
+        for _ in 0..50 {
+            history.push((echo(&caller, 1).await.is_ok(), start.elapsed()));
+        }
+        history
+    };
+    let first = history(7).await;
+    assert!(first.iter().any(|(ok, _)| *ok) && first.iter().any(|(ok, _)| !ok));
+    assert_eq!(first, history(7).await);
+    assert_ne!(first, history(8).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_on_the_way_back_loses_only_the_reply() {
+    let (network, caller, waits) = pair(0);
+    network.cut_one_way(NodeId(1), NodeId(0));
+    assert_eq!(caller.call(NodeId(1), &Wait, LONG).await.unwrap_err().code, Code::Timeout);
+    one(&waits.begun).await;
+    one(&waits.dropped).await;
+    assert!(echo(&caller, 1).await.is_err() && caller.is_suspect(NodeId(1)));
+    network.heal();
+    assert!(echo(&caller, 1).await.is_ok() && !caller.is_suspect(NodeId(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_node_answers_when_it_resumes() {
+    let (network, caller, _) = pair(0);
+    network.pause(NodeId(1));
+    let call = tokio::spawn(async move { echo(&caller, 1).await });
+    tokio::time::sleep(LONG / 2).await;
+    assert!(!call.is_finished());
+    network.resume(NodeId(1));
+    assert!(call.await.unwrap().is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_attached_again_is_a_new_life() {
+    let (network, caller, waits) = pair(0);
+    let call = tokio::spawn(caller.call(NodeId(1), &Wait, LONG));
+    one(&waits.begun).await;
+    serve(&network.attach(&member(1, "b"), host()));
+    assert_eq!(call.await.unwrap().unwrap_err().code, Code::Unavailable);
+    assert!(echo(&caller, 1).await.is_ok());
+}
