@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::Client;
 
 /// A node listens for peers, HTTP and PostgreSQL clients.
-const PORTS_PER_NODE: usize = 3;
+pub(crate) const PORTS_PER_NODE: usize = 3;
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub struct Spec {
     pub sites: usize,
     /// The first port to use; `None` looks for a free range.
     pub base_port: Option<u16>,
+    /// More arguments for `tallyfold cluster up`.
+    pub options: Vec<String>,
 }
 
 /// One node, as `cluster.json` lists it.
@@ -95,7 +97,9 @@ impl LocalCluster {
     pub fn up(&self) -> Result<()> {
         let [nodes, sites, port] =
             [self.spec.nodes, self.spec.sites, self.base_port.into()].map(|n| n.to_string());
-        self.command(&["up", "--nodes", &nodes, "--sites", &sites, "--base-port", &port])
+        let mut arguments = vec!["up", "--nodes", &nodes, "--sites", &sites, "--base-port", &port];
+        arguments.extend(self.spec.options.iter().map(String::as_str));
+        self.command(&arguments)
     }
 
     /// Starts one node again, on whatever its data folder now holds.
@@ -120,7 +124,13 @@ impl LocalCluster {
 
     /// Runs `tallyfold cluster ARGUMENTS --dir DIR`.
     pub fn command(&self, arguments: &[&str]) -> Result<()> {
+        self.command_with(arguments, &[])
+    }
+
+    /// The same, with more in its environment and in that of the nodes that it starts.
+    pub fn command_with(&self, arguments: &[&str], environment: &[(&str, PathBuf)]) -> Result<()> {
         let mut command = Command::new(&self.spec.binary);
+        command.envs(environment.iter().cloned());
         command.arg("cluster").args(arguments).arg("--dir").arg(&self.spec.dir);
         let output = command.stdin(Stdio::null()).output();
         let output = output.with_context(|| format!("running {}", self.spec.binary.display()))?;
@@ -151,7 +161,7 @@ impl Drop for LocalCluster {
 }
 
 /// The start of a range of free ports, below those that the kernel hands to outgoing connections.
-fn free_ports(nodes: usize) -> Result<u16> {
+pub(crate) fn free_ports(nodes: usize) -> Result<u16> {
     const FIRST: usize = 10_000;
     const END: usize = 32_000;
     let count = nodes * PORTS_PER_NODE;

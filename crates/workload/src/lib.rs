@@ -5,6 +5,7 @@
 
 pub mod client;
 pub mod cluster;
+pub mod faults;
 pub mod gateways;
 pub mod meters;
 pub mod metrics;

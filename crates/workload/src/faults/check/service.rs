@@ -1,0 +1,99 @@
+//! Checks that requests fail only when a fault excuses it, and only in the ways allowed.
+
+use super::{Promise, Verdict};
+use crate::{
+    client::{Answer, Failure, OnUnreachable},
+    faults::history::{Ask, Call, Expect, Fault, History, Visit, replies},
+};
+
+/// Checks every failure, and the service during every fault.
+pub fn check(history: &History, verdict: &mut Verdict) {
+    let mut complain = |what: &str, visit: Visit, fault: Option<String>| {
+        let during = history.faults.iter().rfind(|fault| fault.began < visit.end);
+        let since = during.map_or("the start", |fault| &fault.name);
+        if let Some(fault) = fault {
+            verdict.broken(Promise::Available, format!("{what} {visit}, after {since}: {fault}"));
+        }
+    };
+    for call in &history.saves {
+        complain("a batch", call.visit, unexcused(history, call));
+    }
+    for call in &history.lists {
+        complain("a listing", call.visit, unexcused(history, call));
+    }
+    for call in &history.asks {
+        let fault = unexcused(history, call).or_else(|| disobedience(history, call));
+        complain("a query", call.visit, fault);
+    }
+    for fault in history.faults.iter().filter(|fault| !was_served(history, fault)) {
+        verdict.broken(Promise::Available, format!("service stopped during {}", fault.name));
+    }
+}
+
+/// Whether, while a fault lasted, clients got the least that it must leave them.
+pub fn was_served(history: &History, fault: &Fault) -> bool {
+    // What began at the very start may have slipped through before the fault took hold.
+    const ENOUGH: usize = 5;
+    let is_answer = |ask: &Ask, answer: &Answer| match fault.expect {
+        Expect::PartitionDark => ask.on_unreachable == OnUnreachable::Partial,
+        _ => answer.complete,
+    };
+    let saves = replies(&history.saves).filter(|(_, receipt)| !receipt.duplicate);
+    let asks = replies(&history.asks).filter(|(call, answer)| is_answer(&call.sent, answer));
+    let saves = saves.filter(|(call, _)| lies_within(call.visit, fault)).count();
+    let asks = asks.filter(|(call, _)| lies_within(call.visit, fault)).count();
+    fault.expect == Expect::Outage || saves.min(asks) >= ENOUGH
+}
+
+fn lies_within(visit: Visit, fault: &Fault) -> bool {
+    fault.began < visit.start && visit.end < fault.ended
+}
+
+fn may_fail(history: &History, visit: Visit) -> bool {
+    let mut grave = history.faults.iter().filter(|fault| fault.expect != Expect::NoFailure);
+    visit.hasty || grave.any(|fault| fault.began < visit.end && visit.start < fault.healed)
+}
+
+fn unexcused<Sent, Got>(history: &History, call: &Call<Sent, Got>) -> Option<String> {
+    let failure = call.got.as_ref().err()?;
+    let is_excused = match failure {
+        // Whether a conflict is true is for `writes` to say.
+        Failure::Refused(refusal) if refusal.code == "conflict" => true,
+        Failure::Refused(refusal) => {
+            let says_try_again = refusal.retryable && [429, 503].contains(&refusal.status);
+            says_try_again && may_fail(history, call.visit)
+        }
+        Failure::Unanswered(_) => may_fail(history, call.visit),
+        Failure::Malformed(_) => false,
+    };
+    (!is_excused).then(|| failure.to_string())
+}
+
+/// Whether a query did otherwise than its `on_unreachable` and its session asked.
+fn disobedience(history: &History, call: &Call<Ask, Answer>) -> Option<String> {
+    let Call { visit, sent: ask, got } = call;
+    let refusal = match got {
+        Ok(answer) if !answer.complete && !may_fail(history, *visit) => {
+            return Some("a partial answer with every partition in reach".into());
+        }
+        Err(Failure::Refused(refusal)) => refusal,
+        _ => return None,
+    };
+    if refusal.code == "would_go_backwards" && ask.session.is_none() {
+        return Some("a new client was told that it would go backwards".into());
+    }
+    let mut dark = history.faults.iter().filter(|fault| fault.expect == Expect::PartitionDark);
+    if refusal.status != 503 || !dark.any(|fault| lies_within(*visit, fault)) {
+        return None;
+    }
+    let took = visit.end.since(visit.start);
+    let waited_it_out = took.as_millis() as u64 >= ask.timeout_ms * 9 / 10;
+    let obeyed = match ask.on_unreachable {
+        OnUnreachable::Wait => waited_it_out,
+        OnUnreachable::Refuse => visit.hasty || !waited_it_out,
+        OnUnreachable::Partial => visit.hasty || refusal.code == "would_go_backwards",
+    };
+    (!obeyed).then(|| {
+        format!("{:?} was refused after {took:?}: {}", ask.on_unreachable, refusal.message)
+    })
+}

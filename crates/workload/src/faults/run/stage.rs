@@ -1,0 +1,167 @@
+//! The cluster under test, and the levers on it.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use tokio::{
+    net::TcpStream,
+    task::block_in_place,
+    time::{Instant, sleep},
+};
+
+use super::relay::Relays;
+use crate::{
+    client::{self, Answer, Client, Failure, Listed, Receipt, Status},
+    cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports},
+    faults::{Gateways, List, Save},
+};
+
+/// Longer than any other fault lasts, yet not long to wait for.
+const REPLACE_AFTER_MS: u64 = 12_000;
+/// How long the cluster may take over anything that it must do by itself.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A local cluster whose nodes reach each other through relays. Nodes go by their numbers.
+pub struct Stage {
+    pub cluster: LocalCluster,
+    pub relays: Relays,
+    pub gateways: Vec<Client>,
+    /// The nodes that have left for good.
+    pub retired: Vec<usize>,
+}
+
+impl Stage {
+    /// Starts a cluster that has ports for `spare` more nodes.
+    pub async fn start(mut spec: Spec, spare: usize) -> Result<Self> {
+        let most = spec.nodes + spare;
+        let base_port = spec.base_port.map_or_else(|| free_ports(2 * most), Ok)?;
+        let relay_port = base_port + (most * PORTS_PER_NODE) as u16;
+        let relays = Relays::start(spec.dir.clone(), relay_port, most).await?;
+        spec.base_port = Some(base_port);
+        spec.options.push(format!("--relay-base-port={relay_port}"));
+        spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
+        let cluster = block_in_place(|| LocalCluster::start(spec))?;
+        let nodes = cluster.nodes()?;
+        let gateways = nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect();
+        Ok(Self { cluster, relays, gateways, retired: Vec::new() })
+    }
+
+    /// The nodes that belong to the cluster, running or not.
+    pub fn members(&self) -> Result<Vec<(usize, Node)>> {
+        let nodes = self.cluster.nodes()?.into_iter().enumerate();
+        Ok(nodes.filter(|(number, _)| !self.retired.contains(number)).collect())
+    }
+
+    pub fn node(&self, number: usize) -> Result<Node> {
+        self.cluster.nodes()?.into_iter().nth(number).context("a node is gone from cluster.json")
+    }
+
+    pub fn signal(&self, nodes: &[usize], signal: Signal) -> Result<()> {
+        for &number in nodes {
+            let node = self.node(number)?;
+            let sent = kill(Pid::from_raw(node.pid.try_into()?), signal);
+            sent.with_context(|| format!("{} died by itself", node.id))?;
+        }
+        Ok(())
+    }
+
+    /// Kills all at once, and returns when they are gone.
+    pub async fn kill(&self, nodes: &[usize]) -> Result<()> {
+        self.signal(nodes, Signal::SIGKILL)?;
+        for &number in nodes {
+            let node = self.node(number)?;
+            let is_gone = async || {
+                for port in [node.peer, node.http] {
+                    ensure!(TcpStream::connect(port).await.is_err(), "{} still listens", node.id);
+                }
+                Ok(())
+            };
+            eventually(is_gone).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts nodes again, with more in their environment.
+    pub fn restart(&self, nodes: &[usize], environment: &[(&str, PathBuf)]) -> Result<()> {
+        for &number in nodes {
+            let arguments = ["start", "--node", &self.node(number)?.id];
+            block_in_place(|| self.cluster.command_with(&arguments, environment))?;
+        }
+        Ok(())
+    }
+
+    /// The cluster as the first gateway sees it.
+    pub async fn status(&self) -> Result<Status> {
+        Ok(self.gateways[0].status().await?)
+    }
+
+    /// Returns once every node and every gateway says that all is well, and has said so for a while:
+    /// it takes a moment for a node's troubles to be heard of.
+    pub async fn healthy(&self) -> Result<()> {
+        let members = self.members()?;
+        let probes: Vec<_> = members.iter().map(|(_, node)| (node, node.client())).collect();
+        let probe = async |(node, client): &(&Node, Client)| {
+            let client = client.with_timeout(Duration::from_secs(5));
+            client.get("/healthz").await.with_context(|| format!("{} is not up", node.id))?;
+            if node.is("gateway") {
+                let view: Value = serde_json::from_slice(&client.get("/v1/cluster").await?)?;
+                ensure!(view["healthy"] == true, "{} sees {view}", node.id);
+            }
+            Ok(())
+        };
+        let is_steady = async || {
+            for _ in 0..3 {
+                sleep(Duration::from_millis(300)).await;
+                try_join_all(probes.iter().map(probe)).await?;
+            }
+            Ok(())
+        };
+        eventually(is_steady).await.context("the cluster did not recover")
+    }
+}
+
+impl Drop for Stage {
+    /// A paused node would not hear the request to stop.
+    fn drop(&mut self) {
+        for (number, _) in self.members().unwrap_or_default() {
+            self.signal(&[number], Signal::SIGCONT).ok();
+        }
+    }
+}
+
+/// Repeats a test until it passes, or fails with its last complaint.
+pub async fn eventually(test: impl AsyncFn() -> Result<()>) -> Result<()> {
+    let give_up = Instant::now() + PATIENCE;
+    while let Err(error) = test().await {
+        if Instant::now() > give_up {
+            bail!("after {PATIENCE:?}: {error:#}");
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
+}
+
+impl Gateways for Vec<Client> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    async fn save(&self, gateway: usize, seed: u64, save: Save) -> Result<Receipt, Failure> {
+        let (table, seq) = (save.identity.table.name(), save.identity.seq);
+        self[gateway].put(table, &save.producer(), seq, save.format, save.body(seed)).await
+    }
+
+    async fn ask(&self, gateway: usize, question: client::Question) -> Result<Answer, Failure> {
+        self[gateway].ask(&question).await
+    }
+
+    async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {
+        self[gateway].batches(list.table.name(), list.after, list.snapshot).await
+    }
+}
