@@ -60,6 +60,8 @@ pub enum Code {
     Overflow,
     /// No such table or view.
     UnknownTable,
+    /// No batch has been saved under that identity.
+    UnknownBatch,
     /// The name is taken.
     AlreadyExists,
     /// That batch identity is saved with other rows.
@@ -95,6 +97,7 @@ impl Code {
             Self::BadValue => "bad_value",
             Self::Overflow => "overflow",
             Self::UnknownTable => "unknown_table",
+            Self::UnknownBatch => "unknown_batch",
             Self::AlreadyExists => "already_exists",
             Self::Conflict => "conflict",
             Self::Expired => "expired",
