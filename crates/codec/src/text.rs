@@ -18,8 +18,8 @@ const ZSTD_LEVEL: i32 = 1;
 const SHORT_WORD_BYTES: usize = 16;
 
 impl Writer {
-    /// The values of a column that are not NULL.
-    pub(crate) fn text(&mut self, values: &[&str]) {
+    /// A column of text with no NULLs. Its length is not written.
+    pub fn text(&mut self, values: &[&str]) {
         // A dictionary of no words stands for none.
         match dictionary(values) {
             Some((words, codes)) => {
@@ -40,7 +40,7 @@ impl Writer {
     }
 
     /// Bytes whose length the reader knows, compressed if that is worth it.
-    pub(crate) fn squeezed(&mut self, bytes: &[u8]) {
+    pub fn squeezed(&mut self, bytes: &[u8]) {
         let start = self.len();
         self.bytes(&[]);
         self.raw(bytes);
@@ -70,7 +70,8 @@ fn dictionary<'a>(values: &[&'a str]) -> Option<(Vec<&'a str>, Vec<i64>)> {
 }
 
 impl<'a> Reader<'a> {
-    pub(crate) fn text(&mut self, count: usize) -> Result<StringArray> {
+    /// The inverse of [`Writer::text`].
+    pub fn text(&mut self, count: usize) -> Result<StringArray> {
         let (offsets, bytes) = match self.count()? {
             0 => self.words(count).map(|(offsets, bytes)| (offsets, bytes.into_owned()))?,
             words => {
@@ -133,7 +134,8 @@ impl<'a> Reader<'a> {
         Ok((offsets, bytes))
     }
 
-    pub(crate) fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
+    /// The inverse of [`Writer::squeezed`].
+    pub fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
         self.afford(length, 1)?;
         match self.bytes()? {
             [] => self.raw(length).map(Cow::Borrowed),

@@ -1,7 +1,36 @@
 //! Mergeable states, their error bounds and their wire form.
 //!
+//! A [`Statistic`] is what a user asks of a group. It is finished from a state of some [`Kind`],
+//! which can be built from any share of the rows and merged with the states of the other shares.
+//! [`States`] holds one such state for each group, and is all that other crates see.
+//!
+//! Inside, each kind is one small file that implements the `Summary` trait:
+//!
+//! | kind | holds | any order and tree gives |
+//! | --- | --- | --- |
+//! | count, sum, moments | n, Σx and Σx², never rounded | the same bits |
+//! | min, max | one value | the same bits |
+//! | distinct values, histogram | every value, every value with its count | the same bits |
+//! | distinct sketch | ids, then coupons, then UltraLogLog registers | the same bits |
+//! | quantiles | a histogram, thinned once it is large | the same bound |
+//! | frequent | Misra-Gries counters | the same bound |
+//!
 //! This crate must not know about SQL, disks or the network.
 
+mod count;
+mod distinct;
+mod exact;
+mod extreme;
+mod frequent;
+mod histogram;
+mod moments;
+mod quantiles;
+mod states;
 mod statistic;
+mod sum;
+mod summary;
+mod value;
+mod wire;
 
+pub use states::States;
 pub use statistic::{Bound, Fraction, Kind, Statistic};

@@ -1,0 +1,140 @@
+//! What a sketch keeps of a value's hash: one of 16,384 slots, and a level.
+//!
+//! Level k comes up for one value in 2^k. While coupons are few, two values seldom draw the same,
+//! so their number alone tells the count closely. On the wire they are a stream of bits that is
+//! within a few percent of their entropy: Rice codes for the gaps between slots, which are nearly
+//! geometric, and unary for the levels, which are exactly so.
+
+use hashbrown::HashSet;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::wire;
+
+const SLOT_BITS: u32 = 14;
+const LEVEL_BITS: u32 = 6;
+/// How many slots there are.
+pub const SLOTS: usize = 1 << SLOT_BITS;
+/// The highest level: every bit of the hash that is left over is zero.
+pub const TOP_LEVEL: u8 = (u64::BITS - SLOT_BITS) as u8 + 1;
+
+/// A slot and a level. Coupons sort by slot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Coupon(u32);
+
+impl Coupon {
+    /// The coupon that a value draws. Stored states rest on this: the hash must never change.
+    #[inline]
+    pub fn of(id: i64) -> Self {
+        let hash = xxh3_64(&id.to_le_bytes());
+        let level = (hash | 1 << (TOP_LEVEL - 1)).trailing_zeros() + 1;
+        Self::new((hash >> (u64::BITS - SLOT_BITS)) as usize, level as usize)
+    }
+
+    fn new(slot: usize, level: usize) -> Self {
+        Self((slot << LEVEL_BITS | level) as u32)
+    }
+
+    /// Below [`SLOTS`].
+    pub fn slot(self) -> usize {
+        (self.0 >> LEVEL_BITS) as usize % SLOTS
+    }
+
+    /// From 1 to [`TOP_LEVEL`].
+    pub fn level(self) -> u8 {
+        self.0 as u8 % (1 << LEVEL_BITS)
+    }
+}
+
+/// The number of values that is expected to draw this many coupons, which are far fewer than slots.
+///
+/// With x values a slot, a slot holds Σ (1 − exp(−x/2^k)) coupons, which is x − x²/6 + x³/42 − ….
+/// This is that series reverted; the next term is below 0.01% for as long as coupons are kept.
+pub fn estimate(coupons: usize) -> f64 {
+    let y = coupons as f64 / SLOTS as f64;
+    coupons as f64 * (1.0 + y / 6.0 + y * y * 2.0 / 63.0)
+}
+
+/// How many low bits of each gap are written as they are.
+fn rice_bits(coupons: usize) -> u32 {
+    (SLOTS / coupons.max(1)).max(1).ilog2()
+}
+
+/// Writes a set, with its size.
+pub fn write(coupons: &HashSet<Coupon>, writer: &mut Writer) {
+    let low_bits = rice_bits(coupons.len());
+    let mut bits = BitsOut::default();
+    let mut slot = 0;
+    for coupon in wire::rising(coupons) {
+        let gap = coupon.slot() - slot;
+        bits.unary(gap >> low_bits);
+        bits.binary(gap, low_bits);
+        bits.unary(usize::from(coupon.level()) - 1);
+        slot = coupon.slot();
+    }
+    writer.varint(coupons.len() as u64);
+    writer.bytes(&bits.bytes);
+}
+
+/// The inverse of [`write`].
+pub fn read(reader: &mut Reader) -> Result<Vec<Coupon>> {
+    let count = reader.count()?;
+    let mut bits = BitsIn { bytes: reader.bytes()?, at: 0 };
+    let (low_bits, mut slot) = (rice_bits(count), 0);
+    let mut next = || {
+        slot += bits.unary()? << low_bits | bits.binary(low_bits)?;
+        let level = bits.unary()? + 1;
+        (slot < SLOTS && level <= TOP_LEVEL.into()).then(|| Coupon::new(slot, level))
+    };
+    (0..count).map(|_| next().ok_or_else(|| Error::corrupt("a coupon does not decode"))).collect()
+}
+
+#[derive(Default)]
+struct BitsOut {
+    bytes: Vec<u8>,
+    at: usize,
+}
+
+impl BitsOut {
+    /// That many zeros, and a one.
+    fn unary(&mut self, number: usize) {
+        self.at += number;
+        self.binary(1, 1);
+    }
+
+    fn binary(&mut self, number: usize, width: u32) {
+        let (first, shifted) = (self.at / 8, (number % (1 << width)) << (self.at % 8));
+        self.at += width as usize;
+        self.bytes.resize(self.at.div_ceil(8), 0);
+        self.bytes[first..].iter_mut().zip(shifted.to_le_bytes()).for_each(|(to, new)| *to |= new);
+    }
+}
+
+struct BitsIn<'a> {
+    bytes: &'a [u8],
+    at: usize,
+}
+
+impl BitsIn<'_> {
+    fn unary(&mut self) -> Option<usize> {
+        let start = self.at;
+        loop {
+            match self.bytes.get(self.at / 8)? >> (self.at % 8) {
+                0 => self.at += 8 - self.at % 8,
+                rest => {
+                    self.at += rest.trailing_zeros() as usize + 1;
+                    return Some(self.at - start - 1);
+                }
+            }
+        }
+    }
+
+    fn binary(&mut self, width: u32) -> Option<usize> {
+        let start = self.at;
+        self.at += width as usize;
+        let bytes = self.bytes.get(start / 8..self.at.div_ceil(8))?;
+        let number = bytes.iter().rfold(0, |above, &byte| above << 8 | usize::from(byte));
+        Some((number >> (start % 8)) % (1 << width))
+    }
+}

@@ -1,0 +1,9 @@
+//! How many values differ: exactly, by keeping them all, or within 2%, by a sketch.
+
+mod coupon;
+mod registers;
+mod sketch;
+mod values;
+
+pub use sketch::DistinctSketch;
+pub use values::DistinctValues;

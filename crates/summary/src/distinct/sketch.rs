@@ -1,0 +1,188 @@
+//! Distinct counts within 2%: ids while they are few, then coupons, then registers.
+//!
+//! Below 50 values a single collision would be an error of over 2%, so a small set is kept as it
+//! is. Coupons take about a byte each on the wire, and registers a fixed 16 KiB in memory.
+//!
+//! A set that qualifies for a form has only subsets that qualify too. So the form, like its
+//! contents, depends on the set of values alone, and not on the way in which it was gathered.
+
+use std::marker::PhantomData;
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use hashbrown::HashSet;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Error, Result};
+
+use super::{
+    coupon::{self, Coupon, SLOTS},
+    registers::Registers,
+};
+use crate::{
+    Statistic,
+    count::count_array,
+    summary::Summary,
+    value::{Raw, Value},
+    wire,
+};
+
+/// Any ids are kept exactly up to this many.
+const MOST_SCATTERED_IDS: usize = 128;
+/// Ids that lie this close together take no more bits than their coupons would, so they stay exact
+/// until their hash table would outgrow the registers.
+const CLOSE_SPAN: u64 = 4 * SLOTS as u64;
+const MOST_CLOSE_IDS: usize = 1792;
+/// What a hash table of about the registers' size can hold.
+const MOST_COUPONS: usize = 3584;
+
+/// A sketch of a set of values.
+#[derive(Clone, Default)]
+pub struct DistinctSketch<V>(Form, PhantomData<V>);
+
+#[derive(Clone)]
+enum Form {
+    Ids { ids: HashSet<i64>, least: i64, greatest: i64 },
+    Coupons(HashSet<Coupon>),
+    Registers(Registers),
+}
+
+impl Default for Form {
+    fn default() -> Self {
+        Self::Ids { ids: HashSet::new(), least: i64::MAX, greatest: i64::MIN }
+    }
+}
+
+impl Form {
+    #[inline]
+    fn add_ids(&mut self, mut new: impl Iterator<Item = i64>) {
+        if let Self::Ids { ids, least, greatest } = self {
+            let one_too_many = new.find(|&id| {
+                if ids.contains(&id) {
+                    return false;
+                }
+                (*least, *greatest) = (id.min(*least), id.max(*greatest));
+                let close = greatest.abs_diff(*least) < CLOSE_SPAN;
+                let most = if close { MOST_CLOSE_IDS } else { MOST_SCATTERED_IDS };
+                ids.len() >= most || !ids.insert(id)
+            });
+            let Some(last) = one_too_many else { return };
+            *self = Self::Coupons(ids.iter().chain([&last]).map(|&id| Coupon::of(id)).collect());
+        }
+        self.add_coupons(new.map(Coupon::of));
+    }
+
+    /// The form must be past ids.
+    #[inline]
+    fn add_coupons(&mut self, mut new: impl Iterator<Item = Coupon>) {
+        if let Self::Coupons(coupons) = self {
+            let one_too_many = new.find(|&coupon| {
+                !coupons.contains(&coupon)
+                    && (coupons.len() >= MOST_COUPONS || !coupons.insert(coupon))
+            });
+            let Some(last) = one_too_many else { return };
+            let mut registers = Registers::default();
+            coupons.iter().chain([&last]).for_each(|&coupon| registers.add(coupon));
+            *self = Self::Registers(registers);
+        }
+        let Self::Registers(registers) = self else { unreachable!("ids take no coupons") };
+        new.for_each(|coupon| registers.add(coupon));
+    }
+
+    fn merge(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Ids { ids, .. }, _) if ids.is_empty() => self.clone_from(other),
+            (_, Self::Ids { ids, .. }) => self.add_ids(ids.iter().copied()),
+            (Self::Registers(ours), Self::Registers(theirs)) => ours.merge(theirs),
+            (Self::Coupons(_) | Self::Registers(_), Self::Coupons(coupons)) => {
+                self.add_coupons(coupons.iter().copied());
+            }
+            // Theirs is the later form, so ours goes into a copy of it.
+            _ => {
+                let ours = std::mem::replace(self, other.clone());
+                self.merge(&ours);
+            }
+        }
+    }
+
+    fn estimate(&self) -> u64 {
+        match self {
+            Self::Ids { ids, .. } => ids.len() as u64,
+            Self::Coupons(coupons) => coupon::estimate(coupons.len()).round() as u64,
+            Self::Registers(registers) => registers.estimate().round() as u64,
+        }
+    }
+}
+
+const IDS: i64 = 0;
+const COUPONS: i64 = 1;
+const REGISTERS: i64 = 2;
+
+impl<V: Value> Summary for DistinctSketch<V> {
+    type Input = V;
+
+    #[inline]
+    fn add(&mut self, values: &[Raw<'_, V>]) {
+        self.0.add_ids(values.iter().map(|&value| V::id(value)));
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.0.merge(&other.0);
+    }
+
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Ids { ids, .. } => ids.allocation_size(),
+            Form::Coupons(coupons) => coupons.allocation_size(),
+            Form::Registers(_) => SLOTS,
+        }
+    }
+
+    /// Each group's form, then the ids of all that have ids, then each of the others.
+    fn encode(states: &[&Self], writer: &mut Writer) {
+        let (mut forms, mut exact, mut others) = (Vec::new(), Vec::new(), Writer::new());
+        for state in states {
+            forms.push(match &state.0 {
+                Form::Ids { ids, .. } => {
+                    exact.push(ids);
+                    IDS
+                }
+                Form::Coupons(coupons) => {
+                    coupon::write(coupons, &mut others);
+                    COUPONS
+                }
+                Form::Registers(registers) => {
+                    registers.write(&mut others);
+                    REGISTERS
+                }
+            });
+        }
+        writer.ints(&forms);
+        wire::write_sorted(exact.into_iter().map(wire::rising), writer);
+        writer.raw(&others.into_bytes());
+    }
+
+    fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
+        let forms = reader.ints(groups)?;
+        let exact = forms.iter().filter(|&&form| form == IDS).count();
+        let mut exact = wire::read_sorted::<i64>(exact, reader)?.into_iter();
+        let state = |tag| {
+            let mut form = Form::default();
+            match tag {
+                IDS => form.add_ids(exact.next().into_iter().flatten()),
+                COUPONS => {
+                    let coupons = coupon::read(reader)?;
+                    form = Form::Coupons(HashSet::with_capacity(coupons.len().min(MOST_COUPONS)));
+                    form.add_coupons(coupons.into_iter());
+                }
+                REGISTERS => form = Form::Registers(Registers::read(reader)?),
+                _ => return Err(Error::corrupt(format!("{tag} is no known form of a sketch"))),
+            }
+            Ok(Self(form, PhantomData))
+        };
+        forms.into_iter().map(state).collect()
+    }
+
+    fn finish(states: &[&Self], _: &Statistic, _: &DataType) -> Result<ArrayRef> {
+        Ok(count_array(states.iter().map(|state| state.0.estimate())))
+    }
+}

@@ -1,0 +1,143 @@
+//! An integer of any size times a power of two: its algebra, its one rounding, and its wire form.
+
+use std::ops::{Add, Sub};
+
+use num_bigint::{BigInt, BigUint, Sign};
+use num_traits::ToPrimitive;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::wire;
+
+/// The bits of a double's mantissa, and the place of the last bit of the least double.
+const PRECISION: i64 = 53;
+const LEAST_EXPONENT: i64 = -1074;
+/// Well beyond any total, so that what is decoded is cheap to compute with before it is checked.
+const MOST_BITS: u64 = 8192;
+
+/// `mantissa` · 2^`exponent`.
+#[derive(Clone, Default)]
+pub struct Dyadic {
+    pub mantissa: BigInt,
+    pub exponent: i64,
+}
+
+impl Dyadic {
+    /// `mantissa` · 2^`exponent`.
+    pub fn new(mantissa: impl Into<BigInt>, exponent: i64) -> Self {
+        Self { mantissa: mantissa.into(), exponent }
+    }
+
+    /// The same number with the fewest bits in its mantissa.
+    pub fn shortest(self) -> Self {
+        match self.mantissa.trailing_zeros() {
+            Some(zeros) => Self::new(self.mantissa >> zeros, self.exponent + zeros as i64),
+            None => Self::default(),
+        }
+    }
+
+    /// Its mantissa under an exponent that is no greater than its own.
+    fn mantissa_at(self, exponent: i64) -> BigInt {
+        self.mantissa << (self.exponent - exponent)
+    }
+
+    /// Whether it is below zero.
+    pub fn is_negative(&self) -> bool {
+        self.mantissa.sign() == Sign::Minus
+    }
+
+    /// Its square.
+    pub fn square(&self) -> Self {
+        Self::new(&self.mantissa * &self.mantissa, 2 * self.exponent)
+    }
+
+    /// The double nearest to the true quotient, with ties to even.
+    pub fn rounded_over(&self, divisor: &BigUint) -> Result<f64> {
+        let dividend = self.mantissa.magnitude();
+        if dividend.bits() == 0 {
+            return Ok(0.0);
+        }
+        // Scaled so that the whole quotient has 62 or 63 bits.
+        let scale = 62 + divisor.bits() as i64 - dividend.bits() as i64;
+        let (dividend, divisor) = (dividend << scale.max(0), divisor << (-scale).max(0));
+        let quotient = &dividend / &divisor;
+        let inexact = &quotient * divisor != dividend;
+        // A remainder only matters as the breaker of a tie, which the lowest bit can do as well.
+        let quotient = quotient.to_u64().expect("it has 63 bits at most") | u64::from(inexact);
+        let magnitude = nearest_double(quotient, self.exponent - scale)
+            .ok_or_else(|| Error::new(Code::Overflow, "too large for DOUBLE PRECISION"))?;
+        Ok(if self.is_negative() { -magnitude } else { magnitude })
+    }
+
+    /// Four columns: exponents, lengths, the mantissas that fit 64 bits (their length is 0), and
+    /// the bytes of the others. For ordinary integers one byte says that only the third is there.
+    pub fn write(numbers: &[Self], writer: &mut Writer) {
+        let (mut lengths, mut short, mut long) = (Vec::new(), Vec::new(), Vec::new());
+        for number in numbers {
+            let before = long.len();
+            match number.mantissa.to_i64() {
+                Some(mantissa) => short.push(mantissa),
+                None => long.extend(number.mantissa.to_signed_bytes_le()),
+            }
+            lengths.push((long.len() - before) as i64);
+        }
+        let ordinary = long.is_empty() && numbers.iter().all(|number| number.exponent == 0);
+        writer.u8(ordinary.into());
+        if !ordinary {
+            writer.ints(&numbers.iter().map(|number| number.exponent).collect::<Vec<_>>());
+            writer.ints(&lengths);
+        }
+        writer.ints(&short);
+        writer.raw(&long);
+    }
+
+    /// The inverse of [`Self::write`].
+    pub fn read(count: usize, reader: &mut Reader) -> Result<Vec<Self>> {
+        if reader.u8()? != 0 {
+            return Ok(reader.ints(count)?.into_iter().map(|short| Self::new(short, 0)).collect());
+        }
+        let (exponents, lengths) = (reader.ints(count)?, wire::read_counts(count, reader)?);
+        let mut short =
+            reader.ints(lengths.iter().filter(|&&bytes| bytes == 0).count())?.into_iter();
+        let number = |(exponent, length): (i64, u64)| {
+            if exponent.unsigned_abs() > MOST_BITS || length > MOST_BITS / 8 {
+                return Err(Error::corrupt("a total is out of range"));
+            }
+            Ok(match reader.raw(length as usize)? {
+                [] => Self::new(short.next().expect("one was read for each"), exponent),
+                long => Self::new(BigInt::from_signed_bytes_le(long), exponent),
+            })
+        };
+        exponents.into_iter().zip(lengths).map(number).collect()
+    }
+}
+
+/// The double nearest to `integer` · 2^`exponent`, unless that is infinite. The integer has more
+/// bits than a double holds.
+fn nearest_double(integer: u64, exponent: i64) -> Option<f64> {
+    let bits = i64::from(integer.ilog2()) + 1;
+    let last_place = (exponent + bits - PRECISION).max(LEAST_EXPONENT);
+    let unit = 1u128 << (last_place - exponent).min(bits + 1);
+    let (kept, lost) = (u128::from(integer) / unit, u128::from(integer) % unit);
+    let rounded = kept + u128::from(2 * lost + kept % 2 > unit);
+    // The mantissa's leading 1, and a carry out of it, run over into the exponent as they should.
+    let double = (((last_place - LEAST_EXPONENT) as u128) << (PRECISION - 1)) + rounded;
+    (double < f64::INFINITY.to_bits().into()).then(|| f64::from_bits(double as u64))
+}
+
+impl Add for Dyadic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let exponent = self.exponent.min(other.exponent);
+        Self::new(self.mantissa_at(exponent) + other.mantissa_at(exponent), exponent)
+    }
+}
+
+impl Sub for Dyadic {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.add(Self::new(-other.mantissa, other.exponent))
+    }
+}

@@ -1,0 +1,128 @@
+//! Totals of integers and decimals, in a fixed number of bits that no sum can exceed.
+//!
+//! The square of an `i64` is at most 2^126, so 2^63 of them fit in 192 bits with a sign. For an
+//! `i128` the same takes 320. Nothing needs checking on the way, and only a result can overflow.
+
+use num_bigint::BigInt;
+
+use super::{Dyadic, Specials, Total};
+
+/// A total of `i64` values.
+pub type NarrowIntegers = Integer<3>;
+/// A total of `i128` values.
+pub type WideIntegers = Integer<5>;
+
+/// Two's complement, with the lowest 64 bits first.
+#[derive(Clone)]
+pub struct Integer<const LIMBS: usize>([u64; LIMBS]);
+
+impl<const LIMBS: usize> Default for Integer<LIMBS> {
+    fn default() -> Self {
+        Self([0; LIMBS])
+    }
+}
+
+impl<const LIMBS: usize> Integer<LIMBS> {
+    /// Adds the number that has `limbs` from position `at` up, and `sign` in every limb above.
+    #[inline(always)]
+    fn add_limbs(&mut self, at: usize, limbs: &[u64], sign: u64) {
+        let mut carry = false;
+        for (index, limb) in self.0[at..].iter_mut().enumerate() {
+            (*limb, carry) = limb.carrying_add(limbs.get(index).copied().unwrap_or(sign), carry);
+        }
+    }
+
+    #[inline(always)]
+    fn add_signed(&mut self, value: i128) {
+        self.add_limbs(0, &[value as u64, (value >> 64) as u64], (value >> 127) as u64);
+    }
+
+    #[inline(always)]
+    fn add_product(&mut self, at: usize, a: u64, b: u64) {
+        let (low, high) = a.carrying_mul(b, 0);
+        self.add_limbs(at, &[low, high], 0);
+    }
+
+    fn value(&self) -> Dyadic {
+        let low = self.0[0] as i64;
+        if self.0[1..].iter().all(|&limb| limb == (low >> 63) as u64) {
+            return Dyadic::new(low, 0);
+        }
+        Dyadic::new(BigInt::from_signed_bytes_le(self.0.map(u64::to_le_bytes).as_flattened()), 0)
+    }
+
+    fn with_value(value: &Dyadic) -> Option<Self> {
+        let mut total = Self::default();
+        if value.exponent != 0 || value.mantissa.bits() >= 64 * LIMBS as u64 {
+            return None;
+        }
+        total.0.iter_mut().zip(value.mantissa.iter_u64_digits()).for_each(|(limb, d)| *limb = d);
+        if value.is_negative() {
+            total.0 = total.0.map(|limb| !limb);
+            total.add_signed(1);
+        }
+        Some(total)
+    }
+}
+
+impl Total for NarrowIntegers {
+    type Value = i64;
+
+    #[inline]
+    fn add(&mut self, values: &[i64]) -> Specials {
+        self.add_signed(values.iter().map(|&value| i128::from(value)).sum());
+        Specials::default()
+    }
+
+    #[inline]
+    fn add_squares(&mut self, values: &[i64]) {
+        for value in values {
+            self.add_product(0, value.unsigned_abs(), value.unsigned_abs());
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.add_limbs(0, &other.0, 0);
+    }
+
+    fn to_dyadic(&self) -> Dyadic {
+        self.value()
+    }
+
+    fn from_dyadic(value: &Dyadic) -> Option<Self> {
+        Self::with_value(value)
+    }
+}
+
+impl Total for WideIntegers {
+    type Value = i128;
+
+    fn add(&mut self, values: &[i128]) -> Specials {
+        values.iter().for_each(|&value| self.add_signed(value));
+        Specials::default()
+    }
+
+    fn add_squares(&mut self, values: &[i128]) {
+        for value in values {
+            let (low, high) = (value.unsigned_abs() as u64, (value.unsigned_abs() >> 64) as u64);
+            self.add_product(0, low, low);
+            if high != 0 {
+                self.add_product(1, low, high);
+                self.add_product(1, low, high);
+                self.add_product(2, high, high);
+            }
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.add_limbs(0, &other.0, 0);
+    }
+
+    fn to_dyadic(&self) -> Dyadic {
+        self.value()
+    }
+
+    fn from_dyadic(value: &Dyadic) -> Option<Self> {
+        Self::with_value(value)
+    }
+}

@@ -1,0 +1,61 @@
+//! The least or the greatest value.
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::Result;
+
+use crate::{
+    Statistic,
+    summary::Summary,
+    value::{Raw, Value},
+    wire,
+};
+
+/// The least value.
+pub type Min<V> = Extreme<V, false>;
+/// The greatest value.
+pub type Max<V> = Extreme<V, true>;
+
+/// The value at one end of the order, once there is any.
+#[derive(Clone, Default)]
+pub struct Extreme<V, const GREATEST: bool>(Option<V>);
+
+impl<V: Value, const GREATEST: bool> Extreme<V, GREATEST> {
+    fn offer(&mut self, challenger: Option<Raw<'_, V>>) {
+        let Some(challenger) = challenger else { return };
+        let order = self.0.as_ref().map(|holder| holder.compare(challenger));
+        if order.is_none_or(|order| if GREATEST { order.is_lt() } else { order.is_gt() }) {
+            self.0 = Some(V::own(challenger));
+        }
+    }
+}
+
+impl<V: Value, const GREATEST: bool> Summary for Extreme<V, GREATEST> {
+    type Input = V;
+
+    #[inline]
+    fn add(&mut self, values: &[Raw<'_, V>]) {
+        let values = values.iter().copied();
+        self.offer(if GREATEST { values.max() } else { values.min() });
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.offer(other.0.as_ref().map(V::raw));
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |value| V::heap_bytes(value.raw()))
+    }
+
+    fn encode(states: &[&Self], writer: &mut Writer) {
+        wire::write_sorted(states.iter().map(|state| state.0.iter()), writer);
+    }
+
+    fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
+        Ok(wire::read_sorted(groups, reader)?.into_iter().map(|mut one| Self(one.pop())).collect())
+    }
+
+    fn finish(states: &[&Self], _: &Statistic, input: &DataType) -> Result<ArrayRef> {
+        V::to_array(states.iter().map(|state| state.0.clone()).collect(), input)
+    }
+}

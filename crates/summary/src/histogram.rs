@@ -1,0 +1,270 @@
+//! Every distinct value with its count: exact percentiles.
+//!
+//! Measurements tend to be integers that crowd into a narrow range. That range is kept as a
+//! *window* of plain counters, where a row costs one increment and a merge is a vector addition.
+//! All other values are appended to a list. Each time that list has doubled it is *settled*: sorted,
+//! its duplicates folded, and the window chosen afresh. Which form holds a value never shows.
+
+use std::{borrow::Cow, iter, mem, ops::Range};
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Error, Result};
+
+use crate::{
+    Fraction, Statistic,
+    count::add_counts,
+    summary::Summary,
+    value::{Raw, Value},
+    wire,
+};
+
+/// A value is worth this many empty counters around it: 4 in memory, and as many again for speed.
+const COUNTERS_PER_VALUE: i64 = 8;
+/// A shorter list is not worth settling.
+const SETTLE_FROM_ENTRIES: usize = 32;
+
+/// A value, and how many rows it stands for.
+pub type Entry<V> = (V, u64);
+
+/// A multiset of values.
+#[derive(Clone, Default)]
+pub struct Histogram<V> {
+    rows: u64,
+    /// The counts of `base`, `base` + 1 and so on. Empty unless `rows` fits a counter.
+    window: Box<[u32]>,
+    base: i64,
+    /// All values outside the window. The first `settled` rise; the rest are in any order.
+    outside: Vec<Entry<V>>,
+    settled: usize,
+    /// The memory that the values in `outside` own.
+    value_bytes: usize,
+}
+
+impl<V: Value> Histogram<V> {
+    /// The histogram of entries that rise, and have no count of zero.
+    pub fn of(mut entries: Vec<Entry<V>>) -> Self {
+        let rows = entries.iter().fold(0, |rows, entry| add_counts(rows, entry.1));
+        let integer = |entry: &Entry<V>| V::to_integer(entry.0.raw()).expect("it is in a window");
+        let crowd = if rows <= u32::MAX.into() { most_crowded(&entries) } else { 0..0 };
+        let (mut window, mut base) = (Box::default(), 0);
+        if let [first, .., last] = &entries[crowd.clone()] {
+            base = integer(first);
+            let mut counters = vec![0; (integer(last) - base) as usize + 1];
+            for entry in entries.drain(crowd) {
+                counters[(integer(&entry) - base) as usize] = entry.1 as u32;
+            }
+            window = counters.into();
+        }
+        entries.shrink_to_fit();
+        let value_bytes = entries.iter().map(|entry| V::heap_bytes(entry.0.raw())).sum();
+        Self { rows, window, base, settled: entries.len(), outside: entries, value_bytes }
+    }
+
+    /// How many rows it stands for.
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    /// Each distinct value with its count, in rising order.
+    pub fn entries(&self) -> Vec<Entry<V>> {
+        self.with_window(self.sorted_outside().into_owned())
+    }
+
+    /// Counts these values, and leaves settling to the caller.
+    #[inline]
+    pub fn push(&mut self, values: &[Raw<'_, V>]) {
+        self.expect_rows(values.len() as u64);
+        for &value in values {
+            self.put(value, 1);
+        }
+    }
+
+    /// Counts another histogram's values, and leaves settling to the caller.
+    pub fn absorb(&mut self, other: &Self) {
+        if self.rows == 0 {
+            return self.clone_from(other);
+        }
+        self.expect_rows(other.rows);
+        // Where our window lies within theirs, counted in their counters.
+        let offset = i128::from(self.base) - i128::from(other.base);
+        let clamp = |at: i128| at.clamp(0, other.window.len() as i128) as usize;
+        let shared = clamp(offset)..clamp(offset + self.window.len() as i128);
+        if !shared.is_empty() {
+            let ours = &mut self.window[(shared.start as i128 - offset) as usize..];
+            ours.iter_mut().zip(&other.window[shared.clone()]).for_each(|(a, b)| *a += b);
+        }
+        let unshared = other.counted(0..shared.start);
+        for (value, count) in unshared.chain(other.counted(shared.end..other.window.len())) {
+            self.put(value.raw(), count);
+        }
+        for (value, count) in &other.outside {
+            self.put(value.raw(), *count);
+        }
+    }
+
+    /// If it is time, settles the list, and lets `revise` change the entries while they are sorted.
+    #[inline]
+    pub fn settle_if_due(&mut self, revise: impl FnOnce(&mut Vec<Entry<V>>)) {
+        // Settling reads the whole window, so a large one must wait for more strays.
+        if self.outside.len() >= 2 * self.settled + self.window.len() / 8 + SETTLE_FROM_ENTRIES {
+            self.settle(revise);
+        }
+    }
+
+    #[inline(never)]
+    fn settle(&mut self, revise: impl FnOnce(&mut Vec<Entry<V>>)) {
+        let outside = sorted(mem::take(&mut self.outside), self.settled);
+        let mut entries = self.with_window(outside);
+        revise(&mut entries);
+        *self = Self::of(entries);
+    }
+
+    /// The first value with at least this share of the rows at or below it. The product is taken
+    /// in floating point, as PostgreSQL takes it.
+    pub fn percentile(&self, share: Fraction) -> Option<V> {
+        const STRIDE: usize = 64;
+        let mut rank = ((share.get() * self.rows as f64).ceil() as u64).max(1).min(self.rows);
+        // Whether the rank lies within the next so many rows. If not, they are passed over.
+        let mut reaches = |rows: u64| {
+            let within = rank <= rows;
+            rank -= if within { 0 } else { rows };
+            within
+        };
+        let outside = self.sorted_outside();
+        let (below, above) = outside.split_at(self.count_below_window(&outside));
+        if let Some((value, _)) = below.iter().find(|entry| reaches(entry.1)) {
+            return Some(value.clone());
+        }
+        let mut strides = self.window.chunks(STRIDE);
+        if let Some(stride) = strides.position(|counts| reaches(counts.iter().sum::<u32>().into()))
+        {
+            let mut rest = self.counted(stride * STRIDE..self.window.len());
+            return rest.find(|entry| reaches(entry.1)).map(|entry| entry.0);
+        }
+        above.iter().find(|entry| reaches(entry.1)).map(|entry| entry.0.clone())
+    }
+
+    /// Gives up the window before a counter could overflow.
+    #[inline]
+    fn expect_rows(&mut self, more: u64) {
+        let rows = add_counts(self.rows, more);
+        if rows > u32::MAX.into() && !self.window.is_empty() {
+            self.outside = self.entries();
+            (self.settled, self.window) = (self.outside.len(), Box::default());
+        }
+        self.rows = rows;
+    }
+
+    #[inline(always)]
+    fn put(&mut self, value: Raw<'_, V>, count: u64) {
+        let place = V::to_integer(value).map(|integer| integer.wrapping_sub(self.base) as usize);
+        match place.and_then(|place| self.window.get_mut(place)) {
+            Some(counter) => *counter += count as u32,
+            None => {
+                self.value_bytes += V::heap_bytes(value);
+                self.outside.push((V::own(value), count));
+            }
+        }
+    }
+
+    /// The entries in a stretch of the window.
+    fn counted(&self, places: Range<usize>) -> impl Iterator<Item = Entry<V>> {
+        let counted = iter::zip(places.clone(), &self.window[places]).filter(|(_, n)| **n > 0);
+        counted.filter_map(|(at, &n)| Some((V::from_integer(self.base + at as i64)?, n.into())))
+    }
+
+    fn sorted_outside(&self) -> Cow<'_, [Entry<V>]> {
+        if self.settled == self.outside.len() {
+            return Cow::Borrowed(&self.outside);
+        }
+        Cow::Owned(sorted(self.outside.clone(), self.settled))
+    }
+
+    fn count_below_window(&self, sorted: &[Entry<V>]) -> usize {
+        V::from_integer(self.base).map_or(0, |base| sorted.partition_point(|entry| entry.0 < base))
+    }
+
+    fn with_window(&self, mut sorted: Vec<Entry<V>>) -> Vec<Entry<V>> {
+        if !self.window.is_empty() {
+            let above = sorted.split_off(self.count_below_window(&sorted));
+            sorted.extend(self.counted(0..self.window.len()).chain(above));
+        }
+        sorted
+    }
+}
+
+/// Sorts entries of which the first `settled` rise already, and folds equal values into one.
+fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>> {
+    entries[settled..].sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    // The stable sort finds the two runs, and only merges them.
+    entries.sort_by(|a, b| a.0.cmp(&b.0));
+    entries.dedup_by(|next, kept| {
+        let same = next.0 == kept.0;
+        kept.1 = add_counts(kept.1, if same { next.1 } else { 0 });
+        same
+    });
+    entries
+}
+
+/// The stretch of rising entries that gains most by becoming a window (Kadane's algorithm).
+fn most_crowded<V: Value>(entries: &[Entry<V>]) -> Range<usize> {
+    let (mut best, mut best_gain) = (0..0, 0);
+    let (mut start, mut gain, mut previous) = (0, 0i64, None);
+    for (at, entry) in entries.iter().enumerate() {
+        let integer = V::to_integer(entry.0.raw());
+        let gap = integer.zip(previous).and_then(|(this, previous)| this.checked_sub(previous));
+        previous = integer;
+        gain += COUNTERS_PER_VALUE - gap.unwrap_or(i64::MAX);
+        if gain < 0 {
+            (start, gain) = (at, 0);
+        } else if gain > best_gain {
+            (best, best_gain) = (start..at + 1, gain);
+        }
+    }
+    best
+}
+
+impl<V: Value> Summary for Histogram<V> {
+    type Input = V;
+
+    #[inline]
+    fn add(&mut self, values: &[Raw<'_, V>]) {
+        self.push(values);
+        self.settle_if_due(|_| ());
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.absorb(other);
+        self.settle_if_due(|_| ());
+    }
+
+    fn heap_bytes(&self) -> usize {
+        let list_bytes = self.outside.capacity() * size_of::<Entry<V>>();
+        size_of_val(&*self.window) + list_bytes + self.value_bytes
+    }
+
+    fn encode(states: &[&Self], writer: &mut Writer) {
+        let lists: Vec<_> = states.iter().map(|state| state.entries()).collect();
+        wire::write_sorted(lists.iter().map(|list| list.iter().map(|entry| &entry.0)), writer);
+        wire::write_counts(lists.iter().flatten().map(|entry| entry.1), writer);
+    }
+
+    fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
+        let lists = wire::read_sorted::<V>(groups, reader)?;
+        let counts = wire::read_counts(lists.iter().map(Vec::len).sum(), reader)?;
+        if counts.contains(&0) {
+            return Err(Error::corrupt("a histogram lists a value that it has not seen"));
+        }
+        let mut counts = counts.into_iter();
+        Ok(lists.into_iter().map(|list| Self::of(iter::zip(list, &mut counts).collect())).collect())
+    }
+
+    fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
+        let (Statistic::PercentileDisc(share) | Statistic::ApproxQuantile(share)) = *statistic
+        else {
+            unreachable!("no other statistic is finished from a histogram")
+        };
+        V::to_array(states.iter().map(|state| state.percentile(share)).collect(), input)
+    }
+}

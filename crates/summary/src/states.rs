@@ -1,0 +1,280 @@
+//! One state for each group, behind one type.
+//!
+//! The kind and the input type choose a summary once, in [`States::new`]. After that each call
+//! crosses the `dyn` boundary once for a whole column, and the loops inside know their types.
+
+use std::{any::Any, fmt};
+
+use arrow::{
+    array::{Array, ArrayRef},
+    datatypes::DataType,
+};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::{
+    Kind, Statistic,
+    count::Count,
+    distinct::{DistinctSketch, DistinctValues},
+    exact::{Doubles, NarrowIntegers, Total, WideIntegers},
+    extreme::{Max, Min},
+    frequent::Frequent,
+    histogram::Histogram,
+    moments::Moments,
+    quantiles::Quantiles,
+    sum::Sum,
+    summary::Summary,
+    value::{Input, NARROW_DIGITS, Text, Value},
+};
+
+/// One state for each group, all of one kind and input type. A group is an index; naming one
+/// beyond [`Self::len`] is a bug, and panics.
+pub struct States {
+    kind: Kind,
+    input: DataType,
+    column: Box<dyn AnyColumn>,
+}
+
+impl States {
+    /// No groups yet. Fails if that kind cannot be kept of such values.
+    pub fn new(kind: Kind, input: &DataType) -> Result<Self> {
+        kind.check_input(input)?;
+        let column = match *input {
+            DataType::Utf8 => of_values::<Text>(kind),
+            DataType::Float64 => of_numbers::<Doubles>(kind),
+            DataType::Decimal128(digits, _) if digits > NARROW_DIGITS => {
+                of_numbers::<WideIntegers>(kind)
+            }
+            _ => of_numbers::<NarrowIntegers>(kind),
+        };
+        Ok(Self { kind, input: input.clone(), column })
+    }
+
+    /// Which state each group has.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// How many groups there are.
+    pub fn len(&self) -> usize {
+        self.column.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Adds groups that have seen no rows, or drops the last ones.
+    pub fn resize(&mut self, groups: usize) {
+        self.column.resize(groups);
+    }
+
+    /// The memory that all the groups take. It is kept as a running total, so asking is free.
+    pub fn heap_bytes(&self) -> usize {
+        self.column.heap_bytes()
+    }
+
+    /// Gives row i to group `groups[i]`, unless it is NULL. Fastest where groups come in runs.
+    pub fn add(&mut self, groups: &[usize], values: &dyn Array) -> Result<()> {
+        assert_eq!(groups.len(), values.len(), "each row has one group");
+        self.check(self.kind, values.data_type())?;
+        let one_zero =
+            matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch | Kind::Frequent);
+        self.column.add(groups, values, one_zero)
+    }
+
+    /// For each pair `(theirs, ours)`, merges that group of `other` into this one of ours. The
+    /// other's kind must include ours.
+    pub fn merge(&mut self, other: &Self, pairs: &[(usize, usize)]) -> Result<()> {
+        other.check(self.kind, &self.input)?;
+        self.column.merge(&*other.column, self.kind, pairs);
+        Ok(())
+    }
+
+    /// Writes these groups, in this order. Neither their number nor the kind is written.
+    pub fn encode(&self, groups: &[usize], writer: &mut Writer) {
+        self.column.encode(groups, writer);
+    }
+
+    /// The inverse of [`Self::encode`]: the groups are numbered from 0, as they were written.
+    pub fn decode(
+        kind: Kind,
+        input: &DataType,
+        groups: usize,
+        reader: &mut Reader,
+    ) -> Result<Self> {
+        let mut states = Self::new(kind, input)?;
+        states.column.decode(groups, reader)?;
+        Ok(states)
+    }
+
+    /// The statistic of each of these groups, as a column of its [`Statistic::result_type`].
+    pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
+        self.check(statistic.kind(), &self.input)?;
+        self.column.finish(statistic, &self.input, groups)
+    }
+
+    /// That these states can stand for that kind over that input.
+    fn check(&self, kind: Kind, input: &DataType) -> Result<()> {
+        if self.kind.includes(kind) && (kind == Kind::Count || self.input == *input) {
+            return Ok(());
+        }
+        Err(Error::new(Code::Internal, format!("{self:?} cannot serve for {kind:?} of {input}")))
+    }
+}
+
+impl Clone for States {
+    fn clone(&self) -> Self {
+        Self { kind: self.kind, input: self.input.clone(), column: self.column.boxed_clone() }
+    }
+}
+
+impl fmt::Debug for States {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} of {} in {} groups", self.kind, self.input, self.len())
+    }
+}
+
+fn of_numbers<T: Total>(kind: Kind) -> Box<dyn AnyColumn> {
+    match kind {
+        Kind::Sum => Column::<Sum<T>>::boxed(),
+        Kind::Moments => Column::<Moments<T>>::boxed(),
+        _ => of_values::<T::Value>(kind),
+    }
+}
+
+fn of_values<V: Value>(kind: Kind) -> Box<dyn AnyColumn> {
+    match kind {
+        Kind::Count => Column::<Count>::boxed(),
+        Kind::Min => Column::<Min<V>>::boxed(),
+        Kind::Max => Column::<Max<V>>::boxed(),
+        Kind::DistinctValues => Column::<DistinctValues<V>>::boxed(),
+        Kind::DistinctSketch => Column::<DistinctSketch<V>>::boxed(),
+        Kind::Histogram => Column::<Histogram<V>>::boxed(),
+        Kind::Quantiles => Column::<Quantiles<V>>::boxed(),
+        Kind::Frequent => Column::<Frequent<V>>::boxed(),
+        Kind::Sum | Kind::Moments => unreachable!("only numbers pass `check_input`"),
+    }
+}
+
+/// A [`Column`] of any summary.
+trait AnyColumn: Send + Sync {
+    fn len(&self) -> usize;
+    fn resize(&mut self, groups: usize);
+    fn heap_bytes(&self) -> usize;
+    fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
+    fn part(&self, group: usize, kind: Kind) -> &dyn Any;
+    fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
+    fn encode(&self, groups: &[usize], writer: &mut Writer);
+    fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()>;
+    fn finish(&self, statistic: &Statistic, input: &DataType, groups: &[usize])
+    -> Result<ArrayRef>;
+    fn boxed_clone(&self) -> Box<dyn AnyColumn>;
+}
+
+struct Column<S> {
+    states: Vec<S>,
+    /// The sum of the states' own `heap_bytes`.
+    owned_bytes: usize,
+}
+
+impl<S: Summary> Column<S> {
+    fn boxed() -> Box<dyn AnyColumn> {
+        Box::new(Self::of(Vec::new()))
+    }
+
+    fn of(states: Vec<S>) -> Self {
+        Self { owned_bytes: states.iter().map(S::heap_bytes).sum(), states }
+    }
+
+    #[inline(always)]
+    fn change(&mut self, group: usize, change: impl FnOnce(&mut S)) {
+        let state = &mut self.states[group];
+        let before = state.heap_bytes();
+        change(state);
+        self.owned_bytes += state.heap_bytes();
+        self.owned_bytes -= before;
+    }
+
+    fn pick(&self, groups: &[usize]) -> Vec<&S> {
+        groups.iter().map(|&group| &self.states[group]).collect()
+    }
+}
+
+impl<S: Summary> AnyColumn for Column<S> {
+    fn len(&self) -> usize {
+        self.states.len()
+    }
+
+    fn resize(&mut self, groups: usize) {
+        self.owned_bytes -= self.states.iter().skip(groups).map(S::heap_bytes).sum::<usize>();
+        self.states.resize_with(groups, S::default);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.states.capacity() * size_of::<S>() + self.owned_bytes
+    }
+
+    fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {
+        let values = S::Input::read(column, one_zero)?;
+        let mut add_rows = |(mut start, end): (usize, usize)| {
+            while start < end {
+                let run = &values[start..][..run_length(&groups[start..end])];
+                self.change(groups[start], |state| state.add(run));
+                start += run.len();
+            }
+        };
+        match column.logical_nulls() {
+            Some(nulls) => nulls.valid_slices().for_each(add_rows),
+            None => add_rows((0, groups.len())),
+        }
+        Ok(())
+    }
+
+    fn part(&self, group: usize, kind: Kind) -> &dyn Any {
+        self.states[group].part(kind)
+    }
+
+    fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]) {
+        for &(theirs, ours) in pairs {
+            let theirs = other.part(theirs, kind).downcast_ref().expect("the kinds were checked");
+            self.change(ours, |state| state.merge(theirs));
+        }
+    }
+
+    fn encode(&self, groups: &[usize], writer: &mut Writer) {
+        S::encode(&self.pick(groups), writer);
+    }
+
+    fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()> {
+        *self = Self::of(S::decode(groups, reader)?);
+        Ok(())
+    }
+
+    fn finish(
+        &self,
+        statistic: &Statistic,
+        input: &DataType,
+        groups: &[usize],
+    ) -> Result<ArrayRef> {
+        S::finish(&self.pick(groups), statistic, input)
+    }
+
+    fn boxed_clone(&self) -> Box<dyn AnyColumn> {
+        Box::new(Self::of(self.states.clone()))
+    }
+}
+
+/// How many rows at the start belong to the first row's group.
+#[inline(always)]
+fn run_length(groups: &[usize]) -> usize {
+    const STRIDE: usize = 8;
+    let first = groups[0];
+    if groups.get(1) != Some(&first) {
+        return 1;
+    }
+    let alike = |stride: &&[usize; STRIDE]| stride.iter().fold(0, |any, g| any | (g ^ first)) == 0;
+    let strided = groups.as_chunks().0.iter().take_while(alike).count() * STRIDE;
+    strided + groups[strided..].iter().take_while(|&&group| group == first).count()
+}

@@ -1,0 +1,143 @@
+//! n and Σx: sums and means.
+//!
+//! Decimals are added as the integers that Arrow holds, and their scale is divided out only in the
+//! one rounding of a mean.
+
+use std::{any::Any, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, Float64Array},
+    datatypes::DataType,
+};
+use num_bigint::BigUint;
+use num_traits::ToPrimitive;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::{
+    Kind, Statistic,
+    count::Count,
+    exact::{Dyadic, Specials, Total},
+    summary::Summary,
+    value::{Raw, Value},
+    wire,
+};
+
+const LARGEST_DECIMAL: u128 = 10u128.pow(38) - 1;
+
+/// n and Σx.
+#[derive(Clone, Default)]
+pub struct Sum<T> {
+    pub count: Count,
+    pub total: T,
+    pub specials: Specials,
+}
+
+impl<T: Total> Sum<T> {
+    /// The double nearest to Σx / `divisor`; NULL if there are no values.
+    fn rounded_over(&self, divisor: &BigUint) -> Result<Option<f64>> {
+        if self.count.0 == 0 {
+            return Ok(None);
+        }
+        let finite = || self.total.to_dyadic().rounded_over(divisor);
+        self.specials.sum().map_or_else(finite, Ok).map(Some)
+    }
+
+    /// Each sum as an integer, if `fit` lets it be one of the type with that name.
+    fn integers<V>(
+        states: &[&Self],
+        type_name: &str,
+        fit: impl Fn(i128) -> Option<V>,
+    ) -> Result<Vec<Option<V>>> {
+        let overflow = || Error::new(Code::Overflow, format!("too large for {type_name}"));
+        let sum = |state: &Self| state.total.to_dyadic().mantissa.to_i128().and_then(&fit);
+        let sum = |state: &Self| sum(state).ok_or_else(overflow);
+        states.iter().map(|state| (state.count.0 > 0).then(|| sum(state)).transpose()).collect()
+    }
+
+    fn sums(states: &[&Self], output: &DataType) -> Result<ArrayRef> {
+        match output {
+            DataType::Float64 => doubles(states, |state| state.rounded_over(&1u8.into())),
+            DataType::Int64 => {
+                i64::to_array(Self::integers(states, "BIGINT", |sum| sum.try_into().ok())?, output)
+            }
+            _ => {
+                let fit = |sum: i128| (sum.unsigned_abs() <= LARGEST_DECIMAL).then_some(sum);
+                i128::to_array(Self::integers(states, "a DECIMAL of 38 digits", fit)?, output)
+            }
+        }
+    }
+}
+
+/// A column with a double, or NULL, for each state.
+pub fn doubles<S>(states: &[&S], each: impl Fn(&S) -> Result<Option<f64>>) -> Result<ArrayRef> {
+    Ok(Arc::new(states.iter().map(|state| each(state)).collect::<Result<Float64Array>>()?))
+}
+
+/// The integer that stands for 1 in a column of this type.
+pub fn unit(input: &DataType) -> BigUint {
+    let scale = if let DataType::Decimal128(_, scale) = *input { scale } else { 0 };
+    BigUint::from(10u8).pow(scale.unsigned_abs().into())
+}
+
+/// The total with a value that was read from the wire.
+pub fn decoded_total<T: Total>(value: &Dyadic) -> Result<T> {
+    T::from_dyadic(value).ok_or_else(|| Error::corrupt("a total does not fit its type"))
+}
+
+impl<T: Total> Summary for Sum<T> {
+    type Input = T::Value;
+
+    #[inline]
+    fn add(&mut self, values: &[Raw<'_, T::Value>]) {
+        self.count.0 += values.len() as u64;
+        self.specials.include(self.total.add(values));
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.count.merge(&other.count);
+        self.total.merge(&other.total);
+        self.specials.include(other.specials);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.total.heap_bytes()
+    }
+
+    fn part(&self, kind: Kind) -> &dyn Any {
+        if kind == Kind::Count { &self.count } else { self }
+    }
+
+    fn encode(states: &[&Self], writer: &mut Writer) {
+        wire::write_counts(states.iter().map(|state| state.count.0), writer);
+        let totals: Vec<_> = states.iter().map(|state| state.total.to_dyadic()).collect();
+        Dyadic::write(&totals, writer);
+        if T::HAS_SPECIALS {
+            wire::write_counts(states.iter().map(|state| state.specials.0.into()), writer);
+        }
+    }
+
+    fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
+        let (counts, totals) = (Count::decode(groups, reader)?, Dyadic::read(groups, reader)?);
+        let specials = if T::HAS_SPECIALS { reader.ints(groups)? } else { vec![0; groups] };
+        let state = |((count, total), specials)| {
+            Ok(Self { count, total: decoded_total(total)?, specials: Specials(specials as u8) })
+        };
+        counts.into_iter().zip(&totals).zip(specials).map(state).collect()
+    }
+
+    fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
+        match statistic {
+            Statistic::Count => {
+                let counts: Vec<_> = states.iter().map(|state| &state.count).collect();
+                Count::finish(&counts, statistic, input)
+            }
+            Statistic::Sum => Self::sums(states, &statistic.result_type(input)?)
+                .map_err(|error| error.at("a sum")),
+            _ => {
+                let unit = unit(input);
+                doubles(states, |state| state.rounded_over(&(&unit * state.count.0)))
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What every state must be able to do.
+//!
+//! The laws, which `tests/summary/laws.rs` checks for each kind: the default state is the identity of
+//! `merge`; rows may be split, ordered and merged in any way; and `decode` undoes `encode`.
+
+use std::any::Any;
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::Result;
+
+use crate::{
+    Kind, Statistic,
+    value::{Input, Raw},
+};
+
+/// What is remembered about the values of one group.
+pub trait Summary: Default + Clone + Send + Sync + 'static {
+    /// What it summarises.
+    type Input: Input;
+
+    /// Takes in some values, none of them NULL. There may be thousands, or just one.
+    fn add(&mut self, values: &[Raw<'_, Self::Input>]);
+
+    /// Takes in all that another state has taken in.
+    fn merge(&mut self, other: &Self);
+
+    /// The memory that it owns. Asked around every change, so it must not walk over values.
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
+    /// The state of a kind that this one includes.
+    fn part(&self, _kind: Kind) -> &dyn Any {
+        self
+    }
+
+    /// Writes many groups at once, by column: like numbers stand together, and compress.
+    fn encode(states: &[&Self], writer: &mut Writer);
+
+    /// Reads that many groups. Whatever it accepts must be safe to merge and to finish.
+    fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>>;
+
+    /// One result for each state. The statistic is of a kind that this one includes.
+    fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef>;
+}
