@@ -1,0 +1,151 @@
+//! What the store remembers of a committed batch, and how a list of them is written.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{
+    Attempt, Digest, Entry, Error, Extent, KeySet, Result, Snapshot, Span, TimeSpan, WriterId,
+};
+
+/// Names a committed batch to a store that may hold it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// The first snapshot that holds it.
+    pub snapshot: Snapshot,
+    /// The copies that count.
+    pub attempt: Attempt,
+    /// What they must hash to.
+    pub digest: Digest,
+}
+
+impl From<&Entry> for Wanted {
+    fn from(entry: &Entry) -> Self {
+        Self { snapshot: entry.snapshot, attempt: entry.attempt, digest: entry.digest }
+    }
+}
+
+/// A committed batch's place in the order of its shard.
+pub(crate) type Position = (Snapshot, Attempt);
+
+/// What a copy is kept under. With the digest in it, a copy of other rows can never count.
+pub(crate) type CopyName = (Attempt, [u8; 16]);
+
+impl Wanted {
+    pub(crate) fn position(&self) -> Position {
+        (self.snapshot, self.attempt)
+    }
+
+    pub(crate) fn copy_name(&self) -> CopyName {
+        (self.attempt, self.digest.0)
+    }
+}
+
+/// An [`Entry`], in which what many batches have in common is shared.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub id: Wanted,
+    pub producer: Arc<str>,
+    pub rows: u32,
+    pub times: Option<TimeSpan>,
+    pub keys: Arc<KeySet>,
+}
+
+impl Batch {
+    pub fn from_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Self> {
+        let (mut producers, mut key_sets) = (BTreeMap::new(), BTreeMap::new());
+        let batches = entries.map(|entry| {
+            let (producer, Extent { times, keys }) = (entry.batch.producer.as_str(), &entry.extent);
+            Self {
+                id: entry.into(),
+                producer: Arc::clone(producers.entry(producer).or_insert_with(|| producer.into())),
+                rows: entry.rows,
+                times: *times,
+                keys: Arc::clone(
+                    key_sets.entry(plain(keys)).or_insert_with(|| keys.clone().into()),
+                ),
+            }
+        });
+        batches.collect()
+    }
+}
+
+/// Every batch of a span, in order.
+#[derive(Debug)]
+pub struct Listing {
+    pub span: Span,
+    pub batches: Vec<Batch>,
+}
+
+impl Listing {
+    pub fn write(&self, out: &mut Writer) {
+        let batches = &self.batches;
+        out.varint(self.span.after.0);
+        out.varint(self.span.through.0);
+        out.varint(batches.len() as u64);
+        batches.iter().for_each(|batch| out.raw(&batch.id.digest.0));
+        let numbers: [fn(&Batch) -> i64; 7] = [
+            |batch| batch.id.snapshot.0 as i64,
+            |batch| batch.id.attempt.writer.0 as i64,
+            |batch| batch.id.attempt.serial as i64,
+            |batch| batch.rows.into(),
+            |batch| batch.times.is_some().into(),
+            |batch| batch.times.map_or(0, |times| times.first),
+            |batch| batch.times.map_or(0, |times| times.last.wrapping_sub(times.first)),
+        ];
+        for number in numbers {
+            out.ints(&batches.iter().map(number).collect::<Vec<_>>());
+        }
+        write_shared(out, batches.iter().map(|batch| &batch.producer));
+        write_shared(out, batches.iter().map(|batch| &batch.keys));
+    }
+
+    pub fn read(input: &mut Reader) -> Result<Self> {
+        let span = Span { after: Snapshot(input.varint()?), through: Snapshot(input.varint()?) };
+        let count = input.count()?;
+        let digests = input.raw(count * size_of::<Digest>())?.as_chunks().0;
+        let mut ints = || input.ints(count);
+        let (snapshots, writers, serials, rows) = (ints()?, ints()?, ints()?, ints()?);
+        let (timed, firsts, lengths) = (ints()?, ints()?, ints()?);
+        let shared = read_shared(input, count)?.into_iter().zip(read_shared(input, count)?);
+        let batches = shared.enumerate().map(|(at, (producer, keys))| {
+            let attempt =
+                Attempt { writer: WriterId(writers[at] as u64), serial: serials[at] as u64 };
+            let snapshot = Snapshot(snapshots[at] as u64);
+            let times = TimeSpan { first: firsts[at], last: firsts[at].wrapping_add(lengths[at]) };
+            Batch {
+                id: Wanted { snapshot, attempt, digest: Digest(digests[at]) },
+                producer,
+                rows: rows[at] as u32,
+                times: (timed[at] != 0).then_some(times),
+                keys,
+            }
+        });
+        Ok(Self { span, batches: batches.collect() })
+    }
+}
+
+fn plain(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can be serialized")
+}
+
+/// Each distinct value once, and then every value's place among those.
+fn write_shared(out: &mut Writer, values: impl Iterator<Item = impl Serialize>) {
+    let (mut places, mut distinct) = (BTreeMap::new(), Vec::new());
+    let codes = values.map(|value| {
+        *places.entry(plain(&value)).or_insert_with(|| {
+            distinct.push(value);
+            distinct.len() as i64 - 1
+        })
+    });
+    let codes: Vec<_> = codes.collect();
+    out.bytes(&plain(&distinct));
+    out.ints(&codes);
+}
+
+fn read_shared<T: DeserializeOwned + Clone>(input: &mut Reader, count: usize) -> Result<Vec<T>> {
+    let malformed = || Error::corrupt("a list of batches is malformed");
+    let distinct: Vec<T> = postcard::from_bytes(input.bytes()?).map_err(|_| malformed())?;
+    let codes = input.ints(count)?.into_iter();
+    codes.map(|code| distinct.get(code as usize).cloned().ok_or_else(malformed)).collect()
+}

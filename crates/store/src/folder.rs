@@ -1,0 +1,267 @@
+//! One shard's folder: the reads and writes that keep its files and its [`Holdings`] in step.
+//!
+//! All that is here blocks. Whoever reads damaged bytes, for whatever purpose, reports it here and
+//! so sets off the repair.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::{Error, Extent, KeySet, Result, Shard, Span, TimeSpan};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    StoreConfig, Wanted,
+    batch::{Batch, CopyName},
+    holdings::Holdings,
+    log::{Log, Place},
+    segment::{OpenSegment, Segment},
+};
+
+/// What all shards of a store share.
+pub struct Surroundings {
+    pub host: Host,
+    pub config: StoreConfig,
+    pub damage_found: Notify,
+}
+
+pub struct Folder {
+    pub around: Arc<Surroundings>,
+    pub shard: Shard,
+    pub path: String,
+    /// Held through an fsync, so only blocking jobs may take it, and before `holdings`.
+    pub log: Mutex<Log>,
+    /// Never held through I/O.
+    pub holdings: Mutex<Holdings>,
+    /// Wakes the readers that wait for entries or copies.
+    pub advanced: Notify,
+    pub may_need_upkeep: Notify,
+    pub removed: CancellationToken,
+}
+
+/// Batches with their bytes.
+pub type Copies = Box<dyn Iterator<Item = Result<(Batch, Bytes)>> + Send>;
+
+/// Which batches a read is about.
+#[derive(Clone)]
+pub struct Selection {
+    pub span: Span,
+    pub times: Option<TimeSpan>,
+    pub keys: KeySet,
+}
+
+impl Selection {
+    fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
+        let in_time = |wanted: TimeSpan| times.is_some_and(|times| times.overlaps(wanted));
+        self.times.is_none_or(in_time) && self.keys.overlaps(keys)
+    }
+
+    fn takes(&self, batch: &Batch) -> bool {
+        self.span.contains(batch.id.snapshot) && self.touches(batch.times, &batch.keys)
+    }
+}
+
+impl Folder {
+    pub fn new(around: Arc<Surroundings>, shard: Shard, path: String) -> Self {
+        Self {
+            around,
+            shard,
+            log: Mutex::new(Log::new(&path)),
+            path,
+            holdings: Mutex::default(),
+            advanced: Notify::new(),
+            may_need_upkeep: Notify::new(),
+            removed: CancellationToken::new(),
+        }
+    }
+
+    /// Makes copies durable, and takes along the entries that are not yet written.
+    pub fn append(&self, copies: &[(CopyName, Bytes)]) -> Result<()> {
+        let mut log = self.log.lock();
+        let (recorded, news) = {
+            let mut holdings = self.holdings.lock();
+            (holdings.recorded, holdings.take_news())
+        };
+        if news.is_empty() && copies.is_empty() {
+            return Ok(());
+        }
+        let files = log.files.len();
+        let appended = log.append(&self.around.host, news, copies);
+        let mut holdings = self.holdings.lock();
+        if log.files.len() > files && files > 0 {
+            // A disk that fails now and then must not leave ever more small files.
+            holdings.dead_bytes += self.around.config.log_slack_bytes / 8;
+        }
+        let places = appended.inspect_err(|_| holdings.recorded = holdings.recorded.min(recorded));
+        let places = places.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
+        for ((name, _), place) in copies.iter().zip(places) {
+            holdings.add_copy(*name, place);
+        }
+        self.advanced.notify_waiters();
+        Ok(())
+    }
+
+    /// All the batches of a selection, or an error. Which they are is settled at once; they are read
+    /// as they are asked for.
+    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Copies> {
+        let (holdings, span) = (self.holdings.lock(), selection.span);
+        if holdings.cursor() < span.through {
+            return Err(self.damaged());
+        }
+        let loose = holdings.loose(span).filter(|(batch, _)| selection.takes(batch));
+        let loose = loose.map(|(batch, place)| Some((batch.clone(), place?.clone())));
+        let loose = loose.collect::<Option<Vec<_>>>().ok_or_else(|| self.damaged())?;
+        let segments = holdings.segments(span).filter(|segment| {
+            let Extent { times, keys } = &segment.extent;
+            segment.count(span) > 0 && selection.touches(*times, keys)
+        });
+        let segments: Vec<_> = segments.cloned().collect();
+        let ids = loose.iter().map(|(batch, _)| batch.id);
+        let repaired = ids.filter(|id| holdings.segment_at(id.snapshot).is_some());
+        let repaired: BTreeSet<_> = repaired.map(|id| id.position()).collect();
+        drop(holdings);
+
+        let folder = self.clone();
+        let settled = segments.into_iter().flat_map(move |segment| {
+            let wanted = |b: &Batch| selection.takes(b) && !repaired.contains(&b.id.position());
+            let copies = folder.read_segment(segment, wanted);
+            copies.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
+        });
+        let folder = self.clone();
+        Ok(Box::new(settled.chain(loose.into_iter().map(move |(batch, place)| {
+            let bytes = folder.read_copy(batch.id.copy_name(), &place);
+            Ok((batch, bytes.ok_or_else(|| folder.damaged())?))
+        }))))
+    }
+
+    /// Each batch if there is a good copy, until `budget_bytes` have been found.
+    pub fn fetch(
+        self: &Arc<Self>,
+        mut wanted: &[Wanted],
+        budget_bytes: usize,
+    ) -> Vec<Option<Bytes>> {
+        let (mut found, mut found_bytes) = (Vec::new(), 0);
+        while let [first, ..] = wanted
+            && (found.is_empty() || found_bytes < budget_bytes)
+        {
+            let holdings = self.holdings.lock();
+            let place = holdings.copies().get(&first.copy_name()).cloned();
+            let segment = holdings.segment_at(first.snapshot).cloned();
+            // Neighbours in one segment share the reading of its index.
+            let is_beside = |next: &&Wanted| {
+                segment.as_ref().is_some_and(|segment| segment.span.contains(next.snapshot))
+                    && !holdings.copies().contains_key(&next.copy_name())
+            };
+            let run = wanted.iter().take_while(is_beside).count();
+            drop(holdings);
+            let copies = match segment.filter(|_| run > 0) {
+                Some(segment) => self.fetch_settled(segment, &wanted[..run]),
+                None => vec![place.and_then(|place| self.read_copy(first.copy_name(), &place))],
+            };
+            wanted = &wanted[copies.len()..];
+            for copy in copies {
+                if found.is_empty() || found_bytes < budget_bytes {
+                    found_bytes += copy.as_ref().map_or(0, Bytes::len);
+                    found.push(copy);
+                }
+            }
+        }
+        found
+    }
+
+    fn fetch_settled(
+        self: &Arc<Self>,
+        segment: Arc<Segment>,
+        run: &[Wanted],
+    ) -> Vec<Option<Bytes>> {
+        let names: BTreeSet<_> = run.iter().map(Wanted::copy_name).collect();
+        let read = self.read_segment(segment, |batch| names.contains(&batch.id.copy_name()));
+        let good = read.into_iter().flatten().flatten();
+        let good = good.map(|(batch, bytes)| (batch.id.copy_name(), bytes));
+        let good: BTreeMap<_, _> = good.collect();
+        run.iter().map(|wanted| good.get(&wanted.copy_name()).cloned()).collect()
+    }
+
+    pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {
+        let bytes = place.read();
+        if bytes.is_none() {
+            self.report(&place.file.path, |holdings| {
+                if holdings.copies().get(&name) == Some(place) {
+                    holdings.drop_copy(name);
+                }
+            });
+        }
+        bytes
+    }
+
+    fn read_segment(
+        self: &Arc<Self>,
+        segment: Arc<Segment>,
+        wanted: impl Fn(&Batch) -> bool,
+    ) -> Result<Copies> {
+        let (folder, read) = (self.clone(), self.open(&segment)?.read(&wanted));
+        Ok(Box::new(read.map(move |(batch, bytes)| match bytes {
+            Some(bytes) => Ok((batch, bytes)),
+            None => {
+                // Damage seldom comes alone, and finding it all spares a failed query for each.
+                if folder.holdings.lock().is_sound(&segment) {
+                    folder.check_segment(&segment);
+                }
+                folder.report(&segment.path, |holdings| holdings.wear(&segment, [batch]));
+                Err(folder.damaged())
+            }
+        })))
+    }
+
+    fn open(&self, segment: &Arc<Segment>) -> Result<OpenSegment> {
+        OpenSegment::open(&self.around.host, &segment.path)?.ok_or_else(|| {
+            self.report(&segment.path, |holdings| holdings.lose(segment));
+            self.damaged()
+        })
+    }
+
+    /// Reads all of a segment, and reports what is damaged.
+    pub fn check_segment(&self, segment: &Arc<Segment>) {
+        let Ok(open) = self.open(segment) else { return };
+        let is_framed = open.has_its_length() && open.has_both_indexes();
+        let damaged = open.read(&|_| true).filter(|(_, bytes)| bytes.is_none());
+        let damaged: Vec<_> = damaged.map(|(batch, _)| batch).collect();
+        if !is_framed || !damaged.is_empty() {
+            self.report(&segment.path, |holdings| holdings.wear(segment, damaged));
+        }
+    }
+
+    /// Reads every copy in the log, reports what is damaged, and says how many bytes that was.
+    pub fn check_log(&self) -> u64 {
+        let copies = self.holdings.lock().copies().clone();
+        for (name, place) in &copies {
+            self.read_copy(*name, place);
+        }
+        // A file that was deleted under us can still be read, and so be saved by a rewrite.
+        let log = self.log.lock();
+        if let Some(gone) = log.files.iter().find(|file| self.around.host.open(&file.path).is_err())
+        {
+            let slack_bytes = self.around.config.log_slack_bytes;
+            self.report(&gone.path, |held| held.dead_bytes += held.live_bytes() + slack_bytes);
+        }
+        copies.values().map(|place| u64::from(place.length)).sum()
+    }
+
+    fn report(&self, path: &str, note: impl FnOnce(&mut Holdings)) {
+        if !self.removed.is_cancelled() {
+            tracing::warn!(path, "a file is damaged or gone");
+            note(&mut self.holdings.lock());
+            self.around.damage_found.notify_one();
+            self.may_need_upkeep.notify_one();
+        }
+    }
+
+    fn damaged(&self) -> Error {
+        Error::corrupt(format!("this node's copy of {} is damaged and awaits repair", self.shard))
+    }
+}

@@ -1,0 +1,298 @@
+//! The account of one shard: which entries are known, and where each batch lies. It does no I/O.
+//!
+//! ```text
+//! snapshots  0 ──────────────────────────────────────────────────────────▶
+//!            [ segment ][ segment ] loose [ segment ] loose loose │ cursor
+//! ```
+//!
+//! Every entry up to the *cursor* is known: it is in a segment, or *loose*. A loose batch has a copy
+//! in the log or is *lacking*. A batch that is found damaged in its segment becomes loose as well,
+//! so it is fetched and served like any other until the segment has been written anew. If a whole
+//! segment is lost, and its entries with it, the cursor goes back to where it began.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound::{self, Excluded, Included, Unbounded},
+    sync::Arc,
+};
+
+use tallyfold_model::{Attempt, Snapshot, Span, WriterId};
+
+use crate::{
+    StoreConfig, Wanted,
+    batch::{Batch, CopyName, Listing, Position},
+    log::Place,
+    segment::Segment,
+};
+
+/// An idle shard notes its cursor this seldom. A restart re-reads at most so much of the ledger.
+const IDLE_SNAPSHOTS: u64 = 4096;
+/// About what such a note takes.
+const IDLE_NOTE_BYTES: u64 = 32;
+
+/// How one shard stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The snapshot through which it knows every entry.
+    pub cursor: Snapshot,
+    /// The snapshot through which it also holds every batch.
+    pub followed: Snapshot,
+    /// The committed batches through `cursor`, held or not.
+    pub batches: u64,
+    /// The committed batches that it has no good copy of.
+    pub lacking: u64,
+    /// The copies that no entry names, or none yet.
+    pub uncommitted: u64,
+    /// About how much its files take.
+    pub disk_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Holdings {
+    /// By the end of their spans, which never overlap.
+    segments: BTreeMap<Snapshot, Arc<Segment>>,
+    /// The segments that should be written anew.
+    worn: BTreeSet<Snapshot>,
+    loose: BTreeMap<Position, Batch>,
+    /// The copy that each loose batch needs.
+    claims: BTreeMap<CopyName, Snapshot>,
+    lacking: BTreeSet<Position>,
+    copies: BTreeMap<CopyName, Place>,
+    cursor: Snapshot,
+    /// The snapshot through which the entries have been handed to the disk.
+    pub recorded: Snapshot,
+    /// Bytes of the log that a rewrite would free.
+    pub dead_bytes: u64,
+    /// Files that must go before another segment is written.
+    pub trash: Vec<String>,
+}
+
+fn positions(span: Span) -> (Bound<Position>, Bound<Position>) {
+    let last = Attempt { writer: WriterId(u64::MAX), serial: u64::MAX };
+    (Excluded((span.after, last)), Included((span.through.max(span.after), last)))
+}
+
+impl Holdings {
+    pub fn cursor(&self) -> Snapshot {
+        self.cursor
+    }
+
+    pub fn followed(&self) -> Snapshot {
+        let before = |(snapshot, _): &Position| Snapshot(snapshot.0.saturating_sub(1));
+        self.lacking.first().map_or(self.cursor, before).min(self.cursor)
+    }
+
+    /// How many batches are committed through a snapshot that is not past the cursor.
+    pub fn count(&self, through: Snapshot) -> u64 {
+        let span = Span::through(through);
+        let settled = self.segments(span).map(|segment| segment.count(span));
+        let loose = self.gaps(span).into_iter().map(|gap| self.loose.range(positions(gap)).count());
+        settled.chain(loose).sum::<usize>() as u64
+    }
+
+    pub fn status(&self) -> Status {
+        let settled_bytes: u64 = self.segments.values().map(|segment| segment.size_bytes).sum();
+        Status {
+            cursor: self.cursor,
+            followed: self.followed(),
+            batches: self.count(self.cursor),
+            lacking: self.lacking.len() as u64,
+            uncommitted: (self.copies.len() + self.lacking.len() - self.loose.len()) as u64,
+            disk_bytes: settled_bytes + self.live_bytes() + self.dead_bytes,
+        }
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.copies.values().map(|place| u64::from(place.length)).sum()
+    }
+
+    pub fn lacking(&self, after: Option<Position>) -> impl Iterator<Item = Wanted> {
+        let lacking = self.lacking.range((after.map_or(Unbounded, Excluded), Unbounded));
+        lacking.map(|position| self.loose[position].id)
+    }
+
+    pub fn copies(&self) -> &BTreeMap<CopyName, Place> {
+        &self.copies
+    }
+
+    /// The segments that overlap a span.
+    pub fn segments(&self, span: Span) -> impl Iterator<Item = &Arc<Segment>> {
+        let later = self.segments.range((Excluded(span.after), Unbounded)).map(|(_, s)| s);
+        later.take_while(move |segment| segment.span.after < span.through)
+    }
+
+    pub fn segment_at(&self, snapshot: Snapshot) -> Option<&Arc<Segment>> {
+        let next = self.segments.range(snapshot..).next().map(|(_, segment)| segment);
+        next.filter(|segment| segment.span.contains(snapshot))
+    }
+
+    /// The loose batches of a span, each with its copy if it has one.
+    pub fn loose(&self, span: Span) -> impl Iterator<Item = (&Batch, Option<&Place>)> {
+        let batches = self.loose.range(positions(span)).map(|(_, batch)| batch);
+        batches.map(|batch| (batch, self.copies.get(&batch.id.copy_name())))
+    }
+
+    /// The parts of a span that no segment covers.
+    fn gaps(&self, span: Span) -> Vec<Span> {
+        let (mut gaps, mut after) = (Vec::new(), span.after);
+        for segment in self.segments(span) {
+            gaps.push(Span { after, through: segment.span.after });
+            after = segment.span.through;
+        }
+        gaps.push(Span { after, ..span });
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
+    /// Takes in entries. The cursor moves only if they leave no gap behind it.
+    pub fn learn(&mut self, Listing { span, batches }: Listing) {
+        for batch in batches {
+            if self.segment_at(batch.id.snapshot).is_none() {
+                self.loosen(batch);
+            }
+        }
+        if span.after <= self.cursor {
+            self.cursor = self.cursor.max(span.through);
+        }
+        self.pass_segments();
+    }
+
+    fn pass_segments(&mut self) {
+        while let Some(next) = self.segment_at(Snapshot(self.cursor.0.saturating_add(1)))
+            && next.span.through > self.cursor
+        {
+            self.cursor = next.span.through;
+        }
+    }
+
+    fn loosen(&mut self, batch: Batch) {
+        if !self.copies.contains_key(&batch.id.copy_name()) {
+            self.lacking.insert(batch.id.position());
+        }
+        self.claims.insert(batch.id.copy_name(), batch.id.snapshot);
+        self.loose.insert(batch.id.position(), batch);
+    }
+
+    pub fn has_news(&self) -> bool {
+        let span = Span { after: self.recorded, through: self.cursor };
+        self.loose(span).next().is_some() || self.cursor.0 - self.recorded.0 >= IDLE_SNAPSHOTS
+    }
+
+    /// The entries that the disk has not been given. A listing never spans a segment, since it would
+    /// vouch for entries that are lost with that segment.
+    pub fn take_news(&mut self) -> Vec<Listing> {
+        if !self.has_news() {
+            return Vec::new();
+        }
+        let gaps = self.gaps(Span { after: self.recorded, through: self.cursor });
+        self.recorded = self.cursor;
+        let batches = |span| self.loose(span).map(|(batch, _)| batch.clone()).collect();
+        let news: Vec<_> =
+            gaps.iter().map(|&span| Listing { span, batches: batches(span) }).collect();
+        let idle = news.iter().filter(|listing| listing.batches.is_empty()).count();
+        self.dead_bytes += idle as u64 * IDLE_NOTE_BYTES;
+        news
+    }
+
+    pub fn add_copy(&mut self, name: CopyName, place: Place) {
+        self.drop_copy(name);
+        self.copies.insert(name, place);
+        if let Some(&snapshot) = self.claims.get(&name) {
+            self.lacking.remove(&(snapshot, name.0));
+        }
+    }
+
+    pub fn drop_copy(&mut self, name: CopyName) {
+        let Some(place) = self.copies.remove(&name) else { return };
+        self.dead_bytes += u64::from(place.length);
+        self.lacking.extend(self.claims.get(&name).map(|&snapshot| (snapshot, name.0)));
+    }
+
+    /// Drops the copies that can never be committed, and says whether there were any. An attempt
+    /// that was fenced by `as_of` may have been committed just before, so all entries up to then
+    /// must be known.
+    pub fn collect(&mut self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) -> bool {
+        if self.cursor < as_of {
+            return false;
+        }
+        let unclaimed = self.copies.keys().filter(|name| !self.claims.contains_key(name));
+        let fenced: Vec<_> = unclaimed.filter(|name| is_fenced(name.0)).copied().collect();
+        fenced.iter().for_each(|&name| self.drop_copy(name));
+        !fenced.is_empty()
+    }
+
+    /// Puts a sound segment in place of the loose batches of its span, or of its worn self.
+    pub fn settle(&mut self, segment: Segment) {
+        let settled = self.loose.extract_if(positions(segment.span), |_, _| true);
+        for batch in settled.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
+            self.claims.remove(&batch.copy_name());
+            self.lacking.remove(&batch.position());
+            self.drop_copy(batch.copy_name());
+        }
+        self.worn.remove(&segment.span.through);
+        self.segments.insert(segment.span.through, Arc::new(segment));
+        self.pass_segments();
+    }
+
+    /// Whether a segment that was read a while ago has not been replaced since.
+    fn is_current(&self, segment: &Arc<Segment>) -> bool {
+        self.segments.get(&segment.span.through).is_some_and(|ours| Arc::ptr_eq(ours, segment))
+    }
+
+    /// Whether a segment is still in use, and no damage to it is known.
+    pub fn is_sound(&self, segment: &Arc<Segment>) -> bool {
+        self.is_current(segment) && !self.worn.contains(&segment.span.through)
+    }
+
+    /// Notes that a segment is damaged, and in which batches if any.
+    pub fn wear(&mut self, segment: &Arc<Segment>, damaged: impl IntoIterator<Item = Batch>) {
+        if self.is_current(segment) {
+            self.worn.insert(segment.span.through);
+            damaged.into_iter().for_each(|batch| self.loosen(batch));
+        }
+    }
+
+    pub fn lose(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment) {
+            self.segments.remove(&segment.span.through);
+            self.worn.remove(&segment.span.through);
+            self.trash.push(segment.path.clone());
+            self.cursor = self.cursor.min(segment.span.after);
+            self.recorded = self.recorded.min(self.cursor);
+        }
+    }
+
+    /// A span that should be written as a segment now: a worn one whose damage has been made good,
+    /// or enough batches in a row that are all held, or all that lie between two segments.
+    pub fn ripe_span(&self, config: &StoreConfig) -> Option<Span> {
+        let is_held = |span: &Span| self.lacking.range(positions(*span)).next().is_none();
+        let known = Span::through(self.cursor);
+        let mut worn = self.worn.range(..=self.cursor).map(|end| self.segments[end].span);
+        worn.find(is_held).or_else(|| {
+            self.gaps(known).into_iter().find_map(|gap| {
+                let is_enclosed = gap.through < self.cursor && self.loose(gap).next().is_some();
+                self.full_run(gap, config).or((is_enclosed && is_held(&gap)).then_some(gap))
+            })
+        })
+    }
+
+    fn full_run(&self, gap: Span, config: &StoreConfig) -> Option<Span> {
+        let (mut after, mut batches, mut bytes) = (gap.after, 0, 0);
+        let mut loose = self.loose(gap).peekable();
+        while let Some((batch, place)) = loose.next() {
+            let through = batch.id.snapshot;
+            match place {
+                Some(place) if through > after => {
+                    (batches, bytes) = (batches + 1, bytes + u64::from(place.length));
+                }
+                _ => (after, batches, bytes) = (through, 0, 0),
+            }
+            let ends_snapshot = loose.peek().is_none_or(|(next, _)| next.id.snapshot > through);
+            if ends_snapshot && (batches >= config.segment_batches || bytes >= config.segment_bytes)
+            {
+                return Some(Span { after, through });
+            }
+        }
+        None
+    }
+}

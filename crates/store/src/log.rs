@@ -1,0 +1,212 @@
+//! A shard's write log: copies, and listings of the entries that the ledger has committed.
+//!
+//! Each record stands alone, so neither their order nor that of the files matters, and a bad one
+//! costs only itself. A file is appended to only by the life that made it, and only until a write
+//! or a sync fails: after a failed fsync the kernel may have dropped the pages and report success
+//! the next time, so the log moves on to a new file.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_host::{File, Host};
+use tallyfold_model::{Attempt, Error, Result, WriterId};
+
+use crate::{
+    batch::{CopyName, Listing},
+    frame::{Framing, OVERHEAD_BYTES},
+};
+
+pub const SUFFIX: &str = ".log";
+const COPY: u8 = 1;
+const LISTING: u8 = 2;
+/// A file is read whole at start-up, so it must not grow without end.
+const FULL_FILE_BYTES: u64 = 32 << 20;
+/// It is read in pieces, so that a sector which cannot be read costs only its own piece.
+const PIECE_BYTES: usize = 64 << 10;
+
+pub struct LogFile {
+    pub path: String,
+    file: Arc<dyn File>,
+}
+
+/// Where a copy lies. It stays readable after its file has been removed.
+#[derive(Clone)]
+pub struct Place {
+    pub file: Arc<LogFile>,
+    offset: u64,
+    /// Of the whole record.
+    pub length: u32,
+}
+
+impl PartialEq for Place {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.file, &other.file) && self.offset == other.offset
+    }
+}
+
+impl Place {
+    /// The copy, unless it is damaged.
+    pub fn read(&self) -> Option<Bytes> {
+        let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
+        let payload = Framing::of(&self.file.path).payload(&frame, self.offset).ok()??;
+        match Record::read(payload).ok()? {
+            Record::Copy(_, bytes) => Some(frame.slice_ref(bytes)),
+            Record::Listing(_) => None,
+        }
+    }
+}
+
+enum Record<'a> {
+    Copy(CopyName, &'a [u8]),
+    Listing(Listing),
+}
+
+impl<'a> Record<'a> {
+    fn read(payload: &'a [u8]) -> Result<Self> {
+        let mut input = Reader::new(payload);
+        match input.u8()? {
+            COPY => {
+                let attempt =
+                    Attempt { writer: WriterId(input.varint()?), serial: input.varint()? };
+                let digest = input.raw(16)?.as_chunks().0[0];
+                Ok(Self::Copy((attempt, digest), input.raw(input.remaining())?))
+            }
+            LISTING => Listing::read(&mut input).map(Self::Listing),
+            kind => Err(Error::corrupt(format!("{kind} is no kind of record"))),
+        }
+    }
+
+    fn append(&self, out: &mut Vec<u8>, framing: Framing, base: u64) {
+        let mut head = Writer::new();
+        let tail: &[u8] = match self {
+            Self::Copy((attempt, digest), bytes) => {
+                head.u8(COPY);
+                head.varint(attempt.writer.0);
+                head.varint(attempt.serial);
+                head.raw(digest);
+                bytes
+            }
+            Self::Listing(listing) => {
+                head.u8(LISTING);
+                listing.write(&mut head);
+                &[]
+            }
+        };
+        framing.append(out, base, &[&head.into_bytes(), tail]);
+    }
+}
+
+/// All that is sound in the files of earlier lives.
+#[derive(Default)]
+pub struct Salvage {
+    pub copies: Vec<(CopyName, Place)>,
+    pub listings: Vec<Listing>,
+    pub bytes: u64,
+}
+
+pub struct Log {
+    folder: String,
+    pub files: Vec<Arc<LogFile>>,
+    /// The end of the last file, if it may still be appended to.
+    end: Option<u64>,
+}
+
+impl Log {
+    pub fn new(folder: &str) -> Self {
+        Self { folder: folder.into(), files: Vec::new(), end: None }
+    }
+
+    /// Takes in a file of an earlier life.
+    pub fn recover(&mut self, host: &Host, path: String, salvage: &mut Salvage) -> Result<()> {
+        let file = Arc::new(LogFile { file: host.open(&path)?, path });
+        // A killed process leaves writes that can be read but are not yet durable. Should the sync
+        // fail, they are still good to answer from, and `put` never acknowledges on their word.
+        if let Err(error) = file.file.sync() {
+            tracing::warn!(path = file.path, %error, "a log file cannot be synced");
+        }
+        let (framing, size) = (Framing::of(&file.path), file.file.size()? as usize);
+        let mut bytes = vec![0; size];
+        for (index, piece) in bytes.chunks_mut(PIECE_BYTES).enumerate() {
+            if let Ok(read) = file.file.read_at((index * PIECE_BYTES) as u64, piece.len()) {
+                piece.copy_from_slice(&read);
+            }
+        }
+        let (mut at, mut skipped) = (0, 0);
+        while at < size {
+            let found = framing.payload(&bytes[at..], at as u64).map_err(|e| e.at(&file.path))?;
+            let length = found.map_or(1, |payload| OVERHEAD_BYTES + payload.len());
+            match found.and_then(|payload| Record::read(payload).ok()) {
+                Some(Record::Copy(name, _)) => {
+                    let place =
+                        Place { file: file.clone(), offset: at as u64, length: length as u32 };
+                    salvage.copies.push((name, place));
+                }
+                Some(Record::Listing(listing)) => salvage.listings.push(listing),
+                None => skipped += length,
+            }
+            at += length;
+        }
+        if skipped > 0 {
+            tracing::warn!(path = file.path, bytes = skipped, "skipped torn or damaged records");
+        }
+        salvage.bytes += size as u64;
+        self.files.push(file);
+        Ok(())
+    }
+
+    /// Appends records, and says where the copies lie. If there are any, all is synced.
+    pub fn append(
+        &mut self,
+        host: &Host,
+        listings: Vec<Listing>,
+        copies: &[(CopyName, Bytes)],
+    ) -> Result<Vec<Place>> {
+        let end = match self.end.take().filter(|&end| end < FULL_FILE_BYTES) {
+            Some(end) => end,
+            None => self.begin_file(host).map(|()| 0)?,
+        };
+        let file = self.files.last().expect("a file has been begun").clone();
+        let (framing, mut out) = (Framing::of(&file.path), Vec::new());
+        for listing in listings {
+            Record::Listing(listing).append(&mut out, framing, end);
+        }
+        let places = copies.iter().map(|(name, bytes)| {
+            let start = out.len();
+            Record::Copy(*name, bytes).append(&mut out, framing, end);
+            let (offset, length) = (end + start as u64, (out.len() - start) as u32);
+            Place { file: file.clone(), offset, length }
+        });
+        let places = places.collect();
+        let written = file.file.write_at(end, &out).and_then(|()| {
+            if end == 0 {
+                host.sync_folder(&self.folder)?;
+            }
+            if copies.is_empty() { Ok(()) } else { file.file.sync() }
+        });
+        if let Err(error) = written {
+            // What was refused must not fill the disk, nor be found by the next life. If even this
+            // fails, the file goes when the log is next rewritten.
+            if end > 0 {
+                let _ = file.file.truncate(end);
+            } else if host.remove(&file.path).is_ok() {
+                self.files.pop();
+            }
+            return Err(error.into());
+        }
+        self.end = Some(end + out.len() as u64);
+        Ok(places)
+    }
+
+    /// Makes the next append begin a new file, and returns all the others.
+    pub fn seal(&mut self) -> Vec<Arc<LogFile>> {
+        self.end = None;
+        self.files.clone()
+    }
+
+    fn begin_file(&mut self, host: &Host) -> Result<()> {
+        let path = format!("{}/{:016x}{SUFFIX}", self.folder, host.random());
+        self.files.push(Arc::new(LogFile { file: host.create(&path)?, path }));
+        Ok(())
+    }
+}

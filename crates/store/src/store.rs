@@ -1,0 +1,288 @@
+//! The store as others see it: all shards of one node.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Snapshot, Span};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+
+use crate::{
+    ShardReader, Status, Wanted,
+    batch::{Batch, Listing},
+    folder::{Folder, Surroundings},
+    holdings::Holdings,
+    recovery::{folder_path, recover},
+    upkeep::{Put, serve},
+};
+
+/// What a waiting copy takes besides its bytes.
+const PUT_OVERHEAD_BYTES: usize = 256;
+
+/// The store's sizes. Tests make them tiny, to force the rare paths.
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// Copies that wait for the disk may take this much memory. A larger one is taken alone.
+    pub put_budget_bytes: u32,
+    /// Committed batches settle into a segment once there are this many,
+    pub segment_batches: usize,
+    /// or once they take this much.
+    pub segment_bytes: u64,
+    /// A shard's log is not rewritten to free less than this.
+    pub log_slack_bytes: u64,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            put_budget_bytes: 64 << 20,
+            segment_batches: 1024,
+            segment_bytes: 4 << 20,
+            log_slack_bytes: 64 << 10,
+        }
+    }
+}
+
+/// What one step of scrubbing did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scrubbed {
+    /// How much it read.
+    pub bytes: u64,
+    /// Whether all has now been read, so that the next step begins again.
+    pub round_ended: bool,
+}
+
+/// A cheap handle on a node's shards.
+#[derive(Clone)]
+pub struct Store {
+    around: Arc<Surroundings>,
+    put_budget: Arc<Semaphore>,
+    shards: Arc<Mutex<Shards>>,
+}
+
+#[derive(Default)]
+struct Shards {
+    open: BTreeMap<Shard, OpenShard>,
+    last_generation: u64,
+    /// The scrubber goes on in this shard, after this snapshot.
+    scrubbed: Option<(Shard, Snapshot)>,
+}
+
+#[derive(Clone)]
+struct OpenShard {
+    folder: Arc<Folder>,
+    puts: mpsc::UnboundedSender<Put>,
+}
+
+impl OpenShard {
+    fn start(folder: Folder) -> Self {
+        let (folder, (puts, queue)) = (Arc::new(folder), mpsc::unbounded_channel());
+        folder.around.host.spawn(serve(folder.clone(), queue));
+        Self { folder, puts }
+    }
+}
+
+impl Store {
+    /// Opens the store on the host's disk. Damage never makes this fail; files that may not be
+    /// opened, or that are in an unknown format, do.
+    pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
+        let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
+        let around = Arc::new(Surroundings { host, config, damage_found: Notify::new() });
+        let job = around.clone();
+        let (folders, last_generation) = around.host.io(move || recover(&job)).await?;
+        let open = folders.into_iter().map(|folder| (folder.shard, OpenShard::start(folder)));
+        let shards = Shards { open: open.collect(), last_generation, scrubbed: None };
+        Ok(Self { around, put_budget, shards: Arc::new(Mutex::new(shards)) })
+    }
+
+    /// Makes a copy durable. `rows` were written by [`tallyfold_codec::Writer::rows`].
+    ///
+    /// It is harmless to put a copy twice, or after its attempt was committed or fenced. Each call
+    /// writes and syncs it anew, so that an acknowledgement never rests on an earlier life's word.
+    pub async fn put(
+        &self,
+        shard: Shard,
+        attempt: Attempt,
+        digest: Digest,
+        rows: Bytes,
+    ) -> Result<()> {
+        let all = self.around.config.put_budget_bytes;
+        let share = (rows.len() + PUT_OVERHEAD_BYTES).min(all as usize) as u32;
+        let budget = self.put_budget.clone().try_acquire_many_owned(share).map_err(|_| {
+            Error::new(Code::Overloaded, format!("{all} bytes of copies already wait for the disk"))
+        })?;
+        let (done, saved) = oneshot::channel();
+        // If the shard's task has ended, `done` is dropped, and that is the answer.
+        let _ = self.make(shard).puts.send(Put { copy: ((attempt, digest.0), rows), done, budget });
+        saved.await.unwrap_or_else(|_| Err(not_held(shard)))
+    }
+
+    /// Takes in *all* the entries that the ledger has for a shard in a span. It may overlap what is
+    /// known, but must not begin after [`Self::cursor`].
+    pub fn follow(&self, shard: Shard, span: Span, entries: &[Entry]) -> Result<()> {
+        let folder = self.make(shard).folder;
+        let mut holdings = folder.holdings.lock();
+        let cursor = holdings.cursor();
+        if span.after > cursor {
+            let message =
+                format!("{shard} is known through {cursor}, and cannot go on with {span}");
+            return Err(Error::unavailable(message));
+        }
+        let new = Span { after: cursor, ..span };
+        let batches =
+            Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
+        holdings.learn(Listing { span, batches });
+        if holdings.has_news() {
+            folder.may_need_upkeep.notify_one();
+        }
+        folder.advanced.notify_waiters();
+        Ok(())
+    }
+
+    /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
+    pub fn cursor(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, Holdings::cursor).unwrap_or_default()
+    }
+
+    /// The newest snapshot through which every batch of a shard is held.
+    pub fn followed(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, Holdings::followed).unwrap_or_default()
+    }
+
+    /// How a shard stands, if it is here.
+    pub fn status(&self, shard: Shard) -> Option<Status> {
+        self.inspect(shard, Holdings::status)
+    }
+
+    /// The committed batches of which there is no good copy here, oldest first.
+    pub fn lacking(&self, shard: Shard, after: Option<Wanted>, limit: usize) -> Vec<Wanted> {
+        let after = after.map(|wanted| wanted.position());
+        self.inspect(shard, |held| held.lacking(after).take(limit).collect()).unwrap_or_default()
+    }
+
+    /// Returns once a read has found damage, if none has since the last call. For one waiter.
+    pub async fn damage_found(&self) {
+        self.around.damage_found.notified().await;
+    }
+
+    /// The bytes of the first of these batches and, within the budget, of the next ones. A copy is
+    /// given even if its commit is not known here yet.
+    pub async fn read(
+        &self,
+        shard: Shard,
+        wanted: Vec<Wanted>,
+        budget_bytes: usize,
+    ) -> Vec<Option<Bytes>> {
+        let Ok(folder) = self.folder(shard) else { return vec![None; wanted.len()] };
+        self.around.host.io(move || folder.fetch(&wanted, budget_bytes)).await
+    }
+
+    /// Drops the uncommitted copies whose attempts the ledger had fenced by the snapshot `as_of`,
+    /// in each shard whose entries are known that far.
+    pub fn collect(&self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
+        for folder in self.shards().into_iter().filter_map(|shard| self.folder(shard).ok()) {
+            if folder.holdings.lock().collect(as_of, &is_fenced) {
+                folder.may_need_upkeep.notify_one();
+            }
+        }
+    }
+
+    /// The shards that are here: those that were given a copy or followed, and not removed since.
+    pub fn shards(&self) -> Vec<Shard> {
+        self.shards.lock().open.keys().copied().collect()
+    }
+
+    /// Forgets a shard and deletes its files. After a crash, some of it may be back.
+    pub fn remove(&self, shard: Shard) {
+        if let Some(open) = self.shards.lock().open.remove(&shard) {
+            open.folder.removed.cancel();
+            open.folder.advanced.notify_waiters();
+        }
+    }
+
+    /// Checks the next segment or log. What is damaged becomes lacking.
+    pub async fn scrub(&self) -> Scrubbed {
+        let (folder, segment, round_ended) = {
+            let shards = &mut *self.shards.lock();
+            let place = shards.scrubbed.take();
+            let mut ahead = shards.open.iter().filter(|(s, _)| place.is_none_or(|p| **s >= p.0));
+            let Some((&shard, open)) = ahead.next() else {
+                return Scrubbed { bytes: 0, round_ended: true };
+            };
+            let after = place.filter(|place| place.0 == shard).map_or(Snapshot::EMPTY, |p| p.1);
+            let rest = Span { after, through: Snapshot(u64::MAX) };
+            let segment = open.folder.holdings.lock().segments(rest).next().cloned();
+            shards.scrubbed = match &segment {
+                Some(segment) => Some((shard, segment.span.through)),
+                None => ahead.next().map(|(&next, _)| (next, Snapshot::EMPTY)),
+            };
+            (open.folder.clone(), segment, shards.scrubbed.is_none())
+        };
+        let check = move || match segment {
+            Some(segment) => {
+                folder.check_segment(&segment);
+                segment.size_bytes
+            }
+            None => folder.check_log(),
+        };
+        Scrubbed { bytes: self.around.host.io(check).await, round_ended }
+    }
+
+    /// Waits until a shard holds every batch through a snapshot. `batches` is how many the asker's
+    /// ledger counts by then: a second lock on the door, should the feed ever drop an entry.
+    pub async fn reader(
+        &self,
+        shard: Shard,
+        through: Snapshot,
+        batches: u64,
+    ) -> Result<ShardReader> {
+        let folder = self.folder(shard)?;
+        let held = loop {
+            let advanced = folder.advanced.notified();
+            if folder.removed.is_cancelled() {
+                return Err(not_held(shard));
+            }
+            let count = |held: &Holdings| (held.followed() >= through).then(|| held.count(through));
+            if let Some(held) = count(&folder.holdings.lock()) {
+                break held;
+            }
+            advanced.await;
+        };
+        if held != batches {
+            let message = format!("{shard} has {held} batches at {through}, the ledger {batches}");
+            return Err(Error::corrupt(message));
+        }
+        Ok(ShardReader { folder, through })
+    }
+
+    /// Reads a shard as far as it is [followed](Self::followed) now.
+    pub fn local_reader(&self, shard: Shard) -> Result<ShardReader> {
+        let folder = self.folder(shard)?;
+        let through = folder.holdings.lock().followed();
+        Ok(ShardReader { folder, through })
+    }
+
+    fn folder(&self, shard: Shard) -> Result<Arc<Folder>> {
+        let folder = self.shards.lock().open.get(&shard).map(|open| open.folder.clone());
+        folder.ok_or_else(|| not_held(shard))
+    }
+
+    fn inspect<T>(&self, shard: Shard, look: impl FnOnce(&Holdings) -> T) -> Option<T> {
+        self.folder(shard).ok().map(|folder| look(&folder.holdings.lock()))
+    }
+
+    fn make(&self, shard: Shard) -> OpenShard {
+        let Shards { open, last_generation, .. } = &mut *self.shards.lock();
+        let open = open.entry(shard).or_insert_with(|| {
+            *last_generation += 1;
+            let path = folder_path(shard, *last_generation);
+            OpenShard::start(Folder::new(self.around.clone(), shard, path))
+        });
+        open.clone()
+    }
+}
+
+fn not_held(shard: Shard) -> Error {
+    Error::unavailable(format!("this node does not hold {shard}"))
+}

@@ -1,0 +1,188 @@
+//! A shard's two tasks: one saves copies, in groups; the other settles them and frees the log.
+//!
+//! The order of steps is what makes a crash harmless. A segment is durable, name and all, before the
+//! account forgets the copies in it. A log file is removed only once the account names no copy in it.
+
+use std::{io::ErrorKind, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyfold_model::{KeySet, Result, Snapshot, Span};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+use crate::{
+    batch::{CopyName, Listing},
+    folder::{Folder, Selection},
+    segment::Segment,
+};
+
+/// A busy shard looks for chores this often, and an idle one never.
+const REST: Duration = Duration::from_secs(1);
+/// A rewrite of the log lets new copies go ahead after moving this much.
+const MOVE_BYTES: usize = 1 << 20;
+
+/// A copy that waits to be made durable.
+pub struct Put {
+    pub copy: (CopyName, Bytes),
+    pub done: oneshot::Sender<Result<()>>,
+    /// Its share of the store's budget, which is what bounds the queue.
+    pub budget: OwnedSemaphorePermit,
+}
+
+/// Serves a shard until it is removed, and then deletes its files.
+pub async fn serve(folder: Arc<Folder>, puts: mpsc::UnboundedReceiver<Put>) {
+    tokio::join!(biased; save(&folder, puts), keep_up(&folder));
+    let host = folder.around.host.clone();
+    let deleted = host.io(move || {
+        folder.delete(&folder.path).map_err(|error| error.at(&folder.path))?;
+        Result::<()>::Ok(folder.around.host.sync_folder(crate::recovery::ROOT)?)
+    });
+    if let Err(error) = deleted.await {
+        tracing::warn!(%error, "a removed shard stays on disk until the next start");
+    }
+}
+
+/// All copies that arrive during one fsync share the next.
+async fn save(folder: &Arc<Folder>, mut puts: mpsc::UnboundedReceiver<Put>) {
+    let mut group = Vec::new();
+    while let Some(1..) = folder.removed.run_until_cancelled(puts.recv_many(&mut group, 4096)).await
+    {
+        let copies: Vec<_> = group.iter().map(|put| put.copy.clone()).collect();
+        let job = folder.clone();
+        let saved = folder.around.host.io(move || job.append(&copies)).await;
+        for Put { done, budget, .. } in group.drain(..) {
+            drop(budget);
+            let _ = done.send(saved.clone());
+        }
+        folder.may_need_upkeep.notify_one();
+    }
+}
+
+async fn keep_up(folder: &Arc<Folder>) {
+    let due = || async {
+        folder.may_need_upkeep.notified().await;
+        tokio::time::sleep(REST).await;
+    };
+    let mut was_failing = false;
+    while folder.removed.run_until_cancelled(due()).await.is_some() {
+        let outcome = do_chores(folder).await;
+        if let Err(error) = &outcome {
+            if !was_failing {
+                tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
+            }
+            folder.may_need_upkeep.notify_one();
+        }
+        was_failing = outcome.is_err();
+    }
+}
+
+async fn do_chores(folder: &Arc<Folder>) -> Result<()> {
+    loop {
+        // The log is freed even if settling failed, since that may have been for want of space.
+        let settled = run(folder, Folder::settle).await;
+        run(folder, Folder::tidy_log).await?;
+        if !settled? || folder.removed.is_cancelled() {
+            return Ok(());
+        }
+    }
+}
+
+async fn run<T: Send + 'static>(folder: &Arc<Folder>, chore: fn(&Arc<Folder>) -> T) -> T {
+    let job = folder.clone();
+    folder.around.host.io(move || chore(&job)).await
+}
+
+impl Folder {
+    /// Writes one segment, and says whether there was one to write.
+    fn settle(self: &Arc<Self>) -> Result<bool> {
+        let (trash, ripe) = {
+            let holdings = self.holdings.lock();
+            (holdings.trash.clone(), holdings.ripe_span(&self.around.config))
+        };
+        if !trash.is_empty() {
+            trash.iter().try_for_each(|path| self.delete(path))?;
+            self.sync_names()?;
+            self.holdings.lock().trash.drain(..trash.len());
+        }
+        let Some(span) = ripe else { return Ok(false) };
+        let all = Selection { span, times: None, keys: KeySet::Any };
+        let mut batches = self.select(all)?.collect::<Result<Vec<_>>>()?;
+        batches.sort_unstable_by_key(|(batch, _)| batch.id.position());
+        let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();
+        let path = Segment::path(&self.path, span);
+        match Segment::write(&self.around.host, &path, &Listing { span, batches }, &copies) {
+            Ok(segment) => self.install(segment),
+            Err(error) => return Err(error).inspect_err(|_| self.abandon(span, path)),
+        }
+        Ok(true)
+    }
+
+    fn install(&self, segment: Segment) {
+        let mut holdings = self.holdings.lock();
+        holdings.trash.retain(|path| *path != segment.path);
+        holdings.settle(segment);
+        self.advanced.notify_waiters();
+    }
+
+    /// Clears up after a segment that could not be written. The failure may have come after it got
+    /// its name, and a later segment must not overlap it.
+    fn abandon(&self, span: Span, path: String) {
+        // Should this fail too, the next try or the next start removes it.
+        let _ = self.delete(&format!("{path}.draft"));
+        let mut holdings = self.holdings.lock();
+        if holdings.segment_at(span.through).is_none() {
+            holdings.trash.push(path);
+        }
+    }
+
+    /// Writes the latest entries; and if a third of the log is dead, moves the rest to a new file.
+    fn tidy_log(self: &Arc<Self>) -> Result<()> {
+        let (live_bytes, dead_bytes) = {
+            let holdings = self.holdings.lock();
+            (holdings.live_bytes(), holdings.dead_bytes)
+        };
+        if dead_bytes < self.around.config.log_slack_bytes.max(live_bytes / 2) {
+            return self.append(&[]);
+        }
+        // A killed process may have left a segment whose name is not yet durable.
+        self.sync_names()?;
+        let (old_files, live) = {
+            let (mut log, mut holdings) = (self.log.lock(), self.holdings.lock());
+            holdings.recorded = Snapshot::EMPTY;
+            (log.seal(), holdings.copies().clone())
+        };
+        let mut live = live.into_iter().peekable();
+        let mut moved = self.append(&[]);
+        while moved.is_ok() && live.peek().is_some() {
+            let (mut copies, mut bytes) = (Vec::new(), 0);
+            while let Some((name, place)) = live.next_if(|_| bytes < MOVE_BYTES) {
+                bytes += place.length as usize;
+                copies.extend(self.read_copy(name, &place).map(|copy| (name, copy)));
+            }
+            moved = self.append(&copies);
+        }
+        // On a full disk nothing can be moved, but files that are wholly dead can still go.
+        for file in old_files {
+            if !self.holdings.lock().copies().values().any(|place| Arc::ptr_eq(&place.file, &file))
+            {
+                self.delete(&file.path)?;
+                self.log.lock().files.retain(|other| !Arc::ptr_eq(other, &file));
+            }
+        }
+        moved.inspect(|()| self.holdings.lock().dead_bytes = 0)
+    }
+
+    fn delete(&self, path: &str) -> Result<()> {
+        unless_gone(self.around.host.remove(path))
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        unless_gone(self.around.host.sync_folder(&self.path))
+    }
+}
+
+fn unless_gone(outcome: std::io::Result<()>) -> Result<()> {
+    match outcome {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
