@@ -3,6 +3,7 @@
 //! All of it is an ordinary client. This crate knows Tallyfold's public interface and must not
 //! know any other crate of the project, so that a bug in the engine cannot also be in its judge.
 
+pub mod bench;
 pub mod client;
 pub mod cluster;
 pub mod faults;

@@ -1,0 +1,176 @@
+//! The command line of `tallyfold bench`.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use clap::{ValueEnum, value_parser};
+use serde::Serialize;
+
+use super::query::Mix;
+use crate::cluster::Spec;
+use crate::meters::{Scale, Size, Variant};
+
+/// Runs the Brightwater benchmark, and checks its answers.
+#[derive(Clone, Debug, clap::Args, Serialize)]
+pub struct Args {
+    /// The size of the cluster, the data and the load
+    #[arg(long, default_value = "tiny")]
+    pub scale: Scale,
+    /// How the meters behave
+    #[arg(long, default_value = "plain")]
+    pub variant: Variant,
+    /// Decides the data and the questions [default: a new one each time]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// What to measure, in order
+    #[arg(long, value_delimiter = ',', default_value = "first,idle,ingest,rollup,everything")]
+    pub phases: Vec<Phase>,
+    /// How long each phase under load is measured [default: 40], or each fault lasts [default: 3]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=86_400))]
+    pub seconds: Option<u64>,
+    /// How long its load runs before that
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(..=86_400))]
+    pub warm_up_seconds: u64,
+    /// Also write the report as JSON, with the latency of every second
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+
+    /// Instead of the scale's
+    #[arg(long, help_heading = LOAD)]
+    pub readings_per_s: Option<NonZeroU32>,
+    /// Instead of the scale's
+    #[arg(long, help_heading = LOAD)]
+    pub queries_per_s: Option<NonZeroU32>,
+    /// Instead of 1% of the queries, or one a minute at the full scale on one machine
+    #[arg(long, help_heading = LOAD)]
+    pub ad_hoc_per_minute: Option<u32>,
+    /// Instead of the scale's
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(1..=24 * 365))]
+    pub history_hours: Option<u32>,
+    /// Make another district the hot one this often
+    #[arg(long, help_heading = LOAD, value_name = "SECONDS")]
+    pub hot_spot_moves: Option<NonZeroU32>,
+    /// Forbid the load's queries to use what earlier ones left in any cache
+    #[arg(long, help_heading = LOAD)]
+    pub no_cache: bool,
+    /// How long the load waits for each attempt at a request
+    #[arg(long, help_heading = LOAD, default_value_t = 10_000)]
+    pub timeout_ms: u32,
+
+    /// Instead of the scale's
+    #[arg(long, help_heading = CLUSTER)]
+    pub nodes: Option<usize>,
+    /// A new folder for the cluster, deleted at the end [default: a temporary one]
+    #[arg(long, help_heading = CLUSTER)]
+    pub dir: Option<PathBuf>,
+    /// The first of its ports [default: any free range]
+    #[arg(long, help_heading = CLUSTER)]
+    pub base_port: Option<u16>,
+    /// Start none, but use the one that `cluster up` runs in this folder
+    #[arg(long, help_heading = CLUSTER, value_name = "DIR", conflicts_with_all = STARTING)]
+    pub cluster: Option<PathBuf>,
+    /// Start none, but use these gateways of a cluster on other machines
+    #[arg(long, help_heading = CLUSTER, value_name = "URL", value_delimiter = ',')]
+    #[arg(requires = "node_urls", conflicts_with = "cluster", conflicts_with_all = STARTING)]
+    pub gateways: Vec<String>,
+    /// The HTTP address of each node of that cluster, gateways included, for its counters
+    #[arg(long, help_heading = CLUSTER, value_name = "URL", value_delimiter = ',')]
+    #[arg(requires = "gateways")]
+    pub node_urls: Vec<String>,
+    /// The table to create
+    #[arg(long, help_heading = CLUSTER, default_value = "readings")]
+    pub table: String,
+
+    /// Instead of the benchmark, break the cluster in one way after another and check each promise
+    #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
+    pub faults: bool,
+    /// Which faults.
+    #[command(flatten, next_help_heading = FAULTS)]
+    #[serde(skip)]
+    pub fault_run: crate::faults::Args,
+}
+
+const LOAD: &str = "Another load";
+const CLUSTER: &str = "The cluster";
+const FAULTS: &str = "The fault run";
+const STARTING: [&str; 3] = ["nodes", "dir", "base_port"];
+
+/// Something to measure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// Each kind of question once, at rest and with no help from a cache
+    First,
+    /// No load
+    Idle,
+    /// Readings, with no rollup declared
+    Ingest,
+    /// Readings, with the rollup
+    Rollup,
+    /// Readings and queries: the benchmark's main figure
+    Everything,
+    /// Everything, and in the middle third 48-hour-old readings at twice the usual rate
+    Backfill,
+    /// As many dashboard queries as the cluster answers, at rest
+    PeakQueries,
+    /// The same while readings arrive
+    PeakQueriesLive,
+    /// As many readings as the cluster takes
+    PeakIngest,
+}
+
+impl Phase {
+    /// As it is written on the command line.
+    pub(super) fn name(self) -> String {
+        self.to_possible_value().expect("no phase is hidden").get_name().into()
+    }
+}
+
+impl Args {
+    /// The scale's numbers, with those that were given instead.
+    pub(super) fn size(&self) -> Size {
+        let size = self.scale.size();
+        let per_s = |rate: Option<NonZeroU32>| rate.map(|rate| f64::from(rate.get()));
+        let batches_per_s = per_s(self.readings_per_s).map(|n| n / f64::from(size.meters_each));
+        Size {
+            nodes: self.nodes.unwrap_or(size.nodes),
+            history_hours: self.history_hours.unwrap_or(size.history_hours),
+            batches_per_s: batches_per_s.unwrap_or(size.batches_per_s),
+            queries_per_s: per_s(self.queries_per_s).unwrap_or(size.queries_per_s),
+            ..size
+        }
+    }
+
+    /// How long each phase under load is measured: by default, two reports of each collector.
+    pub(super) fn measured_s(&self) -> u64 {
+        self.seconds.unwrap_or(40)
+    }
+
+    /// The cluster to start, if none was named.
+    pub(super) fn cluster_spec(&self, usual_nodes: usize) -> std::io::Result<Spec> {
+        let name = format!("tallyfold-bench-{}", std::process::id());
+        Ok(Spec {
+            binary: std::env::current_exe()?,
+            dir: self.dir.clone().unwrap_or_else(|| std::env::temp_dir().join(name)),
+            nodes: self.nodes.unwrap_or(usual_nodes),
+            sites: 3,
+            base_port: self.base_port,
+            options: Vec::new(),
+        })
+    }
+
+    /// How often Q5 comes.
+    pub(super) fn ad_hoc_per_s(&self) -> f64 {
+        // Its scans alone would take more cores than one machine has.
+        let is_crowded = self.scale == Scale::Full && self.gateways.is_empty();
+        let per_minute = self.ad_hoc_per_minute.or(is_crowded.then_some(1));
+        let usual = self.size().queries_per_s * Mix::AD_HOC_SHARE;
+        per_minute.map_or(usual, |count| f64::from(count) / 60.0)
+    }
+
+    /// Whether the load is the one that the benchmark defines.
+    pub(super) fn is_standard_load(&self) -> bool {
+        let rates = [self.readings_per_s, self.queries_per_s, self.hot_spot_moves];
+        rates == [None; 3] && [self.ad_hoc_per_minute, self.history_hours] == [None; 2]
+    }
+}

@@ -1,0 +1,156 @@
+//! Checks the record of a run against the promises.
+//!
+//! Receipts say which snapshot first held each batch, so the client knows every snapshot's rows
+//! without asking. The answers to one question are sorted by snapshot and checked in one sweep
+//! through the batches: add those up to the next answer's snapshot, compare, go on. A thousand
+//! answers thus cost little more than one, and different questions are swept on different cores.
+
+mod compare;
+mod recompute;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+use self::compare::{Tally, compare};
+use self::recompute::Recomputation;
+use super::query::{Kind, Query};
+use super::record::{Behind, Kept, Record};
+use crate::client::{Listed, Receipt};
+use crate::meters::{Batch, Fleet, HOUR_S};
+
+/// How far a gateway's clock may be from ours.
+const CLOCK_SKEW_S: i64 = 2;
+
+/// Each ad hoc question needs a sweep of its own. Beyond this many rows in all, they are sampled.
+const AD_HOC_ROWS: u64 = 40_000_000_000;
+
+/// Many answers to one question are shared among this many sweeps, to use more cores.
+const SWEEPS_A_QUESTION: usize = 8;
+const LEAST_ANSWERS_A_SWEEP: usize = 200;
+
+/// A broken engine breaks a promise thousands of times; the first few tell the story.
+const EXAMPLES: usize = 10;
+
+/// What the check found.
+#[derive(Debug, Default, Serialize)]
+pub struct Findings {
+    pub batches: usize,
+    pub kinds: BTreeMap<Kind, Checked>,
+    /// Empty if every promise was kept.
+    pub broken: Vec<String>,
+}
+
+/// The check of one kind's answers. All are checked for staleness; `tally` covers the recomputed.
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    pub answers: u64,
+    #[serde(flatten)]
+    pub tally: Tally,
+}
+
+/// Checks a record, given the cluster's own list of the table's batches.
+pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
+    let mut broken = Vec::new();
+    let log = reconcile(record, listed, &mut broken);
+    broken.truncate(EXAMPLES);
+    broken.extend(record.behind.iter().filter_map(|behind| stale(&log, behind)).take(EXAMPLES));
+
+    let rows: u64 = listed.iter().map(|batch| batch.rows).sum();
+    let mut kinds = BTreeMap::new();
+    let tallies = record.answers.par_iter().map(|(&kind, sample)| {
+        let most = if kind == Kind::Q5 { AD_HOC_ROWS / rows.max(1) + 1 } else { u64::MAX };
+        let stride = (sample.kept.len() as u64).div_ceil(most).max(1) as usize;
+        let answers: Vec<_> = sample.kept.iter().step_by(stride).collect();
+        (kind, Checked { answers: sample.offered, tally: check_answers(fleet, &log, &answers) })
+    });
+    for (kind, checked) in tallies.collect::<Vec<_>>() {
+        broken.extend(checked.tally.broken().map(|what| format!("{kind:?}: {what}")));
+        kinds.insert(kind, checked);
+    }
+    Findings { batches: log.len(), kinds, broken }
+}
+
+/// Holds receipts and list to each other. Returns the saved batches, in order, with snapshots.
+fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Vec<(u64, Batch)> {
+    let mut unclaimed = BTreeMap::new();
+    for entry in listed {
+        if unclaimed.insert((entry.producer.clone(), entry.seq), entry).is_some() {
+            broken.push(format!("batch {}/{} is listed twice", entry.producer, entry.seq));
+        }
+    }
+
+    let mut log = Vec::with_capacity(listed.len());
+    for sent in &record.batches {
+        let (producer, seq) = (sent.batch.producer(), u64::from(sent.batch.seq));
+        let entry = unclaimed.remove(&(producer.clone(), seq));
+        let Ok(receipt) = sent.outcome else {
+            // Its producer gave up, so it may have been saved or not.
+            log.extend(entry.map(|entry| (entry.snapshot, sent.batch)));
+            continue;
+        };
+        log.push((receipt.snapshot, sent.batch));
+
+        let mut complain = |but| broken.push(format!("batch {producer}/{seq}: {receipt:?}, {but}"));
+        if receipt.rows != sent.rows || (receipt.duplicate && sent.retries == 0) {
+            complain(format!("but it was new and had {} rows", sent.rows));
+        }
+        if entry.is_none_or(|entry| (entry.snapshot, entry.rows) != (receipt.snapshot, sent.rows)) {
+            complain(format!("but the list has {entry:?}"));
+        }
+        match &sent.again {
+            Some(Ok(again)) if *again == (Receipt { duplicate: true, ..receipt }) => {}
+            Some(Err(failure)) if failure.is_retryable() => {}
+            Some(again) => complain(format!("but sent again it got {again:?}")),
+            None => {}
+        }
+    }
+    broken.extend(unclaimed.values().map(|entry| format!("nobody sent {entry:?}")));
+    log.sort_by_key(|&(snapshot, _)| snapshot);
+    log
+}
+
+fn stale(log: &[(u64, Batch)], &Behind { snapshot, seen_before }: &Behind) -> Option<String> {
+    let (lacked, _) = log.get(log.partition_point(|&(held_by, _)| held_by <= snapshot))?;
+    (*lacked <= seen_before).then(|| {
+        format!("a stale answer: it names snapshot {snapshot}, but {seen_before} had been seen")
+    })
+}
+
+fn check_answers(fleet: &Fleet, log: &[(u64, Batch)], answers: &[&Kept]) -> Tally {
+    // An answer given as the hour turned may be of either window, so it is tried against both.
+    let mut questions = BTreeMap::<(Query, i64), Vec<usize>>::new();
+    for (index, Kept { query, during_s, .. }) in answers.iter().enumerate() {
+        let (from_s, to_s) = (during_s.start() - CLOCK_SKEW_S, during_s.end() + CLOCK_SKEW_S);
+        for live_hour in from_s / HOUR_S..=to_s / HOUR_S {
+            questions.entry((*query, live_hour)).or_default().push(index);
+        }
+    }
+
+    let mut sweeps = Vec::new();
+    for (&question, indices) in &mut questions {
+        indices.sort_by_key(|&index| answers[index].snapshot);
+        let share = indices.len().div_ceil(SWEEPS_A_QUESTION).max(LEAST_ANSWERS_A_SWEEP);
+        sweeps.extend(indices.chunks(share).map(|indices| (question, indices)));
+    }
+
+    let sweep = |((query, live_hour), indices): (_, &[usize])| {
+        let mut truth = Recomputation::new(fleet, query, live_hour);
+        let mut log = log.iter().peekable();
+        let check = |&index: &usize| {
+            let answer: &Kept = answers[index];
+            while let Some((_, batch)) = log.next_if(|(held_by, _)| *held_by <= answer.snapshot) {
+                truth.add(batch);
+            }
+            (index, compare(answer, &truth))
+        };
+        indices.iter().map(check).collect::<Vec<_>>()
+    };
+    let mut tallies: Vec<_> = sweeps.into_par_iter().with_max_len(1).flat_map_iter(sweep).collect();
+    tallies.sort_by_key(|(index, tally)| (*index, tally.wrong));
+    tallies.dedup_by_key(|(index, _)| *index);
+    tallies.into_iter().map(|(_, tally)| tally).fold(Tally::default(), Tally::merge)
+}

@@ -1,0 +1,167 @@
+//! A checker that passes everything is worthless. Each test plants one fault in an honest record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Value, json};
+
+use super::*;
+use crate::bench::query::kwh;
+use crate::meters::{Reading, Scale, Sent, Variant, district_name};
+
+const NOW_S: i64 = 1_800_000_000 + 600;
+
+/// A run in which snapshot `n` adds collector `n`'s batch, and Q2 is asked.
+struct Run {
+    fleet: Fleet,
+    record: Record,
+    listed: Vec<Listed>,
+    rows: Vec<(u64, u8, Reading)>,
+}
+
+impl Run {
+    fn new() -> Self {
+        let fleet = Fleet::new(Scale::Tiny.size(), Variant::Plain, 1, NOW_S);
+        let (mut record, mut listed, mut all) = (Record::default(), Vec::new(), Vec::new());
+        for collector in 1..=40 {
+            let (snapshot, district) = (u64::from(collector), fleet.district(collector));
+            let batch = Batch { collector, seq: 0, district, first_s: NOW_S, rounds: 1 };
+            let before = all.len();
+            fleet.read(&batch, NOW_S, |reading| all.push((snapshot, district, reading)));
+            let rows = (all.len() - before) as u64;
+            let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
+            let ended = tokio::time::Instant::now();
+            record.batches.push(Sent { batch, rows, outcome, ended, retries: 0, again: None });
+            listed.push(Listed {
+                producer: batch.producer(),
+                seq: 0,
+                rows,
+                snapshot,
+                partition: 0,
+            });
+        }
+        Self { fleet, record, listed, rows: all }
+    }
+
+    /// Q2, worked out in the plainest way. Its integers fit a double, so a division rounds once.
+    fn honest_answer(&self, snapshot: u64) -> Value {
+        let mut groups = BTreeMap::<u8, Vec<Reading>>::new();
+        for (_, district, row) in self.rows.iter().filter(|(held_by, ..)| *held_by <= snapshot) {
+            groups.entry(*district).or_default().push(*row);
+        }
+        let rows = groups.into_iter().map(|(district, rows)| {
+            let mut whs: Vec<_> = rows.iter().map(|row| u64::from(row.wh)).collect();
+            whs.sort();
+            let (n, sum) = (whs.len() as u64, whs.iter().sum::<u64>());
+            let spread = n * whs.iter().map(|wh| wh * wh).sum::<u64>() - sum * sum;
+            let mean = sum as f64 / (n * 1_000) as f64;
+            let variance = spread as f64 / (n * (n - 1) * 1_000_000) as f64;
+            let meters = BTreeSet::from_iter(rows.iter().map(|row| row.meter)).len();
+            let [p50, p99] = [50, 99].map(|percent| kwh(whs[whs.len() * percent / 100]));
+            json!([district_name(district), n, kwh(sum), mean, variance, meters, p50, p99])
+        });
+        let exact = json!({"name": "x", "type": "", "exact": true});
+        let within = |kind, epsilon| {
+            let bound = json!({"kind": kind, "epsilon": epsilon, "confidence": 0.99});
+            json!({"name": "x", "type": "", "exact": false, "bound": bound})
+        };
+        let (relative, rank) = (within("relative", 0.02), within("rank", 0.01));
+        json!({
+            "columns": [exact, exact, exact, exact, exact, relative, rank, rank],
+            "rows": rows.collect::<Vec<_>>(), "snapshot": snapshot, "complete": true,
+            "missing": [], "session": "", "stats": {"bytes_moved": 0, "elapsed_ms": 0},
+        })
+    }
+
+    fn hear(&mut self, answer: &Value, heard_s: i64, seen_before: u64) {
+        let json = answer.to_string();
+        let kept = Kept::new(Query::first_askings()[2], NOW_S..=heard_s, json.as_bytes());
+        self.record.answered(kept.unwrap(), seen_before);
+    }
+
+    fn broken(&self) -> String {
+        check(&self.fleet, &self.record, &self.listed).broken.join("\n")
+    }
+}
+
+#[track_caller]
+fn assert_caught(complaint: &str, plant: impl FnOnce(&mut Value)) {
+    let mut run = Run::new();
+    let mut answer = run.honest_answer(30);
+    plant(&mut answer);
+    run.hear(&answer, NOW_S, 30);
+    assert!(run.broken().contains(complaint), "{:?}", run.broken());
+}
+
+#[test]
+fn honest_answers_pass_in_any_order() {
+    let mut run = Run::new();
+    for snapshot in [40, 0, 7, 7, 23] {
+        run.hear(&run.honest_answer(snapshot), NOW_S, snapshot);
+    }
+    let findings = check(&run.fleet, &run.record, &run.listed);
+    assert_eq!(findings.broken, [""; 0]);
+    assert_eq!(findings.kinds[&Kind::Q2].tally.recomputed, 5);
+}
+
+#[test]
+fn an_answer_given_as_the_hour_turns_may_be_of_either_window() {
+    let mut run = Run::new();
+    let (old_window, mut new_window) = (run.honest_answer(40), run.honest_answer(40));
+    new_window["rows"] = json!([]);
+    run.hear(&old_window, NOW_S + HOUR_S, 40);
+    run.hear(&new_window, NOW_S + HOUR_S, 40);
+    assert_eq!(run.broken(), "");
+    run.hear(&new_window, NOW_S, 40);
+    assert!(run.broken().contains("1 of 3 are wrong"));
+}
+
+#[test]
+fn a_wrong_exact_value_is_caught() {
+    assert_caught("is \"1.000\": it should be", |answer| answer["rows"][0][2] = json!("1.000"));
+    assert_caught("it should be", |answer| {
+        let variance = &mut answer["rows"][0][4];
+        *variance = json!(variance.as_f64().unwrap().next_up());
+    });
+}
+
+#[test]
+fn an_answer_of_another_snapshot_than_it_names_is_caught() {
+    assert_caught("are wrong", |answer| answer["snapshot"] = json!(31));
+}
+
+#[test]
+fn a_lost_or_doubled_group_is_caught() {
+    assert_caught("groups of", |answer| drop(answer["rows"].as_array_mut().unwrap().pop()));
+    assert_caught("doubled", |answer| answer["rows"][1] = answer["rows"][0].clone());
+}
+
+#[test]
+fn a_bad_estimate_is_caught() {
+    assert_caught("distinct counts miss", |answer| {
+        let meters = &mut answer["rows"][0][5];
+        *meters = json!(meters.as_u64().unwrap() * 103 / 100);
+    });
+    assert_caught("quantiles miss", |answer| answer["rows"][0][7] = answer["rows"][0][6].clone());
+    assert_caught("misstates", |answer| answer["columns"][5]["exact"] = json!(true));
+}
+
+#[test]
+fn a_stale_snapshot_is_caught_unless_it_lacks_no_batch() {
+    let mut run = Run::new();
+    run.hear(&run.honest_answer(40), NOW_S, 45);
+    assert_eq!(run.broken(), "");
+    run.hear(&run.honest_answer(29), NOW_S, 30);
+    assert!(run.broken().contains("a stale answer"));
+}
+
+#[test]
+fn a_lost_batch_and_a_retry_counted_twice_are_caught() {
+    let mut run = Run::new();
+    run.listed.pop();
+    assert!(run.broken().contains("the list has None"));
+
+    let mut run = Run::new();
+    let sent = &mut run.record.batches[0];
+    sent.again = Some(Ok(Receipt { snapshot: 41, rows: sent.rows, duplicate: false }));
+    assert!(run.broken().contains("sent again"));
+}

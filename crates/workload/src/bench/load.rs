@@ -1,0 +1,161 @@
+//! Puts load on a cluster, and records what comes back.
+//!
+//! A stream at a fixed rate is an open loop: requests fall due whether or not earlier ones have
+//! been answered. Only so many are out at once, though. The rest wait their turn, with the clock
+//! running, and are given up if it does not come in time. So a cluster that cannot carry the load
+//! is measured at what it does carry, and the benchmark stays within its memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::latency::{Request, Timing};
+use super::query::{Mix, Query};
+use super::record::{Kept, Record};
+use crate::client::Question;
+use crate::gateways::Tried;
+use crate::meters::{Feed, now_s};
+
+/// How many of a stream's requests may be out at once.
+const IN_FLIGHT: usize = 512;
+
+/// Where a stream's requests come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Collectors,
+    Backfill,
+    Dashboards,
+    Analysts,
+}
+
+/// When they fall due.
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Evenly spaced.
+    PerSecond(f64),
+    /// Each client sends its next as soon as it has heard.
+    Clients(usize),
+}
+
+/// The benchmark's clients.
+#[derive(Debug)]
+pub struct Driver {
+    pub feed: Arc<Feed>,
+    pub mix: Mutex<Mix>,
+    pub record: Mutex<Record>,
+    /// Whether the load's queries may use caches.
+    pub cache: bool,
+    /// For a request's wait for its turn, and for each attempt.
+    pub timeout: Duration,
+}
+
+impl Driver {
+    /// Runs one stream for a period, and waits for the last of its requests.
+    pub async fn run(
+        self: Arc<Self>,
+        source: Source,
+        pace: Pace,
+        period: Range<Instant>,
+    ) -> Vec<Timing> {
+        match pace {
+            Pace::PerSecond(rate) => self.open_loop(source, rate, period).await,
+            Pace::Clients(clients) => self.closed_loop(source, clients, period).await,
+        }
+    }
+
+    async fn open_loop(
+        self: Arc<Self>,
+        source: Source,
+        rate: f64,
+        period: Range<Instant>,
+    ) -> Vec<Timing> {
+        let turns = Arc::new(Semaphore::new(IN_FLIGHT));
+        let (mut requests, mut timings) = (JoinSet::new(), Vec::new());
+        let count = ((period.end - period.start).as_secs_f64() * rate).round() as u64;
+        for number in 0..count {
+            let due = period.start + Duration::from_secs_f64((number as f64 + 0.5) / rate);
+            sleep_until(due).await;
+            let (driver, turns) = (self.clone(), turns.clone());
+            requests.spawn(async move { driver.request(source, due, &turns).await });
+            while let Some(timing) = requests.try_join_next() {
+                timings.push(timing.expect("a request does not panic"));
+            }
+        }
+        timings.extend(requests.join_all().await);
+        timings
+    }
+
+    async fn closed_loop(
+        self: Arc<Self>,
+        source: Source,
+        clients: usize,
+        period: Range<Instant>,
+    ) -> Vec<Timing> {
+        let client = |driver: Arc<Self>| async move {
+            let (turns, mut timings) = (Semaphore::new(1), Vec::new());
+            sleep_until(period.start).await;
+            while Instant::now() < period.end {
+                timings.push(driver.request(source, Instant::now(), &turns).await);
+            }
+            timings
+        };
+        let clients: JoinSet<_> = std::iter::repeat_n(self, clients).map(client).collect();
+        clients.join_all().await.into_iter().flatten().collect()
+    }
+
+    async fn request(&self, source: Source, due: Instant, turns: &Semaphore) -> Timing {
+        let query = match source {
+            Source::Dashboards => Some(self.mix.lock().dashboard(&self.feed.schedule(), now_s())),
+            Source::Analysts => Some(self.mix.lock().ad_hoc()),
+            Source::Collectors | Source::Backfill => None,
+        };
+        let write = if source == Source::Backfill { Request::Backfill } else { Request::Write };
+        let request = query.map_or(write, |query| Request::Query(query.kind));
+
+        let Ok(_turn) = timeout_at(due + self.timeout, turns.acquire()).await else {
+            let outcome = Err("never sent, since too many before it were unanswered".into());
+            return Timing { request, due, ended: Instant::now(), outcome, retries: 0 };
+        };
+        match query {
+            Some(query) => self.ask(query, due, self.cache, self.timeout).await,
+            None => self.write(request, due).await,
+        }
+    }
+
+    async fn write(&self, request: Request, due: Instant) -> Timing {
+        let delivery = match request {
+            Request::Backfill => self.feed.schedule().backfill(now_s()),
+            _ => self.feed.schedule().live(now_s()),
+        };
+        let acknowledged = |receipt: &_| self.record.lock().acknowledged(receipt);
+        let sent = self.feed.send(delivery, self.timeout, acknowledged).await;
+        let outcome = sent.outcome.as_ref().map(|_| sent.rows).map_err(ToString::to_string);
+        let timing = Timing { request, due, ended: sent.ended, outcome, retries: sent.retries };
+        self.record.lock().batches.push(sent);
+        timing
+    }
+
+    /// Asks one question at the next gateway.
+    pub async fn ask(&self, query: Query, due: Instant, cache: bool, timeout: Duration) -> Timing {
+        let question = question(query.sql(self.feed.table()), cache, timeout);
+        let (seen_before, asked_s) = (self.record.lock().newest_seen, now_s());
+        let Tried { outcome, retries } = self.feed.gateways().ask(&question).await;
+        let ended = Instant::now();
+
+        let answer = outcome.and_then(|json| Kept::new(query, asked_s..=now_s(), &json));
+        let outcome = answer.map(|answer| self.record.lock().answered(answer, seen_before));
+        let outcome = outcome.map(|()| 0).map_err(|failure| failure.to_string());
+        Timing { request: Request::Query(query.kind), due, ended, outcome, retries }
+    }
+}
+
+/// A question that waits for a complete answer.
+pub fn question(sql: String, cache: bool, timeout: Duration) -> Question {
+    let timeout_ms = Some(timeout.as_millis() as u64);
+    Question { timeout_ms, cache: (!cache).then_some(false), ..Question::new(sql) }
+}

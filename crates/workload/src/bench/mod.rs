@@ -1,0 +1,116 @@
+//! `tallyfold bench`: the Brightwater benchmark, which `docs/benchmark.md` defines.
+//!
+//! A run finds its cluster (`target`), loads a history of meter readings, and goes through its
+//! `phases`. In each, a `load` of writes and queries (`query`) falls due on a fixed schedule, while
+//! bytes (`usage`, `sockets`) and `latency` are measured. All that the cluster says goes into a
+//! `record`, and only when the clocks have stopped is that held to the promises (`check`).
+
+mod args;
+mod check;
+mod latency;
+mod load;
+mod phases;
+mod print;
+mod query;
+mod record;
+mod report;
+#[cfg(target_os = "linux")]
+mod sockets;
+mod target;
+mod usage;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+pub use self::args::{Args, Phase};
+use self::load::{Driver, question};
+use self::phases::Run;
+use self::query::Mix;
+use self::report::{History, Report};
+use self::target::Target;
+use crate::client::Listed;
+use crate::faults;
+use crate::gateways::Gateways;
+use crate::meters::{Feed, Fleet, Schedule, Size, now_s};
+
+/// Runs the benchmark or the faults, and prints the report. Fails if the cluster broke a promise.
+///
+/// Dropping the future takes down a cluster that it started.
+pub async fn run(args: Args) -> Result<()> {
+    let save = |json: Value| match &args.json {
+        Some(path) => std::fs::write(path, format!("{json:#}\n"))
+            .with_context(|| format!("writing {}", path.display())),
+        None => Ok(()),
+    };
+    if args.faults {
+        let (spec, lasts) = (args.cluster_spec(9)?, Duration::from_secs(args.seconds.unwrap_or(3)));
+        return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
+    }
+
+    let report = benchmark(&args).await?;
+    print!("{report}");
+    let mut json = json!(report);
+    json["verdict"] = json!(report.verdict());
+    save(json)?;
+    ensure!(report.check.broken.is_empty(), "the cluster broke a promise");
+    Ok(())
+}
+
+async fn benchmark(args: &Args) -> Result<Report> {
+    let target = Target::open(args)?;
+    let size = Size { nodes: target.node_count, ..args.size() };
+    let fleet = Arc::new(Fleet::new(size, args.variant, args.seed, now_s()));
+    let schedule = Schedule::new(fleet.clone(), args.seed, args.hot_spot_moves);
+    let feed = Feed::new(schedule, Gateways::new(target.gateways.clone()), &args.table);
+    let driver = Arc::new(Driver {
+        feed: feed.clone(),
+        mix: Mix::new(args.seed).into(),
+        record: Default::default(),
+        cache: !args.no_cache,
+        timeout: Duration::from_millis(args.timeout_ms.into()),
+    });
+    let mut run = Run::new(args, &target, driver.clone());
+
+    eprintln!("history, seed {}", args.seed);
+    feed.create_table().await?;
+    let began = Instant::now();
+    run.load_history().await?;
+    let history = History::of(&driver.record.lock().batches, began.elapsed());
+
+    for &phase in &args.phases {
+        eprintln!("{}", phase.name());
+        run.phase(phase).await.with_context(|| format!("in the phase `{}`", phase.name()))?;
+    }
+    let Run { first_askings, measured, notes, .. } = run;
+
+    eprintln!("checking");
+    let listed = list_batches(&feed).await.context("listing the batches")?;
+    let storage = target.storage(&feed.gateways().any().status().await?);
+    // The check wants the cores and the memory that the cluster has.
+    drop(target);
+    let (record, began) = (std::mem::take(&mut *driver.record.lock()), Instant::now());
+    let check = tokio::task::spawn_blocking(move || check::check(&fleet, &record, &listed)).await?;
+
+    Ok(Report {
+        options: args.clone(),
+        size,
+        history,
+        first_askings,
+        phases: measured,
+        storage,
+        check,
+        check_seconds: began.elapsed().as_secs_f64(),
+        notes,
+    })
+}
+
+/// The batches of the newest snapshot.
+async fn list_batches(feed: &Feed) -> Result<Vec<Listed>> {
+    const UNHURRIED: Duration = Duration::from_secs(300);
+    let gateway = feed.gateways().any().with_timeout(UNHURRIED);
+    let newest = gateway.ask(&question("SELECT 1".into(), true, UNHURRIED)).await?.snapshot;
+    Ok(gateway.batches(feed.table(), 0, newest).await?)
+}

@@ -1,0 +1,230 @@
+//! The phases of a run: what load each puts on the cluster, and how it is measured.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::latency::{Latencies, Request, Timing};
+use super::load::{Driver, Pace, Source, question};
+use super::query::{Mix, Query};
+use super::report::{FirstAsking, Measured};
+use super::target::Target;
+use super::{Args, Phase};
+use crate::meters::{HOUR_S, Scale, now_s};
+
+/// For a question that nobody has asked before, which at the full scale may scan for minutes.
+const FIRST_ASKING_TIMEOUT: Duration = Duration::from_secs(900);
+
+/// How long background work may take before the run goes on regardless, and says so.
+const SETTLING_S: u32 = 300;
+
+/// Idling and each step towards a peak are steady, and need no longer than this.
+const BRIEF_S: u64 = 5;
+
+/// A run in progress.
+pub struct Run<'a> {
+    args: &'a Args,
+    target: &'a Target,
+    driver: Arc<Driver>,
+    has_rollup: bool,
+    pub first_askings: Vec<FirstAsking>,
+    pub measured: Vec<Measured>,
+    /// What a reader of the figures should know.
+    pub notes: Vec<String>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(args: &'a Args, target: &'a Target, driver: Arc<Driver>) -> Self {
+        let mut notes = Vec::new();
+        if !args.is_standard_load() || args.scale == Scale::Full {
+            notes.push(format!("Ad hoc queries (Q5) a minute: {:.0}.", args.ad_hoc_per_s() * 60.0));
+        }
+        if args.no_cache {
+            notes.push("No query was allowed to use a cache.".into());
+        }
+        let (first_askings, measured) = Default::default();
+        Self { args, target, driver, has_rollup: false, first_askings, measured, notes }
+    }
+
+    pub async fn phase(&mut self, phase: Phase) -> Result<()> {
+        self.set_rollup(phase != Phase::Ingest).await?;
+        let size = self.args.size();
+        let readings = (Source::Collectors, Pace::PerSecond(size.batches_per_s));
+        let dashboards_per_s = size.queries_per_s * (1.0 - Mix::AD_HOC_SHARE);
+        let dashboards = (Source::Dashboards, Pace::PerSecond(dashboards_per_s));
+        let analysts = (Source::Analysts, Pace::PerSecond(self.args.ad_hoc_per_s()));
+        let backfill = (Source::Backfill, Pace::PerSecond(2.0 * size.batches_per_s));
+
+        let streams = match phase {
+            Phase::First => return self.ask_each_once().await,
+            Phase::PeakQueries => return self.climb(phase, Source::Dashboards, &[]).await,
+            Phase::PeakQueriesLive => {
+                return self.climb(phase, Source::Dashboards, &[readings]).await;
+            }
+            Phase::PeakIngest => return self.climb(phase, Source::Collectors, &[]).await,
+            Phase::Idle => {
+                self.settle().await?;
+                let measured = self.measure(phase, &[], 0, self.brief_s()).await?;
+                self.measured.push(measured);
+                return Ok(());
+            }
+            Phase::Ingest | Phase::Rollup => vec![readings],
+            Phase::Everything => vec![readings, dashboards, analysts],
+            Phase::Backfill => vec![readings, dashboards, analysts, backfill],
+        };
+        let (warm_up_s, seconds) = (self.args.warm_up_seconds, self.args.measured_s());
+        let measured = self.measure(phase, &streams, warm_up_s, seconds).await?;
+        self.measured.push(measured);
+        Ok(())
+    }
+
+    /// Brings the history up to the present, and says whether there was any to send.
+    pub async fn load_history(&self) -> Result<bool> {
+        let history = self.driver.feed.load_history().await?;
+        let mut record = self.driver.record.lock();
+        history.iter().flat_map(|sent| &sent.outcome).for_each(|r| record.acknowledged(r));
+        let is_news = !history.is_empty();
+        record.batches.extend(history);
+        Ok(is_news)
+    }
+
+    async fn set_rollup(&mut self, wanted: bool) -> Result<()> {
+        match (std::mem::replace(&mut self.has_rollup, wanted), wanted) {
+            (false, true) => self.driver.feed.create_rollup().await?,
+            (true, false) => self.driver.feed.drop_rollup().await?,
+            _ => return Ok(()),
+        }
+        self.settle().await
+    }
+
+    /// Waits for two seconds on end in which no rows or partials move and the nodes hardly work.
+    async fn settle(&mut self) -> Result<()> {
+        const QUIET_CORES: f64 = 0.05;
+        let mut quiet_s = 0;
+        for _ in 0..SETTLING_S {
+            let ((), usage) = self.target.probe.during(sleep(Duration::from_secs(1))).await?;
+            let moves = |purpose| usage.payload_bytes_per_s.get(purpose).is_some_and(|&b| b > 0.0);
+            let is_quiet = !["copy", "repair", "query"].into_iter().any(moves)
+                && usage.cores.mean < QUIET_CORES
+                && usage.cores.max < 10.0 * QUIET_CORES;
+            quiet_s = if is_quiet { quiet_s + 1 } else { 0 };
+            if quiet_s == 2 {
+                return Ok(());
+            }
+        }
+        self.notes.push(format!("The cluster had not come to rest after {SETTLING_S} s."));
+        Ok(())
+    }
+
+    /// The first askings. They forbid caches, or Q3 would be answered from what Q1 and Q2 left.
+    async fn ask_each_once(&mut self) -> Result<()> {
+        // Opening a connection is no part of a question's cost, so each gateway first asks every
+        // partition something that has no group or measure in common with what follows.
+        let feed = self.driver.feed.clone();
+        let sql = format!("SELECT max(feeder) FROM {}", feed.table());
+        for gateway in feed.gateways().clients() {
+            let question = question(sql.clone(), false, FIRST_ASKING_TIMEOUT);
+            gateway.ask(&question).await.context(sql.clone())?;
+        }
+        self.settle().await?;
+        let probe = &self.target.probe;
+        let ((), idle) = probe.during(sleep(Duration::from_secs(self.brief_s()))).await?;
+
+        for query in Query::first_askings() {
+            // If the hour turned just now, its readings have yet to arrive.
+            if self.load_history().await? {
+                self.settle().await?;
+            }
+            // The last answer's delayed ACKs are not this one's.
+            sleep(Duration::from_millis(250)).await;
+            let ask =
+                async { self.driver.ask(query, Instant::now(), false, FIRST_ASKING_TIMEOUT).await };
+            let (timing, usage) = probe.during(ask).await?;
+            let query_payload = usage.payload_bytes_per_s.get("query").copied().unwrap_or(0.0);
+            self.first_askings.push(FirstAsking {
+                kind: query.kind,
+                sql: query.sql(feed.table()),
+                minute_of_hour: now_s() % HOUR_S / 60,
+                bytes: ((usage.bytes_per_s - idle.bytes_per_s) * usage.seconds).max(0.0),
+                idle_bytes: idle.bytes_per_s * usage.seconds,
+                query_payload_bytes: query_payload * usage.seconds,
+                most_received_bytes: usage.received_payload_bytes_per_s.max * usage.seconds,
+                elapsed_ms: (timing.ended - timing.due).as_secs_f64() * 1e3,
+                failure: timing.outcome.err(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Doubles the number of clients until two steps on end bring no gain.
+    async fn climb(
+        &mut self,
+        phase: Phase,
+        source: Source,
+        beside: &[(Source, Pace)],
+    ) -> Result<()> {
+        let (mut best_per_s, mut steps_without_gain) = (0.0, 0);
+        for clients in (1..=11).map(|step| 1 << step) {
+            let streams = [beside, &[(source, Pace::Clients(clients))]].concat();
+            let measured = self.measure(phase, &streams, 1, self.brief_s()).await?;
+            let measured = Measured { clients: Some(clients), ..measured };
+            let per_s = measured.peak_per_s();
+            self.measured.push(measured);
+
+            steps_without_gain = if per_s > best_per_s * 1.05 { 0 } else { steps_without_gain + 1 };
+            best_per_s = per_s.max(best_per_s);
+            if steps_without_gain == 2 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the streams through a warm-up and then, without a break, through the measured period.
+    async fn measure(
+        &self,
+        phase: Phase,
+        streams: &[(Source, Pace)],
+        warm_up_s: u64,
+        seconds: u64,
+    ) -> Result<Measured> {
+        let (begun, length) = (Instant::now(), Duration::from_secs(seconds));
+        let start = begun + Duration::from_secs(warm_up_s);
+        let period = start..start + length;
+        let mut running = JoinSet::new();
+        for &(source, pace) in streams {
+            let burst = start + length / 3..period.end - length / 3;
+            let during = if source == Source::Backfill { burst } else { begun..period.end };
+            running.spawn(self.driver.clone().run(source, pace, during));
+        }
+
+        sleep_until(start).await;
+        let began_unix_s = chrono::Utc::now().timestamp_millis() as f64 / 1e3;
+        let ((), usage) = self.target.probe.during(sleep_until(period.end)).await?;
+        let timings: Vec<Timing> = running.join_all().await.into_iter().flatten().collect();
+
+        let (mut readings, mut queries) = (0, 0);
+        for timing in timings.iter().filter(|timing| period.contains(&timing.ended)) {
+            let Ok(rows) = timing.outcome else { continue };
+            readings += rows;
+            queries += u64::from(matches!(timing.request, Request::Query(_)));
+        }
+        Ok(Measured {
+            phase,
+            clients: None,
+            began_unix_s,
+            readings_per_s: readings as f64 / seconds as f64,
+            queries_per_s: queries as f64 / seconds as f64,
+            usage,
+            latency: Latencies::of(timings.iter().filter(|timing| period.contains(&timing.due))),
+            timeline: Latencies::timeline(&timings, &period),
+        })
+    }
+
+    fn brief_s(&self) -> u64 {
+        self.args.measured_s().min(BRIEF_S)
+    }
+}

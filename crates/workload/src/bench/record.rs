@@ -1,0 +1,110 @@
+//! What the benchmark sent and was told, kept to be checked once no clock is running.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::Deserialize;
+
+use super::query::{Kind, Query};
+use crate::client::{Failure, Receipt};
+use crate::meters::Sent;
+
+/// The most that is kept of one kind's answers: all of a minute at the small scale.
+const KEPT_BYTES: usize = 512 << 20;
+
+/// The record of a run.
+#[derive(Debug, Default)]
+pub struct Record {
+    /// The newest snapshot that any receipt or answer has named.
+    pub newest_seen: u64,
+    pub batches: Vec<Sent>,
+    /// Each answer that named a snapshot older than one seen before it was asked.
+    pub behind: BTreeSet<Behind>,
+    pub answers: BTreeMap<Kind, Sample>,
+}
+
+/// An answer that is stale, unless no batch lies between the two snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Behind {
+    pub snapshot: u64,
+    pub seen_before: u64,
+}
+
+/// An answer, as it came.
+#[derive(Debug)]
+pub struct Kept {
+    pub query: Query,
+    /// From asking to hearing. The gateway's `now()` lies within.
+    pub during_s: RangeInclusive<i64>,
+    pub snapshot: u64,
+    pub json: Box<[u8]>,
+}
+
+/// Every answer of a kind while they fit, then every second one, every fourth, and so on.
+#[derive(Debug, Default)]
+pub struct Sample {
+    pub offered: u64,
+    pub kept: Vec<Kept>,
+    halvings: u32,
+    bytes: usize,
+}
+
+impl Record {
+    pub fn acknowledged(&mut self, receipt: &Receipt) {
+        self.newest_seen = self.newest_seen.max(receipt.snapshot);
+    }
+
+    /// `seen_before` is what `newest_seen` was before the question left.
+    pub fn answered(&mut self, answer: Kept, seen_before: u64) {
+        if answer.snapshot < seen_before {
+            self.behind.insert(Behind { snapshot: answer.snapshot, seen_before });
+        }
+        self.newest_seen = self.newest_seen.max(answer.snapshot);
+        self.answers.entry(answer.query.kind).or_default().offer(answer, KEPT_BYTES);
+    }
+}
+
+impl Kept {
+    /// Reads only the snapshot; the rows can wait.
+    pub fn new(query: Query, during_s: RangeInclusive<i64>, json: &[u8]) -> Result<Self, Failure> {
+        #[derive(Deserialize)]
+        struct Head {
+            snapshot: u64,
+        }
+
+        let Head { snapshot } =
+            serde_json::from_slice(json).map_err(|error| Failure::Malformed(error.to_string()))?;
+        Ok(Self { query, during_s, snapshot, json: json.into() })
+    }
+}
+
+impl Sample {
+    fn offer(&mut self, answer: Kept, budget_bytes: usize) {
+        if self.offered.trailing_zeros() >= self.halvings {
+            self.bytes += answer.json.len();
+            self.kept.push(answer);
+        }
+        self.offered += 1;
+        if self.bytes > budget_bytes && self.kept.len() > 1 {
+            self.kept = std::mem::take(&mut self.kept).into_iter().step_by(2).collect();
+            self.bytes = self.kept.iter().map(|kept| kept.json.len()).sum();
+            self.halvings += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sample_stays_within_its_budget_and_spans_the_run() {
+        let mut sample = Sample::default();
+        for snapshot in 0..100 {
+            let query = Query::first_askings()[0];
+            sample.offer(Kept { query, during_s: 0..=0, snapshot, json: [0; 10].into() }, 80);
+        }
+        let kept: Vec<_> = sample.kept.iter().map(|kept| kept.snapshot).collect();
+        assert_eq!(kept, [0, 16, 32, 48, 64, 80, 96]);
+    }
+}

@@ -1,0 +1,119 @@
+//! What a run found, as it goes into JSON, and whether it counts.
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::check::Findings;
+use super::latency::Latencies;
+use super::query::Kind;
+use super::target::Storage;
+use super::usage::Usage;
+use super::{Args, Phase};
+use crate::meters::{Sent, Size};
+
+/// Everything.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub options: Args,
+    pub size: Size,
+    pub history: History,
+    pub first_askings: Vec<FirstAsking>,
+    pub phases: Vec<Measured>,
+    pub storage: Storage,
+    pub check: Findings,
+    pub check_seconds: f64,
+    pub notes: Vec<String>,
+}
+
+/// The loading of the history.
+#[derive(Debug, Serialize)]
+pub struct History {
+    pub batches: usize,
+    pub rows: u64,
+    pub seconds: f64,
+}
+
+impl History {
+    pub fn of(batches: &[Sent], took: Duration) -> Self {
+        let rows = batches.iter().map(|sent| sent.rows).sum();
+        Self { batches: batches.len(), rows, seconds: took.as_secs_f64() }
+    }
+}
+
+/// A question that the cluster had not seen.
+#[derive(Debug, Serialize)]
+pub struct FirstAsking {
+    pub kind: Kind,
+    pub sql: String,
+    /// The live hour has one reading of each meter in its first half, and two in its second.
+    pub minute_of_hour: i64,
+    /// All that passed between nodes until the answer, less `idle_bytes`.
+    pub bytes: f64,
+    /// What an idle cluster sends in that time.
+    pub idle_bytes: f64,
+    /// As the nodes count it, without headers.
+    pub query_payload_bytes: f64,
+    /// The payload of the node that received the most.
+    pub most_received_bytes: f64,
+    pub elapsed_ms: f64,
+    pub failure: Option<String>,
+}
+
+/// A phase, or one step towards a peak.
+#[derive(Debug, Serialize)]
+pub struct Measured {
+    pub phase: Phase,
+    /// In a step towards a peak.
+    pub clients: Option<usize>,
+    pub began_unix_s: f64,
+    /// What was carried, which may be less than was due.
+    pub readings_per_s: f64,
+    pub queries_per_s: f64,
+    pub usage: Usage,
+    pub latency: Latencies,
+    /// For each second from `began_unix_s`.
+    pub timeline: Vec<Latencies>,
+}
+
+impl Measured {
+    /// The rate that a peak phase is after.
+    pub fn peak_per_s(&self) -> f64 {
+        if self.phase == Phase::PeakIngest { self.readings_per_s } else { self.queries_per_s }
+    }
+}
+
+/// The number that matters, and whether it may be quoted.
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    /// Of the phase `everything`, if it was run.
+    pub megabytes_per_s: Option<f64>,
+    pub counts: bool,
+    /// Why not.
+    pub objections: Vec<String>,
+}
+
+impl Report {
+    pub fn verdict(&self) -> Verdict {
+        let mut objections = self.check.broken.clone();
+        for FirstAsking { kind, failure, .. } in &self.first_askings {
+            objections.extend(failure.iter().map(|why| format!("{kind:?} first asked: {why}")));
+        }
+        if !self.options.is_standard_load() || self.size.nodes != self.options.scale.size().nodes {
+            objections.push("the load or the number of nodes is not the scale's".into());
+        }
+
+        let main = self.phases.iter().rfind(|measured| measured.phase == Phase::Everything);
+        match main {
+            None => objections.push("the phase `everything` was not run".into()),
+            Some(Measured { latency, usage, .. }) => {
+                objections.extend(latency.shortfalls());
+                if !usage.counters_agree() || usage.nodes_unheard > 0 {
+                    objections.push("the nodes' counters do not bear out the kernel's".into());
+                }
+            }
+        }
+        let megabytes_per_s = main.map(|main| main.usage.bytes_per_s / 1e6);
+        Verdict { megabytes_per_s, counts: objections.is_empty(), objections }
+    }
+}

@@ -1,0 +1,111 @@
+//! The cluster under test: one started for the run, one that runs here already, or one elsewhere.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use super::Args;
+use super::usage::{Kernel, Probe, Spread};
+use crate::client::{Client, Status};
+use crate::cluster::{LocalCluster, Node, nodes_in};
+
+/// The ways into the cluster.
+pub struct Target {
+    pub gateways: Vec<Client>,
+    pub probe: Probe,
+    pub node_count: usize,
+    /// Empty for a cluster elsewhere.
+    local_nodes: Vec<Node>,
+    _started: Option<LocalCluster>,
+}
+
+/// What the nodes hold.
+#[derive(Debug, Serialize)]
+pub struct Storage {
+    /// Each copy of a row counts.
+    pub rows: Spread,
+    /// Everything in the data folders.
+    pub disk_bytes: Option<u64>,
+    /// For each copy, on the nodes that keep no ledger if there are such.
+    pub disk_bytes_a_row: Option<f64>,
+}
+
+impl Target {
+    pub fn open(args: &Args) -> Result<Self> {
+        if !args.gateways.is_empty() {
+            let clients = |urls: &[String]| urls.iter().map(|url| Client::new(url)).collect();
+            let (gateways, nodes): (_, Vec<_>) =
+                (clients(&args.gateways), clients(&args.node_urls));
+            let (probe, node_count) = (Probe::new(&nodes, None), nodes.len());
+            return Ok(Self {
+                gateways,
+                probe,
+                node_count,
+                local_nodes: Vec::new(),
+                _started: None,
+            });
+        }
+        if let Some(dir) = &args.cluster {
+            return Self::local(nodes_in(dir)?, None);
+        }
+        let cluster = LocalCluster::start(args.cluster_spec(args.size().nodes)?)?;
+        Self::local(cluster.nodes()?, Some(cluster))
+    }
+
+    fn local(nodes: Vec<Node>, started: Option<LocalCluster>) -> Result<Self> {
+        let kernel = watch(&nodes).context("asking the kernel what the nodes' sockets send")?;
+        Ok(Self {
+            gateways: nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect(),
+            probe: Probe::new(&nodes.iter().map(Node::client).collect::<Vec<_>>(), Some(kernel)),
+            node_count: nodes.len(),
+            local_nodes: nodes,
+            _started: started,
+        })
+    }
+
+    pub fn storage(&self, status: &Status) -> Storage {
+        let mut rows: BTreeMap<_, _> = self.local_nodes.iter().map(|node| (&node.id, 0)).collect();
+        for partition in &status.partitions {
+            for replica in &partition.replicas {
+                *rows.entry(replica).or_default() += partition.rows;
+            }
+        }
+
+        let disks = self.local_nodes.iter().map(|node| (node, disk_bytes(&node.data_dir)));
+        let disks: Vec<_> = disks.collect();
+        let is_only_worker = |node: &Node| node.roles == ["worker"];
+        let has_only_workers = self.local_nodes.iter().any(is_only_worker);
+        let (bytes, copies) = (disks.iter())
+            .filter(|(node, _)| is_only_worker(node) || !has_only_workers)
+            .fold((0, 0), |sums, (node, bytes)| (sums.0 + bytes, sums.1 + rows[&node.id]));
+        Storage {
+            rows: Spread::of(rows.into_iter().map(|(node, rows)| (node.clone(), rows as f64))),
+            disk_bytes: disks.iter().map(|(_, bytes)| *bytes).reduce(|a, b| a + b),
+            disk_bytes_a_row: (copies > 0).then(|| bytes as f64 / copies as f64),
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn watch(nodes: &[Node]) -> Result<Kernel> {
+    Ok(super::sockets::Sockets::watch(nodes.iter().map(|node| node.peer).collect())?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn watch(_: &[Node]) -> Result<Kernel> {
+    anyhow::bail!("only Linux tells")
+}
+
+/// As `du` counts. The node is running, so a file may vanish; it then counts for nothing.
+fn disk_bytes(dir: &Path) -> u64 {
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    let bytes = entries.map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => disk_bytes(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    });
+    bytes.sum()
+}
