@@ -118,7 +118,7 @@ impl Folder {
         let loose = loose.collect::<Option<Vec<_>>>().ok_or_else(|| self.damaged())?;
         let segments = holdings.segments(span).filter(|segment| {
             let Extent { times, keys } = &segment.extent;
-            segment.count(span) > 0 && selection.touches(*times, keys)
+            !segment.snapshots(span).is_empty() && selection.touches(*times, keys)
         });
         let segments: Vec<_> = segments.cloned().collect();
         let ids = loose.iter().map(|(batch, _)| batch.id);

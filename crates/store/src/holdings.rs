@@ -85,9 +85,18 @@ impl Holdings {
     /// How many batches are committed through a snapshot that is not past the cursor.
     pub fn count(&self, through: Snapshot) -> u64 {
         let span = Span::through(through);
-        let settled = self.segments(span).map(|segment| segment.count(span));
+        let settled = self.segments(span).map(|segment| segment.snapshots(span).len());
         let loose = self.gaps(span).into_iter().map(|gap| self.loose.range(positions(gap)).count());
         settled.chain(loose).sum::<usize>() as u64
+    }
+
+    /// The last commit through a snapshot that is not past the cursor.
+    pub fn changed(&self, through: Snapshot) -> Snapshot {
+        let span = Span::through(through);
+        let loose = self.loose.range(positions(span)).next_back().map(|(position, _)| position.0);
+        let mut settled = self.segments.values().rev();
+        let settled = settled.find_map(|segment| segment.snapshots(span).last().copied());
+        loose.max(settled).unwrap_or_default()
     }
 
     pub fn status(&self) -> Status {

@@ -10,7 +10,10 @@ use arrow::{
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, KeySet, Result, Snapshot, Span, TimeSpan};
 
-use crate::folder::{Copies, Folder, Selection};
+use crate::{
+    folder::{Copies, Folder, Selection},
+    holdings::Holdings,
+};
 
 /// Small batches are joined until they have about this many rows, or took this many bytes on disk.
 const ENOUGH_ROWS: usize = 8192;
@@ -32,11 +35,22 @@ pub struct Scan {
 /// Reads one shard, at one snapshot or before it.
 #[derive(Clone)]
 pub struct ShardReader {
-    pub(crate) folder: Arc<Folder>,
-    pub(crate) through: Snapshot,
+    folder: Arc<Folder>,
+    through: Snapshot,
+    changed: Snapshot,
 }
 
 impl ShardReader {
+    /// `holdings` are the folder's, and must be followed that far.
+    pub(crate) fn new(folder: &Arc<Folder>, holdings: &Holdings, through: Snapshot) -> Self {
+        Self { folder: folder.clone(), through, changed: holdings.changed(through) }
+    }
+
+    /// The last snapshot up to [`Self::through`] that added a batch, or the empty one.
+    pub fn changed(&self) -> Snapshot {
+        self.changed
+    }
+
     /// The newest snapshot that it can read.
     pub fn through(&self) -> Snapshot {
         self.through

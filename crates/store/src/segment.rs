@@ -68,10 +68,10 @@ impl Segment {
         Self { path: path.into(), span: listing.span, extent, size_bytes, snapshots }
     }
 
-    /// How many of its batches lie in `span`.
-    pub fn count(&self, span: Span) -> usize {
+    /// The snapshot of each of its batches in `span`, in order.
+    pub fn snapshots(&self, span: Span) -> &[Snapshot] {
         let through = |end: Snapshot| self.snapshots.partition_point(|&snapshot| snapshot <= end);
-        through(span.through).saturating_sub(through(span.after))
+        self.snapshots.get(through(span.after)..through(span.through)).unwrap_or_default()
     }
 }
 

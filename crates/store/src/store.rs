@@ -238,29 +238,29 @@ impl Store {
         batches: u64,
     ) -> Result<ShardReader> {
         let folder = self.folder(shard)?;
-        let held = loop {
+        loop {
             let advanced = folder.advanced.notified();
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            let count = |held: &Holdings| (held.followed() >= through).then(|| held.count(through));
-            if let Some(held) = count(&folder.holdings.lock()) {
-                break held;
+            if let Some(holdings) = Some(folder.holdings.lock()).filter(|h| h.followed() >= through)
+            {
+                return match holdings.count(through) {
+                    held if held == batches => Ok(ShardReader::new(&folder, &holdings, through)),
+                    held => Err(Error::corrupt(format!(
+                        "{shard} has {held} batches at {through}, and the ledger {batches}"
+                    ))),
+                };
             }
             advanced.await;
-        };
-        if held != batches {
-            let message = format!("{shard} has {held} batches at {through}, the ledger {batches}");
-            return Err(Error::corrupt(message));
         }
-        Ok(ShardReader { folder, through })
     }
 
     /// Reads a shard as far as it is [followed](Self::followed) now.
     pub fn local_reader(&self, shard: Shard) -> Result<ShardReader> {
         let folder = self.folder(shard)?;
-        let through = folder.holdings.lock().followed();
-        Ok(ShardReader { folder, through })
+        let holdings = folder.holdings.lock();
+        Ok(ShardReader::new(&folder, &holdings, holdings.followed()))
     }
 
     fn folder(&self, shard: Shard) -> Result<Arc<Folder>> {

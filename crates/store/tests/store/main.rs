@@ -1,0 +1,6 @@
+//! The store against a plain model of the ledger, on a disk that fails in every way it may.
+
+mod crashes;
+mod damage;
+mod stories;
+mod world;

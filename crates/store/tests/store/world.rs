@@ -1,0 +1,299 @@
+//! A store, and all that surrounds one: a ledger, a gateway, and a peer that has every batch.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use arrow::{
+    array::{AsArray, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray},
+    datatypes::Int64Type,
+};
+use bytes::Bytes;
+use futures::future::join_all;
+use tallyfold_codec::{Writer, digest};
+use tallyfold_host::{Host, Machine, MemoryMachine};
+use tallyfold_model::*;
+use tallyfold_store::{Scan, ShardReader, Status, Store, StoreConfig, Wanted};
+
+pub const SHARD: Shard = Shard { table: TableId(3), partition: PartitionId(7) };
+pub const ROWS: u64 = 5;
+
+pub fn tiny() -> StoreConfig {
+    StoreConfig { segment_batches: 4, log_slack_bytes: 200, ..StoreConfig::default() }
+}
+
+pub fn table() -> TableSpec {
+    let column =
+        |name: &str, column_type| Column { name: name.into(), column_type, nullable: true };
+    TableSpec {
+        name: "readings".into(),
+        columns: vec![
+            column("id", ColumnType::BigInt),
+            column("district", ColumnType::Text),
+            column("ts", ColumnType::Timestamp),
+        ],
+        time_column: Some(2),
+        cluster_by: Some(1),
+        retention: None,
+        placement: Placement::Packed,
+    }
+}
+
+/// One attempt at a batch. No two rows anywhere have the same id.
+#[derive(Clone)]
+pub struct Copy {
+    pub entry: Entry,
+    pub bytes: Bytes,
+}
+
+impl Copy {
+    /// Its time is its serial, and its district that modulo three.
+    pub fn new(serial: u64) -> Self {
+        let count = ROWS as usize;
+        let rows = RecordBatch::try_new(
+            table().arrow_schema(),
+            vec![
+                Arc::new(Int64Array::from(ids([serial]))),
+                Arc::new(StringArray::new_repeated(format!("d{}", serial % 3), count)),
+                Arc::new(TimestampMicrosecondArray::from(vec![serial as i64; count])),
+            ],
+        );
+        let (rows, mut writer) = (rows.unwrap(), Writer::new());
+        writer.rows(&rows).unwrap();
+        let entry = Entry {
+            batch: BatchId { producer: format!("c{}", serial % 2), seq: serial },
+            snapshot: Snapshot::EMPTY,
+            attempt: Attempt { writer: WriterId(1), serial },
+            digest: digest(&rows),
+            rows: ROWS as u32,
+            extent: Extent::of(&table(), &rows),
+        };
+        Self { entry, bytes: writer.into_bytes().into() }
+    }
+
+    pub async fn put(&self, store: &Store) -> Result<()> {
+        store.put(SHARD, self.entry.attempt, self.entry.digest, self.bytes.clone()).await
+    }
+}
+
+pub fn ids(serials: impl IntoIterator<Item = u64>) -> Vec<i64> {
+    serials.into_iter().flat_map(|s| s * ROWS..(s + 1) * ROWS).map(|id| id as i64).collect()
+}
+
+pub fn everything(span: Span) -> Scan {
+    Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }
+}
+
+pub fn scanned(reader: &ShardReader, scan: Scan) -> Result<Vec<i64>> {
+    let mut ids = Vec::new();
+    for rows in reader.scan(scan, &table().arrow_schema()) {
+        ids.extend(rows?.column(0).as_primitive::<Int64Type>().values());
+    }
+    ids.sort_unstable();
+    Ok(ids)
+}
+
+/// Long enough for all upkeep that can be done.
+pub async fn rest() {
+    tokio::time::sleep(Duration::from_secs(5)).await;
+}
+
+pub struct World {
+    pub machine: MemoryMachine,
+    host: Host,
+    pub store: Store,
+    pub committed: Vec<Copy>,
+    /// Acknowledged, and neither committed nor fenced.
+    pub pending: Vec<Copy>,
+    /// The serials that the store has acknowledged.
+    pub acknowledged: BTreeSet<u64>,
+    pub newest: Snapshot,
+    serials: u64,
+}
+
+impl World {
+    pub async fn new(seed: u64) -> Self {
+        let machine = MemoryMachine::new(seed);
+        let host = Host::new(machine.clone());
+        let store = Store::open(host.clone(), tiny()).await.unwrap();
+        let (committed, pending, acknowledged) = Default::default();
+        Self {
+            machine,
+            host,
+            store,
+            committed,
+            pending,
+            acknowledged,
+            newest: Snapshot(0),
+            serials: 0,
+        }
+    }
+
+    pub async fn begin_life(&mut self, machine: MemoryMachine) {
+        self.host.stop();
+        self.host = Host::new(machine.clone());
+        self.machine = machine;
+        self.store = Store::open(self.host.clone(), tiny()).await.unwrap();
+    }
+
+    pub fn draw(&self, below: u64) -> u64 {
+        self.machine.random() % below
+    }
+
+    pub fn status(&self) -> Status {
+        self.store.status(SHARD).unwrap()
+    }
+
+    pub fn files(&self, suffix: &str) -> Vec<String> {
+        self.machine.image().files.into_keys().filter(|path| path.ends_with(suffix)).collect()
+    }
+
+    /// Sends so many new copies at once. They are pending whether or not this store took them.
+    pub async fn send(&mut self, count: u64) -> Vec<Result<()>> {
+        let copies: Vec<_> = (self.serials..self.serials + count).map(Copy::new).collect();
+        self.serials += count;
+        let outcomes = join_all(copies.iter().map(|copy| copy.put(&self.store))).await;
+        let saved = copies.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
+        self.acknowledged.extend(saved.map(|(copy, _)| copy.entry.attempt.serial));
+        self.pending.extend(copies);
+        outcomes
+    }
+
+    /// Commits all that is pending in one snapshot, without telling the store.
+    pub fn commit(&mut self) {
+        self.newest.0 += 2;
+        self.pending.iter_mut().for_each(|copy| copy.entry.snapshot = self.newest);
+        self.committed.append(&mut self.pending);
+    }
+
+    /// Fences every attempt so far, and tells the store that but nothing else.
+    pub fn fence(&mut self) {
+        self.pending.clear();
+        self.newest.0 += 1;
+        self.store.collect(self.newest, |_| true);
+    }
+
+    pub fn feed(&self) {
+        let span = Span { after: self.store.cursor(SHARD), through: self.newest };
+        let entries = self.committed.iter().map(|copy| copy.entry.clone());
+        let entries: Vec<_> = entries.filter(|entry| span.contains(entry.snapshot)).collect();
+        self.store.follow(SHARD, span, &entries).unwrap();
+    }
+
+    /// Saves so many batches, each in its own snapshot.
+    pub async fn save(&mut self, count: u64) {
+        for _ in 0..count {
+            self.send(1).await;
+            self.commit();
+            self.feed();
+        }
+    }
+
+    /// Does one of the things that happen to a busy store.
+    pub async fn step(&mut self) {
+        match self.draw(12) {
+            0..4 => drop(self.send(1 + self.draw(3)).await),
+            4..7 => self.commit(),
+            7 => self.fence(),
+            8 => {
+                self.feed();
+                self.fence();
+                self.feed();
+                self.store.collect(self.newest, |_| true);
+            }
+            9 => self.repair().await,
+            10 => {
+                let late = self.committed.get(self.draw(20) as usize).cloned();
+                join_all(late.iter().map(|copy| copy.put(&self.store))).await;
+            }
+            _ => {
+                self.feed();
+                tokio::time::sleep(Duration::from_millis(990 + self.draw(20))).await;
+            }
+        }
+    }
+
+    pub async fn repair(&mut self) {
+        self.feed();
+        for wanted in self.store.lacking(SHARD, None, usize::MAX) {
+            if Copy::new(wanted.attempt.serial).put(&self.store).await.is_ok() {
+                self.acknowledged.insert(wanted.attempt.serial);
+            }
+        }
+    }
+
+    pub async fn scrub(&self) {
+        while !self.store.scrub().await.round_ended {}
+    }
+
+    /// The acknowledged copies, committed or pending, that a peer could not fetch from the store.
+    pub async fn lost(&self) -> Vec<u64> {
+        let copies = self.committed.iter().chain(&self.pending);
+        let copies = copies.filter(|copy| self.acknowledged.contains(&copy.entry.attempt.serial));
+        let wanted = copies.clone().map(|copy| Wanted::from(&copy.entry)).collect();
+        let found = self.store.read(SHARD, wanted, usize::MAX).await;
+        assert_eq!(found.len(), copies.clone().count());
+        let lost = copies.zip(found).filter(|(copy, found)| {
+            assert!(found.as_ref().is_none_or(|bytes| *bytes == copy.bytes), "wrong bytes");
+            found.is_none()
+        });
+        lost.map(|(copy, _)| copy.entry.attempt.serial).collect()
+    }
+
+    pub fn expected(&self, span: Span) -> Vec<i64> {
+        let entries = self.committed.iter().map(|copy| &copy.entry);
+        ids(entries.filter(|entry| span.contains(entry.snapshot)).map(|e| e.attempt.serial))
+    }
+
+    /// Whatever the store claims to hold, a scan gives exactly that or an error.
+    pub fn check_claims(&self) -> Result<()> {
+        let Ok(reader) = self.store.local_reader(SHARD) else { return Ok(()) };
+        let Status { cursor, batches, .. } = self.status();
+        assert_eq!(batches * ROWS, self.expected(Span::through(cursor)).len() as u64);
+        let through = reader.through();
+        let commits = self.committed.iter().map(|copy| copy.entry.snapshot);
+        assert_eq!(reader.changed(), commits.filter(|&at| at <= through).max().unwrap_or_default());
+        let part = Span { after: Snapshot(self.draw(through.0 + 1)), through };
+        for span in [part, Span::through(through)] {
+            assert_eq!(scanned(&reader, everything(span))?, self.expected(span));
+        }
+        Ok(())
+    }
+
+    /// With a sound disk and a peer, the store must become whole, tidy and durable by itself.
+    pub async fn check_recovers(&mut self) {
+        self.scrub().await;
+        self.fence();
+        self.repair().await;
+        self.store.collect(self.newest, |_| true);
+        rest().await;
+        let status = self.status();
+        assert_eq!((status.followed, status.lacking, status.uncommitted), (self.newest, 0, 0));
+        self.store.reader(SHARD, self.newest, self.committed.len() as u64).await.unwrap();
+        self.check_claims().unwrap();
+        assert_eq!(self.files(".draft"), [""; 0]);
+        assert!(self.machine.used_bytes() < 1500 + 250 * self.committed.len() as u64);
+
+        self.begin_life(self.machine.power_loss()).await;
+        self.feed();
+        self.scrub().await;
+        assert_eq!(self.store.followed(SHARD), self.newest);
+        self.check_claims().unwrap();
+    }
+}
+
+/// Runs a story for each seed, and names the seed that fails.
+pub fn for_seeds(seeds: u64, story: impl AsyncFn(World)) {
+    struct Running(u64);
+    impl Drop for Running {
+        fn drop(&mut self) {
+            if std::thread::panicking() {
+                eprintln!("the seed was {}", self.0);
+            }
+        }
+    }
+    for seed in 0..seeds {
+        let _running = Running(seed);
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(async { story(World::new(seed).await).await });
+    }
+}
