@@ -40,7 +40,7 @@ impl Writer {
     }
 
     /// Bytes whose length the reader knows, compressed if that is worth it.
-    pub fn squeezed(&mut self, bytes: &[u8]) {
+    pub(crate) fn squeezed(&mut self, bytes: &[u8]) {
         let start = self.len();
         self.bytes(&[]);
         self.raw(bytes);
@@ -134,8 +134,7 @@ impl<'a> Reader<'a> {
         Ok((offsets, bytes))
     }
 
-    /// The inverse of [`Writer::squeezed`].
-    pub fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
+    pub(crate) fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
         self.afford(length, 1)?;
         match self.bytes()? {
             [] => self.raw(length).map(Cow::Borrowed),

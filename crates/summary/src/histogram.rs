@@ -5,7 +5,7 @@
 //! All other values are appended to a list. Each time that list has doubled it is *settled*: sorted,
 //! its duplicates folded, and the window chosen afresh. Which form holds a value never shows.
 
-use std::{borrow::Cow, iter, mem, ops::Range};
+use std::{iter, mem, ops::Range};
 
 use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Reader, Writer};
@@ -68,7 +68,7 @@ impl<V: Value> Histogram<V> {
 
     /// Each distinct value with its count, in rising order.
     pub fn entries(&self) -> Vec<Entry<V>> {
-        self.with_window(self.sorted_outside().into_owned())
+        self.with_window(sorted(self.outside.clone(), self.settled))
     }
 
     /// Counts these values, and leaves settling to the caller.
@@ -125,24 +125,24 @@ impl<V: Value> Histogram<V> {
     pub fn percentile(&self, share: Fraction) -> Option<V> {
         const STRIDE: usize = 64;
         let mut rank = ((share.get() * self.rows as f64).ceil() as u64).max(1).min(self.rows);
-        // Whether the rank lies within the next so many rows. If not, they are passed over.
-        let mut reaches = |rows: u64| {
-            let within = rank <= rows;
-            rank -= if within { 0 } else { rows };
-            within
-        };
-        let outside = self.sorted_outside();
-        let (below, above) = outside.split_at(self.count_below_window(&outside));
-        if let Some((value, _)) = below.iter().find(|entry| reaches(entry.1)) {
-            return Some(value.clone());
+        // Only the side of the window on which the rank falls needs sorting, and often neither.
+        let base = V::from_integer(self.base).filter(|_| !self.window.is_empty());
+        let is_below = |entry: &Entry<V>| base.as_ref().is_none_or(|base| entry.0 < *base);
+        let side = |below: bool| self.outside.iter().filter(move |entry| is_below(entry) == below);
+        let rows_below = side(true).fold(0, |rows, entry| add_counts(rows, entry.1));
+        if rank <= rows_below {
+            return select(&mut side(true).collect::<Vec<_>>(), rank);
         }
-        let mut strides = self.window.chunks(STRIDE);
-        if let Some(stride) = strides.position(|counts| reaches(counts.iter().sum::<u32>().into()))
-        {
-            let mut rest = self.counted(stride * STRIDE..self.window.len());
-            return rest.find(|entry| reaches(entry.1)).map(|entry| entry.0);
+        rank -= rows_below;
+        for (start, counts) in (0..).step_by(STRIDE).zip(self.window.chunks(STRIDE)) {
+            let rows = counts.iter().sum::<u32>().into();
+            if rank <= rows {
+                let entries: Vec<_> = self.counted(start..start + counts.len()).collect();
+                return select(&mut entries.iter().collect::<Vec<_>>(), rank);
+            }
+            rank -= rows;
         }
-        above.iter().find(|entry| reaches(entry.1)).map(|entry| entry.0.clone())
+        select(&mut side(false).collect::<Vec<_>>(), rank)
     }
 
     /// Gives up the window before a counter could overflow.
@@ -174,23 +174,28 @@ impl<V: Value> Histogram<V> {
         counted.filter_map(|(at, &n)| Some((V::from_integer(self.base + at as i64)?, n.into())))
     }
 
-    fn sorted_outside(&self) -> Cow<'_, [Entry<V>]> {
-        if self.settled == self.outside.len() {
-            return Cow::Borrowed(&self.outside);
-        }
-        Cow::Owned(sorted(self.outside.clone(), self.settled))
-    }
-
-    fn count_below_window(&self, sorted: &[Entry<V>]) -> usize {
-        V::from_integer(self.base).map_or(0, |base| sorted.partition_point(|entry| entry.0 < base))
-    }
-
     fn with_window(&self, mut sorted: Vec<Entry<V>>) -> Vec<Entry<V>> {
-        if !self.window.is_empty() {
-            let above = sorted.split_off(self.count_below_window(&sorted));
-            sorted.extend(self.counted(0..self.window.len()).chain(above));
+        if let Some(base) = V::from_integer(self.base).filter(|_| !self.window.is_empty()) {
+            let above = sorted.split_off(sorted.partition_point(|entry| entry.0 < base));
+            sorted.reserve(self.window.len() + above.len());
+            self.counted(0..self.window.len()).chain(above).for_each(|entry| sorted.push(entry));
         }
         sorted
+    }
+}
+
+/// The value of the row with this rank, counted from 1, among entries in any order.
+fn select<V: Value>(entries: &mut [&Entry<V>], rank: u64) -> Option<V> {
+    if entries.is_empty() {
+        return None;
+    }
+    let (below, middle, above) =
+        entries.select_nth_unstable_by(entries.len() / 2, |a, b| a.0.cmp(&b.0));
+    let rows_below = below.iter().fold(0, |rows, entry| add_counts(rows, entry.1));
+    match rank.saturating_sub(rows_below) {
+        0 => select(below, rank),
+        rest if rest <= middle.1 => Some(middle.0.clone()),
+        rest => select(above, rest - middle.1),
     }
 }
 

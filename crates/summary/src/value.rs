@@ -108,11 +108,15 @@ fn values<T: ArrowPrimitiveType>(column: &dyn Array) -> &[T::Native] {
 fn narrow_decimals(column: &dyn Array) -> Result<Vec<i64>> {
     let decimals = column.as_primitive::<Decimal128Type>();
     let misfit = |wide: i128| (wide >> 64) as i64 ^ (wide as i64 >> 63);
-    let any_misfit = decimals.values().iter().fold(0, |any, &wide| any | misfit(wide)) != 0;
-    if any_misfit && decimals.iter().flatten().any(|wide| misfit(wide) != 0) {
+    let (mut narrow, mut misfits) = (vec![0; decimals.len()], 0);
+    for (narrow, &wide) in narrow.iter_mut().zip(decimals.values()) {
+        *narrow = wide as i64;
+        misfits |= misfit(wide);
+    }
+    if misfits != 0 && decimals.iter().flatten().any(|wide| misfit(wide) != 0) {
         return Err(Error::new(Code::Overflow, "a decimal has more digits than its type allows"));
     }
-    Ok(decimals.values().iter().map(|&wide| wide as i64).collect())
+    Ok(narrow)
 }
 
 /// An integer that sorts as PostgreSQL sorts doubles: all NaNs are one, and the greatest. The tie

@@ -50,7 +50,7 @@ impl Coupon {
 /// The number of values that is expected to draw this many coupons, which are far fewer than slots.
 ///
 /// With x values a slot, a slot holds Σ (1 − exp(−x/2^k)) coupons, which is x − x²/6 + x³/42 − ….
-/// This is that series reverted; the next term is below 0.01% for as long as coupons are kept.
+/// This is that series reverted; the next term is below 0.001% for as long as coupons are kept.
 pub fn estimate(coupons: usize) -> f64 {
     let y = coupons as f64 / SLOTS as f64;
     coupons as f64 * (1.0 + y / 6.0 + y * y * 2.0 / 63.0)

@@ -1,6 +1,7 @@
 //! How many values differ: exactly, by keeping them all, or within 2%, by a sketch.
 
 mod coupon;
+mod entropy;
 mod registers;
 mod sketch;
 mod values;

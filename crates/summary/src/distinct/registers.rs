@@ -8,7 +8,10 @@
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
-use super::coupon::{Coupon, SLOTS, TOP_LEVEL};
+use super::{
+    coupon::{Coupon, SLOTS, TOP_LEVEL},
+    entropy,
+};
 
 /// Levels are stored this much too high, so that an empty register is never within two of one.
 const LEVEL_OFFSET: u8 = 2;
@@ -81,17 +84,9 @@ impl Registers {
     /// How many slots are known to have seen each level, and the total chance of all that is known
     /// to be missed.
     fn evidence(&self) -> ([f64; 64], f64) {
-        // Neighbours are often equal, and with one table each increment would wait for the last.
-        let mut tables = [[0u16; 256]; 4];
-        for four in self.0.as_chunks::<4>().0 {
-            tables.iter_mut().zip(four).for_each(|(table, &byte)| table[usize::from(byte)] += 1);
-        }
         let (mut seen, mut missed) = ([0.0; 64], 0.0);
-        for register in 0..=u8::MAX {
-            let slots: u16 = tables.iter().map(|table| table[usize::from(register)]).sum();
-            if slots == 0 {
-                continue;
-            }
+        let census = (0..=u8::MAX).zip(entropy::census(&self.0));
+        for (register, slots) in census.filter(|(_, slots)| *slots > 0) {
             let (slots, top) = (f64::from(slots), (register >> 2).saturating_sub(LEVEL_OFFSET));
             // All the levels above one are together as likely as it is.
             missed += slots * chance(top);
@@ -108,13 +103,13 @@ impl Registers {
 
     /// Few of a register's 256 values are likely at any one count, so it codes in about 4 bits.
     pub fn write(&self, writer: &mut Writer) {
-        writer.squeezed(&self.0[..]);
+        entropy::write(&self.0, writer);
     }
 
     /// The inverse of [`Self::write`].
     pub fn read(reader: &mut Reader) -> Result<Self> {
         let mut registers = Self::default();
-        registers.0.copy_from_slice(&reader.squeezed(SLOTS)?);
+        entropy::read(&mut registers.0, reader)?;
         if registers.0.iter().fold(0, |top, &byte| byte.max(top)) >> 2 > TOP_LEVEL + LEVEL_OFFSET {
             return Err(Error::corrupt("a register is out of range"));
         }

@@ -31,8 +31,8 @@ const MOST_SCATTERED_IDS: usize = 128;
 /// until their hash table would outgrow the registers.
 const CLOSE_SPAN: u64 = 4 * SLOTS as u64;
 const MOST_CLOSE_IDS: usize = 1792;
-/// What a hash table of about the registers' size can hold.
-const MOST_COUPONS: usize = 3584;
+/// These fill a hash table of 5 KiB. More would be slower to merge and to code than registers are.
+const MOST_COUPONS: usize = 896;
 
 /// A sketch of a set of values.
 #[derive(Clone, Default)]
@@ -52,6 +52,12 @@ impl Default for Form {
 }
 
 impl Form {
+    fn of_coupons(coupons: Vec<Coupon>) -> Self {
+        let mut form = Self::Coupons(HashSet::with_capacity(coupons.len().min(MOST_COUPONS)));
+        form.add_coupons(coupons.into_iter());
+        form
+    }
+
     #[inline]
     fn add_ids(&mut self, mut new: impl Iterator<Item = i64>) {
         if let Self::Ids { ids, least, greatest } = self {
@@ -65,7 +71,8 @@ impl Form {
                 ids.len() >= most || !ids.insert(id)
             });
             let Some(last) = one_too_many else { return };
-            *self = Self::Coupons(ids.iter().chain([&last]).map(|&id| Coupon::of(id)).collect());
+            let drawn: Vec<_> = ids.iter().chain([&last]).map(|&id| Coupon::of(id)).collect();
+            *self = Self::of_coupons(drawn);
         }
         self.add_coupons(new.map(Coupon::of));
     }
@@ -169,11 +176,7 @@ impl<V: Value> Summary for DistinctSketch<V> {
             let mut form = Form::default();
             match tag {
                 IDS => form.add_ids(exact.next().into_iter().flatten()),
-                COUPONS => {
-                    let coupons = coupon::read(reader)?;
-                    form = Form::Coupons(HashSet::with_capacity(coupons.len().min(MOST_COUPONS)));
-                    form.add_coupons(coupons.into_iter());
-                }
+                COUPONS => form = Form::of_coupons(coupon::read(reader)?),
                 REGISTERS => form = Form::Registers(Registers::read(reader)?),
                 _ => return Err(Error::corrupt(format!("{tag} is no known form of a sketch"))),
             }

@@ -1,0 +1,125 @@
+//! What states cost on the wire and in memory, and what hostile bytes can do to a decoder.
+
+use arrow::{array::Int64Array, datatypes::DataType};
+use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
+use rand::RngExt;
+use rand_distr::LogNormal;
+use tallyfold_codec::Reader;
+use tallyfold_summary::{Kind, States};
+
+use crate::{Random, data, empty, encode, finish, merge, random};
+
+const KINDS: [Kind; 10] = {
+    use Kind::*;
+    [Count, Sum, Moments, Min, Max, DistinctValues, DistinctSketch, Histogram, Quantiles, Frequent]
+};
+
+fn grouped(kind: Kind, groups: usize, rows_each: usize, value: fn(&mut Random) -> i64) -> States {
+    let mut random = random(0);
+    let values = Int64Array::from_iter_values((0..groups * rows_each).map(|_| value(&mut random)));
+    let mut states = empty(kind, &DataType::Int64, groups);
+    let rows: Vec<_> = (0..values.len()).map(|row| row / rows_each).collect();
+    states.add(&rows, &values).unwrap();
+    states
+}
+
+fn watt_hours(random: &mut Random) -> i64 {
+    random.sample(LogNormal::new(5.5, 0.9).unwrap()) as i64
+}
+
+fn meter_id(random: &mut Random) -> i64 {
+    random.random_range(0..40_000_000)
+}
+
+#[test]
+fn each_group_keeps_its_budget_of_bytes() {
+    let (reading, meter): (fn(&mut Random) -> i64, fn(&mut Random) -> i64) = (watt_hours, meter_id);
+    let mut over = Vec::new();
+    for (kind, value, rows_each, wire_budget, memory_budget) in [
+        (Kind::Count, reading, 1, 0.1, 8),
+        (Kind::Sum, reading, 1, 1.5, 40),
+        (Kind::Moments, reading, 1, 1.5, 64),
+        (Kind::Moments, reading, 2000, 7.0, 64),
+        (Kind::DistinctSketch, meter, 1, 3.5, 120),
+        (Kind::DistinctSketch, meter, 100, 260.0, 1300),
+        (Kind::DistinctSketch, meter, 200, 260.0, 1400),
+        (Kind::DistinctSketch, meter, 800, 850.0, 5300),
+        (Kind::DistinctSketch, meter, 10_000, 4750.0, 16_500),
+        (Kind::DistinctSketch, meter, 100_000, 8400.0, 16_500),
+        (Kind::Quantiles, reading, 1, 1.5, 160),
+        (Kind::Quantiles, reading, 100, 70.0, 2000),
+        (Kind::Quantiles, reading, 10_000, 1100.0, 11_000),
+        (Kind::Quantiles, meter, 100_000, 20_000.0, 400_000),
+    ] {
+        let groups = (200_000 / rows_each).clamp(10, 1000);
+        let states = grouped(kind, groups, rows_each, value);
+        let wire = encode(&states).len() as f64 / groups as f64;
+        let memory = states.heap_bytes() / groups;
+        let line =
+            format!("{kind:?} of {rows_each}: {wire:.1} B on the wire, {memory} B in memory");
+        println!("{line}");
+        if wire > wire_budget || memory > memory_budget {
+            over.push(line);
+        }
+    }
+    assert!(over.is_empty(), "over budget: {over:#?}");
+}
+
+#[test]
+fn dropped_groups_give_their_memory_back() {
+    for kind in KINDS {
+        let mut states = grouped(kind, 3, 5000, meter_id);
+        states.resize(0);
+        assert_eq!(states.heap_bytes(), empty(kind, &DataType::Int64, 3).heap_bytes(), "{kind:?}");
+    }
+}
+
+/// Whatever decodes is then put to every use.
+fn decode_and_use(honest: &States, input: &DataType, bytes: &[u8]) {
+    let mut reader = Reader::with_limit(bytes, 1 << 20);
+    let Ok(mut states) = States::decode(honest.kind(), input, honest.len(), &mut reader) else {
+        return;
+    };
+    for other in [honest, &states.clone(), &states.clone()] {
+        for statistic in data::statistics(states.kind()) {
+            finish(&states, &statistic).ok();
+        }
+        merge(&mut states, other);
+    }
+    encode(&states);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 1500,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn damaged_bytes_never_cause_a_panic(
+        kind in prop::sample::select(&KINDS[..]),
+        input: Index,
+        rows in prop::sample::select(&[1, 2, 3, 9, 9, 40, 40, 600, 9000][..]),
+        seed: u64,
+        damages in prop::collection::vec(any::<(Index, u8)>(), 12),
+    ) {
+        let input = input.get(&data::types(kind).collect::<Vec<_>>()).clone();
+        let mut honest = empty(kind, &input, 2);
+        let groups: Vec<_> = (0..rows).map(|row| usize::from(row % 9 == 1)).collect();
+        honest.add(&groups, &data::column(&input, rows, &mut random(seed))).unwrap();
+        let bytes = encode(&honest);
+        for (place, byte) in damages.into_iter().take(if rows > 600 { 2 } else { 12 }) {
+            let (mut damaged, place) = (bytes.clone(), place.index(bytes.len()));
+            match byte % 4 {
+                0 => damaged.truncate(place),
+                // A varint that runs on becomes a huge length or count.
+                1 => drop(damaged.splice(place..place, vec![0xfe; usize::from(byte) % 9 + 1])),
+                2 => damaged[place] ^= 1 << (byte / 32),
+                _ => damaged[place] = byte / 4,
+            }
+            decode_and_use(&honest, &input, &damaged);
+        }
+    }
+}
