@@ -28,24 +28,35 @@ impl Default for Registers {
     }
 }
 
-/// The register that has seen what two have. It has no branches, so a merge is vectorised.
+/// The register that has seen what two have. Its conditions compile to vector selects.
 #[inline(always)]
-fn union(a: u8, b: u8) -> u8 {
-    let (high, low) = (a.max(b), a.min(b));
-    let apart = (high & !3).wrapping_sub(low & !3);
-    let when = |distance: u8, bits: u8| if apart == 4 * distance { bits } else { 0 };
-    high | when(0, low & 3) | when(1, 2 | (low >> 1 & 1)) | when(2, 1)
+const fn union(a: u8, b: u8) -> u8 {
+    let (high, low) = if a > b { (a, b) } else { (b, a) };
+    let levels_apart = (high & !3).wrapping_sub(low & !3);
+    let same = if levels_apart == 0 { low & 3 } else { 0 };
+    let one_below = if levels_apart == 1 << 2 { 2 | (low >> 1 & 1) } else { 0 };
+    let two_below = if levels_apart == 2 << 2 { 1 } else { 0 };
+    high | same | one_below | two_below
 }
+
+/// What each register becomes on seeing each level: for a single row, looking up is faster.
+static AFTER_LEVEL: [[u8; 256]; TOP_LEVEL as usize + 1] = {
+    let mut table = [[0; 256]; TOP_LEVEL as usize + 1];
+    let mut at = 0;
+    while at < table.len() * 256 {
+        let (level, register) = (at / 256, at % 256);
+        table[level][register] = union(register as u8, (level as u8 + LEVEL_OFFSET) << 2);
+        at += 1;
+    }
+    table
+};
 
 impl Registers {
     /// Takes in one coupon.
     #[inline(always)]
     pub fn add(&mut self, coupon: Coupon) {
         let register = &mut self.0[coupon.slot()];
-        let new = (coupon.level() + LEVEL_OFFSET) << 2;
-        // As `union`, in the fewer steps that scalar code allows.
-        let (high, low) = (new.max(*register), new.min(*register));
-        *register = high | (4 | low & 3) >> ((high >> 2) - (low >> 2)).min(3) & 3;
+        *register = AFTER_LEVEL[usize::from(coupon.level())][usize::from(*register)];
     }
 
     /// Takes in all that other registers have.

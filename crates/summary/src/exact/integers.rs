@@ -76,9 +76,13 @@ impl Total for NarrowIntegers {
 
     #[inline]
     fn add_squares(&mut self, values: &[i64]) {
-        for value in values {
-            self.add_product(0, value.unsigned_abs(), value.unsigned_abs());
+        let (mut sum, mut carries) = (0u128, 0);
+        for &value in values {
+            let carry;
+            (sum, carry) = sum.overflowing_add((i128::from(value) * i128::from(value)) as u128);
+            carries += u64::from(carry);
         }
+        self.add_limbs(0, &[sum as u64, (sum >> 64) as u64, carries], 0);
     }
 
     fn merge(&mut self, other: &Self) {

@@ -33,7 +33,7 @@ fn meter_id(random: &mut Random) -> i64 {
 
 #[test]
 fn each_group_keeps_its_budget_of_bytes() {
-    let (reading, meter): (fn(&mut Random) -> i64, fn(&mut Random) -> i64) = (watt_hours, meter_id);
+    let [reading, meter] = [watt_hours, meter_id];
     let mut over = Vec::new();
     for (kind, value, rows_each, wire_budget, memory_budget) in [
         (Kind::Count, reading, 1, 0.1, 8),
