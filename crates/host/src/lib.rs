@@ -8,9 +8,9 @@ mod disk;
 mod local;
 mod memory;
 
-use std::sync::Arc;
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use tokio_util::sync::CancellationToken;
 
 pub use disk::{Disk, File};
@@ -52,9 +52,16 @@ impl Host {
         Self { machine: Arc::new(machine), stop: CancellationToken::new() }
     }
 
-    /// Runs a task in the background until it ends or the node stops.
+    /// Runs a task in the background until it ends or the node stops. If it panics, the whole node
+    /// stops: the cluster copes with a dead node far better than with half of one.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+        let stop = self.stop.clone();
+        tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
+            if let Err(panic) = AssertUnwindSafe(task).catch_unwind().await {
+                stop.cancel();
+                std::panic::resume_unwind(panic);
+            }
+        }));
     }
 
     /// Ends every task of this node, wherever it stands.

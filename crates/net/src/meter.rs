@@ -9,17 +9,19 @@ use crate::Purpose;
 pub struct Traffic {
     /// Bytes of messages with their framing.
     pub sent_bytes: BTreeMap<(Purpose, Arc<str>), u64>,
-    /// The same traffic as the kernel counts it, on sockets open and closed. Only for TCP on Linux.
-    pub kernel_sent: BTreeMap<Arc<str>, KernelCounts>,
+    /// The kernel's own counts, on sockets open and closed. Only for TCP on Linux.
+    pub kernel: BTreeMap<Arc<str>, KernelCounts>,
 }
 
-/// What the kernel has sent on some sockets.
+/// What has passed through some sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KernelCounts {
     /// Payload, with retransmissions.
-    pub bytes: u64,
+    pub sent_bytes: u64,
     /// Packets, with those that only acknowledge. Each has 52 bytes of headers over IPv4.
-    pub segments: u64,
+    pub sent_segments: u64,
+    /// Payload the other way.
+    pub received_bytes: u64,
 }
 
 impl Traffic {
@@ -38,8 +40,9 @@ impl Traffic {
     }
 
     pub(crate) fn count_kernel(&mut self, site: &Arc<str>, more: KernelCounts) {
-        let counts = self.kernel_sent.entry(site.clone()).or_default();
-        counts.bytes += more.bytes;
-        counts.segments += more.segments;
+        let counts = self.kernel.entry(site.clone()).or_default();
+        counts.sent_bytes += more.sent_bytes;
+        counts.sent_segments += more.sent_segments;
+        counts.received_bytes += more.received_bytes;
     }
 }

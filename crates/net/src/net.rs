@@ -1,14 +1,15 @@
 //! Typed calls with timeouts, over any transport.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Member, NodeId, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Method, Request, Traffic,
+    Method, Purpose, Request, Traffic,
     endpoint::{Destination, Endpoint, Transport},
     request::{decode, encode, refusal},
 };
@@ -54,7 +55,14 @@ impl Net {
                 let work = decode(&body).map(|request| handler(from, request));
                 Box::pin(async move {
                     let reply = async { encode(&work?.await) };
-                    reply.await.unwrap_or_else(refusal)
+                    if R::METHOD.purpose != Purpose::Query {
+                        return reply.await.unwrap_or_else(refusal);
+                    }
+                    // A query runs a client's expressions through libraries that may panic. If that
+                    // stopped the node, its retries would stop every other replica in turn.
+                    let panicked = |_| Err(Error::new(Code::Internal, "the query met a bug"));
+                    let reply = AssertUnwindSafe(reply).catch_unwind().await;
+                    reply.unwrap_or_else(panicked).unwrap_or_else(refusal)
                 })
             }),
         );

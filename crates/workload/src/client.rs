@@ -102,6 +102,11 @@ impl Client {
         self.send(self.http.get(format!("{}{path}", self.url))).await
     }
 
+    /// Posts JSON to any other resource.
+    pub async fn post(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
+        self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
+    }
+
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
         send(request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await
     }

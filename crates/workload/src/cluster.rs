@@ -161,7 +161,7 @@ impl Drop for LocalCluster {
 }
 
 /// The start of a range of free ports, below those that the kernel hands to outgoing connections.
-pub(crate) fn free_ports(nodes: usize) -> Result<u16> {
+pub fn free_ports(nodes: usize) -> Result<u16> {
     const FIRST: usize = 10_000;
     const END: usize = 32_000;
     let count = nodes * PORTS_PER_NODE;

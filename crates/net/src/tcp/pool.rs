@@ -239,7 +239,7 @@ impl Pool {
         let links = all_links.entry(connection.peer).or_default();
         let closed = links.extract_if(.., |link| Arc::ptr_eq(&link.connection, connection));
         for (site, gauge) in closed.filter_map(|link| link.open) {
-            self.endpoint.traffic.lock().count_kernel(&site, gauge.read().sent);
+            self.endpoint.traffic.lock().count_kernel(&site, gauge.read().counts);
         }
         if links.is_empty() {
             all_links.remove(&connection.peer);
@@ -287,7 +287,7 @@ impl Transport for Arc<Pool> {
         let links = self.links.lock();
         let mut traffic = self.endpoint.traffic.lock().clone();
         for (site, gauge) in links.values().flatten().filter_map(|link| link.open.as_ref()) {
-            traffic.count_kernel(site, gauge.read().sent);
+            traffic.count_kernel(site, gauge.read().counts);
         }
         traffic
     }

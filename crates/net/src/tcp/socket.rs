@@ -58,7 +58,7 @@ pub fn prepare(stream: &TcpStream) -> io::Result<Gauge> {
 pub struct Gauge(RawFd);
 
 pub struct Reading {
-    pub sent: KernelCounts,
+    pub counts: KernelCounts,
     /// Whether something written has yet to be acknowledged by the other kernel.
     pub unacknowledged: bool,
     /// Whether the kernel is sending it again.
@@ -72,9 +72,10 @@ impl Gauge {
         let u32_at = |at: usize| u32::from_ne_bytes(std::array::from_fn(|i| info[at + i]));
         let (retransmits, probes, unacked) = (info[2], info[3], u32_at(24));
         let (segs_out, notsent_bytes) = (u32_at(136), u32_at(144));
-        let bytes_sent = u64::from_ne_bytes(std::array::from_fn(|i| info[200 + i]));
+        let u64_at = |at: usize| u64::from_ne_bytes(std::array::from_fn(|i| info[at + i]));
+        let (received_bytes, sent_bytes) = (u64_at(128), u64_at(200));
         Reading {
-            sent: KernelCounts { bytes: bytes_sent, segments: segs_out.into() },
+            counts: KernelCounts { sent_bytes, sent_segments: segs_out.into(), received_bytes },
             unacknowledged: unacked > 0 || notsent_bytes > 0,
             retrying: retransmits > 0 || probes > 0,
         }

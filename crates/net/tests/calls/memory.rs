@@ -62,3 +62,26 @@ async fn a_node_that_is_attached_again_is_a_new_life() {
     assert_eq!(call.await.unwrap().unwrap_err().code, Code::Unavailable);
     assert!(echo(&caller, 1).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_stops_the_node_unless_it_is_a_querys() {
+    #[derive(Serialize, Deserialize)]
+    struct Poison<const IS_QUERY: bool>;
+    impl<const IS_QUERY: bool> Request for Poison<IS_QUERY> {
+        type Reply = ();
+        const METHOD: Method = {
+            let purpose = if IS_QUERY { Purpose::Query } else { Purpose::Copy };
+            Method { id: IS_QUERY as u8, purpose, cancellable: false }
+        };
+    }
+    let host = host();
+    let net = MemoryNetwork::new(0).attach(&member(0, "a"), host.clone());
+    net.serve(|_, _: Poison<true>| async { panic!("on purpose") });
+    net.serve(|_, _: Poison<false>| async { panic!("on purpose") });
+    for _ in 0..2 {
+        let failed = net.call(net.me(), &Poison::<true>, LONG).await;
+        assert_eq!(failed.unwrap_err().code, Code::Internal);
+    }
+    assert!(net.call(net.me(), &Poison::<false>, LONG).await.is_err());
+    tokio::time::timeout(LONG, host.stopped()).await.unwrap();
+}

@@ -49,8 +49,11 @@ async fn a_round_trip_takes_15_bytes_of_framing_and_the_kernel_agrees() {
     let bodies = 2 * b"\x05hello".len() as u64 + 1;
     assert_eq!(there.bytes_for(Purpose::Copy) + back.bytes_for(Purpose::Copy), 100 * (bodies + 15));
     if cfg!(target_os = "linux") {
-        let kernel = there.kernel_sent["s1"];
-        assert!(kernel.bytes.abs_diff(there.total_bytes()) < 100 && kernel.segments >= 100);
+        let kernel = there.kernel["s1"];
+        assert!(
+            kernel.sent_bytes.abs_diff(there.total_bytes()) < 100 && kernel.sent_segments >= 100
+        );
+        assert_eq!(kernel.received_bytes, back.total_bytes());
     }
 }
 
