@@ -1,0 +1,254 @@
+//! Which cluster a node belongs to, and how it finds the replicas.
+//!
+//! Founding draws an id that is stamped on every message, so that two clusters never mix. A node
+//! with an empty disk takes the id that its seeds have, and keeps it as the name of a file, where no
+//! flipped bit of data can reach it.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::{
+    sync::{Mutex as AsyncMutex, SetOnce},
+    time::sleep,
+};
+
+use crate::Config;
+
+const FOLDER: &str = "ledger";
+const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+const SEEK_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ClusterId(#[serde(with = "postcard::fixint::le")] pub u32);
+
+impl ClusterId {
+    /// Where a replica keeps its files.
+    pub fn folder(self) -> String {
+        format!("{FOLDER}/{:08x}", self.0)
+    }
+}
+
+/// A request that only a node of the same cluster may make.
+pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    const METHOD: Method;
+}
+
+macro_rules! message {
+    ($name:ty => $reply:ty, $id:literal, $purpose:ident) => {
+        $crate::cluster::message!($name => $reply, $id, $purpose, cancellable: false);
+    };
+    ($name:ty => $reply:ty, $id:literal, $purpose:ident, cancellable: $cancellable:literal) => {
+        impl $crate::cluster::Message for $name {
+            type Reply = $reply;
+            const METHOD: tallyfold_net::Method = tallyfold_net::Method {
+                id: $id,
+                purpose: tallyfold_net::Purpose::$purpose,
+                cancellable: $cancellable,
+            };
+        }
+    };
+}
+pub(crate) use message;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stamped<M>(pub ClusterId, pub M);
+
+impl<M: Message> Request for Stamped<M> {
+    type Reply = M::Reply;
+    const METHOD: Method = M::METHOD;
+}
+
+/// A cluster and the replicas known of it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Card {
+    pub id: ClusterId,
+    pub replicas: Vec<Member>,
+}
+
+/// Asks which cluster a node belongs to. If none, it takes the one offered.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello(pub Option<Card>);
+
+impl Request for Hello {
+    type Reply = Option<Card>;
+    const METHOD: Method = Method { id: 1, purpose: Purpose::Upkeep, cancellable: false };
+}
+
+/// Asks a replica to make the sender a member, if it is not one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join(pub Member);
+message!(Join => (), 7, Upkeep, cancellable: true);
+
+pub(crate) struct Cluster {
+    pub host: Host,
+    pub net: Net,
+    pub me: Member,
+    seeds: Vec<String>,
+    pub id: SetOnce<ClusterId>,
+    adopting: AsyncMutex<()>,
+    replicas: Mutex<BTreeMap<NodeId, Member>>,
+    /// Why this node can never take part.
+    pub refusal: SetOnce<Error>,
+}
+
+impl Cluster {
+    pub async fn open(config: &Config, host: Host, net: Net) -> Result<Arc<Self>> {
+        let disk = host.clone();
+        let names = host.io(move || disk.list(FOLDER)).await?;
+        let id_in = |name: &String| u32::from_str_radix(name.strip_suffix(".member")?, 16).ok();
+        let (me, mut seeds) = (config.me.clone(), config.seeds.clone());
+        seeds.retain(|seed| *seed != me.peer);
+        let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
+        Ok(Arc::new(Self {
+            host,
+            net,
+            me,
+            seeds,
+            id: SetOnce::new_with(names.iter().find_map(id_in).map(ClusterId)),
+            adopting: AsyncMutex::default(),
+            replicas: Mutex::new(own.into_iter().collect()),
+            refusal: SetOnce::new(),
+        }))
+    }
+
+    pub fn serve_hello(self: &Arc<Self>) {
+        let cluster = self.clone();
+        self.net.serve(move |_, Hello(offer)| {
+            let cluster = cluster.clone();
+            async move {
+                if let Some(card) = offer {
+                    cluster.adopt(&card).await?;
+                }
+                Ok(cluster.id.get().map(|&id| Card { id, replicas: cluster.replicas() }))
+            }
+        });
+    }
+
+    /// Becomes part of a cluster, durably. Fails if this node belongs to another.
+    pub async fn adopt(&self, card: &Card) -> Result<()> {
+        let _alone = self.adopting.lock().await;
+        if self.id.get().is_none() {
+            let (host, path) = (self.host.clone(), format!("{}.member", card.id.folder()));
+            self.host.io(move || host.create(&path).and_then(|_| host.sync_folder(FOLDER))).await?;
+            let _ = self.id.set(card.id);
+        }
+        self.check(card.id)?;
+        self.hear_of(&card.replicas);
+        Ok(())
+    }
+
+    /// Fails unless this node belongs to that cluster.
+    pub fn check(&self, id: ClusterId) -> Result<()> {
+        if self.id.get() == Some(&id) {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!("{} is not of cluster {:08x}", self.me.id, id.0)))
+    }
+
+    /// Waits until this node belongs to a cluster, asking its seeds for one.
+    pub async fn find(&self) -> ClusterId {
+        let seek = async {
+            loop {
+                self.ask_seeds().await;
+                sleep(SEEK_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            id = self.id.wait() => *id,
+            never = seek => never,
+        }
+    }
+
+    /// Learns what the seeds know.
+    pub async fn ask_seeds(&self) {
+        let ask = |seed: &String| self.net.call_address(seed, &Hello(None), HELLO_TIMEOUT);
+        let answers = join_all(self.seeds.iter().map(ask)).await;
+        let mut cards: Vec<Card> = answers.into_iter().flatten().flatten().collect();
+        let ids: Vec<_> = cards.iter().map(|card| card.id).collect();
+        cards.sort_by_key(|card| Reverse(ids.iter().filter(|&&id| id == card.id).count()));
+        for card in &cards {
+            if let Err(error) = self.adopt(card).await {
+                tracing::debug!(%error, "a seed's cluster was not adopted");
+            }
+        }
+        if let Some(ours) = self.id.get()
+            && ids.iter().filter(|&id| id != ours).count() > self.seeds.len() / 2
+        {
+            let message =
+                format!("this node's data is of cluster {:08x}, and its seeds are not", ours.0);
+            self.refuse(Error::new(Code::AlreadyExists, message));
+        }
+    }
+
+    /// Asks each known replica in turn to make this node a member. Says whether one has.
+    pub async fn join(&self) -> bool {
+        let mut replicas = self.replicas();
+        // This node's own replica can help only if there is no other.
+        replicas.sort_by_key(|r| {
+            (r.id == self.me.id, self.net.is_suspect(r.id), r.site != self.me.site)
+        });
+        for replica in replicas {
+            if self.join_through(replica.id).await.is_ok() {
+                return true;
+            }
+        }
+        self.ask_seeds().await;
+        false
+    }
+
+    pub async fn join_through(&self, replica: NodeId) -> Result<()> {
+        let joined = self.call(replica, Join(self.me.clone()), JOIN_TIMEOUT).await;
+        if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
+            self.refuse(error.clone());
+        }
+        joined
+    }
+
+    pub fn refuse(&self, error: Error) {
+        if self.refusal.set(error.clone()).is_ok() {
+            tracing::warn!(%error, "this node cannot take part in the cluster");
+        }
+    }
+
+    pub fn replicas(&self) -> Vec<Member> {
+        self.replicas.lock().values().cloned().collect()
+    }
+
+    /// Notes replicas that were unknown. Hearsay may be stale, so it overrules nothing.
+    pub fn hear_of(&self, replicas: &[Member]) {
+        let mut known = self.replicas.lock();
+        for replica in replicas {
+            known.entry(replica.id).or_insert_with(|| {
+                self.net.learn(replica);
+                replica.clone()
+            });
+        }
+    }
+
+    /// Notes where every member is.
+    pub fn learn(&self, layout: &Layout) {
+        layout.members.values().for_each(|member| self.net.learn(member));
+        let replicas = layout.members.values().filter(|member| member.roles.keeps_ledger());
+        self.replicas.lock().extend(replicas.map(|member| (member.id, member.clone())));
+    }
+
+    pub async fn call<M: Message>(
+        &self,
+        to: NodeId,
+        message: M,
+        timeout: Duration,
+    ) -> Result<M::Reply> {
+        let id =
+            self.id.get().ok_or_else(|| Error::unavailable("this node is in no cluster yet"))?;
+        let call = self.net.call(to, &Stamped(*id, message), timeout);
+        call.await
+    }
+}

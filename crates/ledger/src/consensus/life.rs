@@ -1,0 +1,203 @@
+//! One run of Raft on one opening of the disk, and the loop that starts the next.
+//!
+//! When the disk fails the life ends with nothing more acknowledged. The next begins from what the
+//! disk really holds, as suspect as after any restart, so there is one way to recover from anything.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use openraft::{
+    EntryPayload, Instant as _, SnapshotPolicy, StepDownPolicy, async_runtime::WatchReceiver,
+};
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, Layout, NodeId, Result};
+use tokio::{sync::oneshot, time::sleep};
+
+use super::{
+    Ballot, Commands, LogEntry, LogId, Raft,
+    machine::Machine,
+    peers::Peers,
+    runtime::OnHost,
+    standing::{Standing, come_back},
+    transfer::Transfers,
+    unavailable, voters,
+};
+use crate::{
+    Config,
+    cluster::ClusterId,
+    node::Node,
+    rules::{Command, Health, choose_voters},
+    storage::{Log, Replica, Salvage, View},
+};
+
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+/// After so many heartbeats' silence a leader is no longer trusted, by itself or by others.
+const LEASE_BEATS: u32 = 5;
+
+pub(crate) struct Life {
+    pub raft: Raft,
+    pub(super) log: Log,
+    pub(super) replica: Arc<Replica>,
+    pub(super) standing: Mutex<Standing>,
+    pub(super) transfers: Transfers,
+    lease: Duration,
+}
+
+impl Life {
+    /// Whether this replica has lately heard from a leader, or as leader from a quorum. Only a hint.
+    pub fn is_in_touch(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
+        let heard = [metrics.last_quorum_acked, metrics.last_leader_contact];
+        alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease)
+    }
+}
+
+/// Writes the first two entries of a new cluster's log. The other founders start with nothing, and
+/// catch up like any replica that has lost its disk.
+pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Result<()> {
+    let me = node.config.me.id;
+    let voters = choose_voters(&layout, &[me].into(), |_| Health::Current);
+    let mut replicas = layout.members.clone();
+    replicas.retain(|_, member| member.roles.keeps_ledger());
+    let membership = openraft::Membership::new(vec![voters], replicas).map_err(unavailable)?;
+    let commands = Commands::of(&[Command::Found(Arc::new(layout))]);
+    let payloads = [EntryPayload::Membership(membership), EntryPayload::Normal(commands)];
+    // An empty replica holds term 0 as its own, and would refuse that of another node.
+    let ballot = Ballot { term: 1, node_id: me };
+    let entry = |(payload, index)| LogEntry { log_id: LogId::new(ballot, index), payload };
+    let salvage = Salvage::founding(payloads.into_iter().zip(0..).map(entry).collect());
+    let host = node.host.clone();
+    node.host.io(move || Log::rewrite(&host, &cluster.folder(), &salvage).map(drop)).await
+}
+
+/// Keeps a replica running for as long as the node does.
+pub(crate) async fn live(node: Arc<Node>) {
+    let folder = node.cluster.find().await.folder();
+    loop {
+        let replica =
+            Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
+        let life = one_life(&node, &folder, replica.clone());
+        let Err(error) = OnHost::scope(node.host.clone(), life).await;
+        if error.code == Code::Unsupported {
+            return node.cluster.refuse(error);
+        }
+        node.fail(error);
+        sleep(RESTART_PAUSE).await;
+        // All that may still write to the folder holds the replica.
+        while Arc::strong_count(&replica) > 1 {
+            sleep(RESTART_PAUSE).await;
+        }
+    }
+}
+
+async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Result<Infallible> {
+    let (view, salvage) = read_disk(node, folder, replica.clone()).await?;
+    let (host, path, fresh) = (node.host.clone(), folder.to_owned(), replica.clone());
+    let start_afresh = move || -> Result<_> {
+        let view = view.map_or_else(|| fresh.empty_view(), Ok)?;
+        fresh.checkpoint(&view)?;
+        fresh.keep_only(&view)?;
+        Ok((Arc::new(view), Log::rewrite(&host, &path, &salvage)?, salvage))
+    };
+    let (view, segments, salvage) = node.host.io(start_afresh).await?;
+
+    let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
+    let ((report, written), writing) = (oneshot::channel(), replica.clone());
+    node.host.spawn(async move { drop((report.send(writer.await), writing)) });
+    let machine = Machine { node: node.clone(), replica: replica.clone(), view: view.clone() };
+    let (peers, config) = (Peers::new(node.clone(), log.clone()), raft_config(&node.config)?);
+    let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
+    let life = Arc::new(Life {
+        raft: raft.map_err(unavailable)?,
+        log,
+        replica,
+        standing: Mutex::new(Standing::Suspect),
+        transfers: Transfers::default(),
+        lease: node.config.heartbeat * LEASE_BEATS,
+    });
+    let living = node.begin(life.clone(), view);
+    life.raft.run();
+
+    let take_part = async {
+        come_back(node, &life).await?;
+        voters::tend(node, &life).await;
+        Ok(())
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = written => ended.unwrap_or(Ok(())),
+        error = node.index_damage() => Err(error),
+        ended = watch_leader(node, &life) => ended,
+        ended = take_part => ended,
+    };
+    drop(living);
+    let _ = life.raft.shutdown().await;
+    Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
+}
+
+/// Reads what is left, and changes nothing. Damage is given up only if it can be fetched again.
+async fn read_disk(
+    node: &Node,
+    folder: &str,
+    replica: Arc<Replica>,
+) -> Result<(Option<View>, Salvage)> {
+    let (host, path, skip_index) = (node.host.clone(), folder.to_owned(), node.index_is_damaged());
+    let read = move || -> Result<_> {
+        let view = if skip_index { None } else { replica.load()? };
+        let applied = view.as_ref().and_then(|view| view.head.applied);
+        Ok((view, Salvage::read(&host, &path, applied)?))
+    };
+    let (view, salvage) = node.host.io(read).await?;
+    if salvage.has_lost_entries {
+        node.cluster.ask_seeds().await;
+        if node.cluster.replicas().iter().all(|replica| replica.id == node.config.me.id) {
+            let message = format!("{folder} is damaged, and no other replica has been found");
+            return Err(Error::corrupt(message));
+        }
+        tracing::warn!("part of the ledger on disk is damaged, and will be fetched again");
+    }
+    Ok((view, salvage))
+}
+
+/// Tells the node who leads, until Raft stops.
+async fn watch_leader(node: &Node, life: &Life) -> Result<()> {
+    let mut metrics = life.raft.server_metrics();
+    loop {
+        let leader: Option<NodeId> = metrics.borrow_watched().current_leader;
+        if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader)
+            && let Some(leader) = leader
+        {
+            tracing::info!(%leader, "the ledger has a leader");
+        }
+        if metrics.changed().await.is_err() {
+            let state = life.raft.metrics().borrow_watched().running_state.clone();
+            return state.map_err(|fatal| Error::new(Code::Disk, fatal.to_string()));
+        }
+    }
+}
+
+fn raft_config(config: &Config) -> Result<Arc<openraft::Config>> {
+    let beat_ms = config.heartbeat.as_millis() as u64;
+    let lease_ms = beat_ms * u64::from(LEASE_BEATS);
+    let raft = openraft::Config {
+        heartbeat_interval: beat_ms,
+        // An append is as good as a heartbeat.
+        heartbeat_min_interval: Some(beat_ms * 3 / 4),
+        election_timeout_min: beat_ms * 3,
+        election_timeout_max: lease_ms,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // A leader that hears no quorum falls silent, so that those who still hear it move on.
+        quorum_loss_probe_interval: Some(3 * lease_ms),
+        removed_leader_step_down: StepDownPolicy::After(beat_ms),
+        allow_log_reversion: Some(true),
+        backoff: Some(format!("{beat_ms}ms")),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(config.checkpoint_entries),
+        max_in_snapshot_log_to_keep: 2 * config.checkpoint_entries,
+        ..Default::default()
+    };
+    let invalid = |error| Error::new(Code::Unsupported, format!("the ledger's settings: {error}"));
+    raft.validate().map(Arc::new).map_err(invalid)
+}

@@ -1,0 +1,117 @@
+//! The replica as openraft's state machine.
+//!
+//! What openraft calls a snapshot is not stored apart: building one is a checkpoint, and sending
+//! one reads the live index.
+
+use std::{io, sync::Arc};
+
+use futures::{Stream, StreamExt};
+use openraft::{
+    RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias,
+};
+use tallyfold_model::Result;
+
+use super::{LogId, Membership, Types};
+use crate::{
+    node::Node,
+    storage::{Pairs, Replica, View},
+};
+
+/// Bounds the memory that one step of catching up takes.
+const ENTRIES_PER_STEP: usize = 128;
+
+pub(super) type RaftSnapshot = alias::SnapshotOf<Types, Parcel>;
+
+/// A whole state on its way between replicas.
+pub(crate) struct Parcel {
+    pub view: Arc<View>,
+    /// Its records, safe from a later sweep.
+    pub records: Pairs,
+}
+
+pub(super) fn parcel(view: Arc<View>) -> RaftSnapshot {
+    let last_membership = Membership::clone(&view.head.membership);
+    let meta = openraft::SnapshotMeta { last_log_id: view.head.applied, last_membership };
+    RaftSnapshot { meta, snapshot: Parcel { records: view.index.all(), view } }
+}
+
+#[derive(Clone)]
+pub(crate) struct Machine {
+    pub(super) node: Arc<Node>,
+    pub(super) replica: Arc<Replica>,
+    pub(super) view: Arc<View>,
+}
+
+impl Machine {
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Replica, &View) -> Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (replica, view) = (self.replica.clone(), self.view.clone());
+        let result = self.node.host.io(move || work(&replica, &view)).await;
+        self.node.suspect_index(result).map_err(io::Error::other)
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Parcel;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.view.head.applied, Membership::clone(&self.view.head.membership)))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut steps = entries.ready_chunks(ENTRIES_PER_STEP);
+        while let Some(step) = steps.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) =
+                step.into_iter().collect::<io::Result<_>>()?;
+            let (view, answers, grown) = self.on_disk(|_, view| view.apply(entries)).await?;
+            self.view = Arc::new(view);
+            self.node.publish(self.view.clone(), Some(grown));
+            for (responder, answers) in responders.into_iter().zip(answers) {
+                responder.into_iter().zip([answers]).for_each(|(to, answers)| to.send(answers));
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        // A replica that is being sent the state will need all the log that follows it.
+        let sending = self.node.life().is_ok_and(|life| life.transfers.is_sending());
+        (force || !sending).then(|| self.clone())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &alias::SnapshotMetaOf<Types>,
+        parcel: Parcel,
+    ) -> io::Result<()> {
+        self.view = parcel.view;
+        self.on_disk(|replica, view| replica.checkpoint(view)).await?;
+        self.node.publish(self.view.clone(), None);
+        self.on_disk(|replica, view| replica.keep_only(view)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        Ok(self.view.head.applied.map(|_| parcel(self.view.clone())))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Parcel;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        self.on_disk(|replica, view| replica.checkpoint(view)).await?;
+        Ok(parcel(self.view.clone()))
+    }
+}

@@ -1,0 +1,75 @@
+//! Raft, by openraft, and what it takes to run it on disks that forget.
+//!
+//! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
+//! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
+//! and to storage; `voters` changes who votes.
+
+mod life;
+mod machine;
+mod peers;
+mod returning;
+mod runtime;
+mod standing;
+mod transfer;
+mod voters;
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, Member, NodeId, Result};
+
+pub(crate) use life::{Life, found, live};
+
+use crate::{
+    node::Node,
+    rules::{Command, Done},
+    storage::encode,
+};
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Commands,
+        R = Answers,
+        NodeId = NodeId,
+        Node = Member,
+        AsyncRuntime = runtime::OnHost,
+);
+
+/// A term and the node that campaigned in it. Ballots are totally ordered, so no vote is split.
+pub(crate) type Ballot = alias::LeaderIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LogEntry = alias::EntryOf<Types>;
+pub(crate) type Membership = alias::StoredMembershipOf<Types>;
+pub(crate) type Answers = Vec<Result<Done>>;
+type Raft = openraft::Raft<Types, machine::Machine>;
+
+/// The commands of one log entry. They stay encoded until applied: small, and free to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commands(pub Bytes);
+
+impl Commands {
+    pub fn of(commands: &[Command]) -> Self {
+        Self(encode(&commands).into())
+    }
+}
+
+impl fmt::Display for Commands {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes of commands", self.0.len())
+    }
+}
+
+/// Answers the other replicas from now on.
+pub(crate) fn serve(node: &Arc<Node>) {
+    peers::serve(node);
+    standing::serve(node);
+    transfer::serve(node);
+}
+
+/// Whatever Raft refuses may succeed later or elsewhere.
+pub(crate) fn unavailable(error: impl fmt::Display) -> Error {
+    Error::unavailable(format!("the ledger: {error}"))
+}

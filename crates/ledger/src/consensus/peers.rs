@@ -1,0 +1,238 @@
+//! Raft's own messages, both ends.
+//!
+//! Two things here are for the sake of voters that forget. A leader sends only entries that it has
+//! synced, so that whatever anyone has acknowledged can be learnt from it. And a candidate asks for
+//! each vote twice, the second time once a quorum has granted the first: a vote then counts only if
+//! it was given when the ballot was already too widely known to be forgotten.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{Stream, StreamExt, future, future::BoxFuture, stream, stream::BoxStream};
+use openraft::{
+    EntryPayload, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+        VoteRequest, VoteResponse,
+    },
+};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, Member, NodeId, Result};
+use tokio::{sync::watch, time::timeout};
+
+use super::{
+    Ballot, LogId, Types, Vote,
+    machine::{Parcel, RaftSnapshot},
+    transfer, unavailable,
+};
+use crate::{cluster::message, node::Node, storage::Log};
+
+/// Appends on their way to one follower at once, so that a tick need not wait for a round trip.
+const APPENDS_IN_FLIGHT: usize = 4;
+/// How long an append that has overtaken the one before waits for it.
+const OVERTAKEN_WAIT: Duration = Duration::from_millis(30);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// An append's timeout grows with its size, so that a slow link is not taken for a dead one.
+const SLOWEST_BYTES_PER_MS: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+struct Append(AppendEntriesRequest<Types>);
+message!(Append => Appended, 2, Ledger);
+
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    All,
+    Conflict(LogId, Option<Vec<LogId>>),
+    Outvoted(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskVote {
+    /// Asks only whether the vote would be granted, so that a loser does not unseat a leader.
+    trial: bool,
+    request: VoteRequest<Types>,
+}
+message!(AskVote => VoteResponse<Types>, 3, Ledger);
+
+pub(super) fn serve(node: &Arc<Node>) {
+    node.serve(|node, _, Append(request)| async move {
+        let life = node.life()?;
+        life.may_follow()?;
+        if request.prev_log_id > life.log.last() {
+            let _ = timeout(OVERTAKEN_WAIT, life.log.synced(request.prev_log_id)).await;
+        }
+        Ok(match life.raft.append_entries(request).await.map_err(unavailable)? {
+            Ok(_) => Appended::All,
+            Err(AppendError::HigherVote(vote)) => Appended::Outvoted(vote),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+        })
+    });
+    node.serve(|node, _, AskVote { trial, request }| async move {
+        let life = node.life()?;
+        life.may_vote_for(request.last_log_id)?;
+        let response =
+            if trial { life.raft.pre_vote(request).await } else { life.raft.vote(request).await };
+        response.map_err(unavailable)
+    });
+}
+
+/// openraft's way to the other replicas.
+#[derive(Clone)]
+pub(super) struct Peers {
+    node: Arc<Node>,
+    log: Log,
+    /// This node's latest candidacy, and who has granted it a first time.
+    backers: watch::Sender<(Option<Ballot>, BTreeSet<NodeId>)>,
+}
+
+impl Peers {
+    pub fn new(node: Arc<Node>, log: Log) -> Self {
+        Self { node, log, backers: watch::Sender::default() }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, to: NodeId, member: &Member) -> Peer {
+        self.node.cluster.hear_of(std::slice::from_ref(member));
+        Peer { peers: self.clone(), to, is_gateway: member.roles.gateway }
+    }
+}
+
+pub(super) struct Peer {
+    peers: Peers,
+    to: NodeId,
+    is_gateway: bool,
+}
+
+type Called<T> = Result<T, RPCError<Types>>;
+
+fn unreachable(error: Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}
+
+impl Peer {
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Called<AppendResult<Types>> {
+        let Peers { node, log, .. } = &self.peers;
+        let last = request.last_log_id();
+        let sizes = request.entries.iter().map(|entry| match &entry.payload {
+            EntryPayload::Normal(commands) => commands.0.len(),
+            _ => 0,
+        });
+        let for_size = Duration::from_millis((sizes.sum::<usize>() / SLOWEST_BYTES_PER_MS) as u64);
+        let beats = if request.entries.is_empty() { 4 } else { 10 };
+        let limit = node.config.heartbeat * beats + for_size;
+
+        timeout(limit, log.synced(last)).await.map_err(unavailable).map_err(unreachable)?;
+        Ok(match node.cluster.call(self.to, Append(request), limit).await.map_err(unreachable)? {
+            Appended::All => Ok(last),
+            Appended::Outvoted(vote) => Err(AppendError::HigherVote(vote)),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+        })
+    }
+
+    async fn ask(&self, trial: bool, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
+        self.peers.node.cluster.call(self.to, AskVote { trial, request }, VOTE_TIMEOUT).await
+    }
+
+    async fn ask_twice(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
+        let Peers { node, backers, .. } = &self.peers;
+        let first = self.ask(false, request.clone()).await?;
+        if !first.is_granted_to(&request.vote) {
+            return Ok(first);
+        }
+        let ballot = Some(request.vote.leader_id);
+        backers.send_modify(|(latest, backers)| {
+            if *latest < ballot {
+                (*latest, *backers) = (ballot, [node.config.me.id].into());
+            }
+            backers.extend((*latest == ballot).then_some(self.to));
+        });
+        let life = node.life()?;
+        let read = life.raft.with_raft_state(|state| state.membership_state.effective().clone());
+        let membership = read.await.map_err(unavailable)?;
+        let has_quorum = |(latest, backers): &(_, BTreeSet<_>)| {
+            let carries =
+                |voters: &BTreeSet<_>| voters.intersection(backers).count() > voters.len() / 2;
+            *latest == ballot && membership.get_joint_config().iter().all(carries)
+        };
+        timeout(VOTE_TIMEOUT, backers.subscribe().wait_for(has_quorum))
+            .await
+            .map_err(unavailable)?
+            .map_err(unavailable)?;
+        self.ask(false, request).await
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Parcel;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Called<AppendResult<Types>> {
+        self.append(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Called<BoxStream<'s, Called<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (peer, mut sent) = (&*self, None);
+        // Only a gateway needs to hear of a commit at once. Others hear with the next message.
+        let needed = requests.filter(move |request| {
+            let last = Some(request.last_log_id());
+            future::ready(std::mem::replace(&mut sent, last) != last || peer.is_gateway)
+        });
+        let results = needed.map(|request| peer.append(request)).buffered(APPENDS_IN_FLIGHT);
+        let until_failure = stream::unfold(Some(results), |mut results| async move {
+            let result = results.as_mut()?.next().await?;
+            let rest = results.filter(|_| matches!(result, Ok(Ok(_))));
+            Some((result, rest))
+        });
+        Box::pin(future::ok(until_failure.boxed()))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Called<VoteResponse<Types>> {
+        Ok(self.ask(true, request).await.map_err(unreachable)?)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Called<VoteResponse<Types>> {
+        Ok(self.ask_twice(request).await.map_err(unreachable)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: RaftSnapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            vote = transfer::send(&self.peers.node, self.to, vote, snapshot.snapshot) => {
+                Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
+            }
+        }
+    }
+}

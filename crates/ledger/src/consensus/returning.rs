@@ -1,0 +1,73 @@
+//! When a voter that has restarted may take part again.
+//!
+//! Raft assumes that a voter never forgets. Ours may come back with an old disk or none, and cannot
+//! tell. So every restart is suspect, and the voter asks the others what it might have promised:
+//!
+//! 1. It hears from enough of them to meet every quorum that it could have been in.
+//! 2. Its former self may have acknowledged an entry that so far only a leader holds. So those it
+//!    hears must all have reached one ballot, which shuts out earlier leaders, and that ballot's
+//!    owner must be among them. If the owner is silent, it moves them to a new ballot of its own.
+//! 3. It takes that ballot, and the best log among them becomes its *floor*. Until its own log is as
+//!    good, it does not campaign, and votes only for a candidate whose log is.
+//!
+//! Its former self may also have voted for a candidate that nobody else has heard of yet. The
+//! candidate sees to that, by asking twice: see `peers`.
+//!
+//! This holds while one voter at a time has lost anything. The model in the tests checks it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::NodeId;
+
+use super::{Ballot, LogId};
+
+/// What a replica says of itself. Even one that is itself returning says it truthfully.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Report {
+    /// The highest ballot on its disk.
+    pub ballot: Option<Ballot>,
+    /// The end of its log, read after the ballot.
+    pub last: Option<LogId>,
+    /// Each set of voters that may be in force by that log: more than one during a change.
+    pub voters: Vec<BTreeSet<NodeId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// Too few have answered.
+    Wait,
+    /// Ask again, and have them take this ballot first.
+    Raise(Ballot),
+    /// Take the ballot, and take part.
+    Return { ballot: Ballot, floor: Option<LogId> },
+}
+
+/// Judges the reports of one poll, this node's own among them.
+pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
+    let best = reports.values().max_by_key(|report| report.last);
+    let top = reports.values().filter_map(|report| report.ballot).max();
+    let (Some(best), Some(top)) = (best.filter(|best| !best.voters.is_empty()), top) else {
+        return Verdict::Wait;
+    };
+    let enough = |counts: &dyn Fn(&Report) -> bool| {
+        best.voters.iter().all(|voters| {
+            let others = || voters.iter().filter(|&&voter| voter != me);
+            let heard = others().filter_map(|voter| reports.get(voter)).filter(|r| counts(r));
+            heard.count() >= voters.len().div_ceil(2).min(others().count())
+        })
+    };
+    let is_voter = best.voters.iter().any(|voters| voters.contains(&me));
+
+    if !enough(&|_| true) {
+        Verdict::Wait
+    } else if is_voter && !reports.contains_key(&top.node_id) {
+        Verdict::Raise(Ballot { term: top.term + 1, node_id: me })
+    } else if !reports.contains_key(&top.node_id) {
+        Verdict::Wait
+    } else if !enough(&|report| report.ballot == Some(top)) {
+        Verdict::Raise(top)
+    } else {
+        Verdict::Return { ballot: top, floor: best.last }
+    }
+}

@@ -1,0 +1,158 @@
+//! Holds a restarted replica to the rule in `returning`: it polls the others, and until the rule
+//! allows more, does nothing else.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::raft::VoteRequest;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, Member, NodeId, Result};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{
+    Ballot, Life, LogId, Vote,
+    returning::{Report, Verdict, judge},
+    unavailable,
+};
+use crate::{cluster::message, node::Node};
+
+/// Long enough for a raised ballot to be synced.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the rest are waited for, once enough have answered to disturb the cluster by.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
+const PAUSE_MS: u64 = 100;
+/// The log that set the floor may never be committed, so a replica that stays below it asks again.
+const REPOLL_AFTER: Duration = Duration::from_secs(1);
+
+/// How far a replica may be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It may have forgotten anything, and only answers polls.
+    Suspect,
+    /// It follows a leader, and votes only for a log that is at least as good as this.
+    Behind(Option<LogId>),
+    Sound,
+}
+
+impl Life {
+    /// Fails until this replica may acknowledge what a leader sends.
+    pub(super) fn may_follow(&self) -> Result<()> {
+        match *self.standing.lock() {
+            Standing::Suspect => {
+                Err(Error::unavailable("restarted, and yet to hear from the others"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless this replica may vote for a candidate whose log ends so.
+    pub(super) fn may_vote_for(&self, last: Option<LogId>) -> Result<()> {
+        self.may_follow()?;
+        match *self.standing.lock() {
+            Standing::Behind(floor) if last < floor => Err(Error::unavailable("still catching up")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether this replica has caught up since it started.
+    pub fn is_sound(&self) -> bool {
+        *self.standing.lock() == Standing::Sound
+    }
+
+    /// Takes a ballot, unless a higher one is held or a live leader is being followed. This is no
+    /// vote: a candidate counts only the answers to its own requests, which compare logs.
+    async fn raise(&self, leader_id: Ballot) -> Result<()> {
+        if self.log.ballot() < Some(leader_id) {
+            let unbeatable = LogId::new(Ballot { term: u64::MAX, ..leader_id }, 0);
+            let request = VoteRequest::new(Vote { leader_id, committed: false }, Some(unbeatable));
+            self.raft.vote(request).await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    async fn report(&self) -> Result<(Report, Vec<Member>)> {
+        let (ballot, last) = (self.log.ballot(), self.log.last());
+        let read = self.raft.with_raft_state(|state| state.membership_state.clone());
+        let memberships = read.await.map_err(unavailable)?;
+        let both = [memberships.committed(), memberships.effective()];
+        let voters = both.iter().flat_map(|membership| membership.get_joint_config()).cloned();
+        let replicas = memberships.effective().nodes().map(|(_, member)| member.clone());
+        Ok((Report { ballot, last, voters: voters.collect() }, replicas.collect()))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Poll {
+    raise: Option<Ballot>,
+}
+message!(Poll => (Report, Vec<Member>), 5, Ledger);
+
+pub(super) fn serve(node: &Arc<Node>) {
+    node.serve(|node, _, Poll { raise }| async move {
+        let life = node.life()?;
+        if let Some(ballot) = raise {
+            life.raise(ballot).await?;
+        }
+        life.report().await
+    });
+}
+
+/// Takes a replica from suspect to sound.
+pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
+    let mut raise = None;
+    loop {
+        let asked = raise.take();
+        match poll(node, asked).await {
+            Verdict::Wait => node.cluster.ask_seeds().await,
+            Verdict::Raise(ballot) => {
+                raise = Some(ballot);
+                if asked.is_none() {
+                    continue;
+                }
+            }
+            Verdict::Return { ballot, floor } => {
+                life.raise(ballot).await?;
+                if life.log.ballot() >= Some(ballot) {
+                    *life.standing.lock() = Standing::Behind(floor);
+                    if timeout(REPOLL_AFTER, life.log.synced(floor)).await.is_ok() {
+                        break;
+                    }
+                }
+            }
+        }
+        // Two that return at once must not keep outbidding each other.
+        sleep(Duration::from_millis(PAUSE_MS + node.host.random() % PAUSE_MS)).await;
+    }
+    *life.standing.lock() = Standing::Sound;
+    life.raft.runtime_config().elect(true);
+    Ok(())
+}
+
+async fn poll(node: &Node, raise: Option<Ballot>) -> Verdict {
+    let me = &node.config.me;
+    let mut replicas: Vec<NodeId> = node.cluster.replicas().iter().map(|m| m.id).collect();
+    replicas.retain(|&replica| replica != me.id);
+    replicas.push(me.id);
+    let ask = |to| async move { (to, node.cluster.call(to, Poll { raise }, POLL_TIMEOUT).await) };
+    let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
+
+    let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
+    let mut deadline = Instant::now() + POLL_TIMEOUT;
+    while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
+        let Ok((report, replicas)) = answer else { continue };
+        node.cluster.hear_of(&replicas);
+        // To whoever knows this id at another address, we are not that node.
+        if from != me.id && replicas.iter().any(|known| known.id == me.id && known.peer != me.peer)
+        {
+            continue;
+        }
+        reports.insert(from, report);
+        verdict = if reports.contains_key(&me.id) { judge(me.id, &reports) } else { Verdict::Wait };
+        match verdict {
+            Verdict::Wait => {}
+            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + STRAGGLER_WAIT),
+            Verdict::Return { .. } => break,
+        }
+    }
+    verdict
+}

@@ -1,0 +1,142 @@
+//! A replica's side of the feed: it holds a worker's poll until there is news for that worker.
+//!
+//! The poll says how far the worker has come, so the replica remembers nothing and any other can
+//! answer the next one.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot, Span, TableId,
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{Cursor, Fences, cluster::message, node::Node, storage::View};
+
+/// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
+pub(crate) const HOLD: Duration = Duration::from_secs(2);
+/// How long a poll waits for this replica to get as far as the worker has.
+const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
+const PAGE_ENTRIES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Follow {
+    /// The snapshot of the last page, or none since the worker started.
+    pub seen: Option<Snapshot>,
+    pub cursor: Cursor,
+    /// Whether to wait for news.
+    pub hold: bool,
+}
+message!(Follow => Page, 8, Feed, cancellable: true);
+
+/// The catalog, layout and fences are left out unless they have changed since the last page.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub through: Snapshot,
+    pub catalog: Option<Arc<Catalog>>,
+    pub layout: Option<Arc<Layout>>,
+    pub fences: Option<Arc<Fences>>,
+    /// Only the partitions with news.
+    pub news: BTreeMap<PartitionId, News>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// Where the entries end, if the page filled up before its own snapshot.
+    pub cut: Option<Snapshot>,
+    pub entries: Vec<(TableId, Entry)>,
+}
+
+/// One bell for each worker, so that a commit wakes only the polls that it concerns.
+#[derive(Default)]
+pub(crate) struct Bells(Mutex<BTreeMap<NodeId, Arc<Notify>>>);
+
+impl Bells {
+    pub fn ring(&self, workers: impl Iterator<Item = NodeId>) {
+        let bells = self.0.lock();
+        workers.filter_map(|worker| bells.get(&worker)).for_each(|bell| bell.notify_waiters());
+    }
+
+    pub fn ring_all(&self) {
+        self.0.lock().values().for_each(|bell| bell.notify_waiters());
+    }
+}
+
+/// The partitions that a worker holds, each with how far it has followed it.
+pub(crate) fn held(
+    layout: &Layout,
+    worker: NodeId,
+    cursor: &Cursor,
+) -> impl Iterator<Item = (PartitionId, Snapshot)> {
+    let held =
+        layout.partitions.iter().filter(move |(_, p)| p.holders().any(|node| node == worker));
+    held.map(|(&id, _)| (id, cursor.get(&id).copied().unwrap_or_default()))
+}
+
+pub(crate) fn serve(node: &Arc<Node>) {
+    node.serve(|node, worker, follow: Follow| async move {
+        let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
+        // A worker must never be told an older layout than it has acted on, even in its last life.
+        let seen = match follow.seen {
+            Some(seen) => seen,
+            None => node.submit(Vec::new()).await?.0,
+        };
+        let needed = follow.cursor.values().copied().fold(seen, Snapshot::max);
+        let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
+
+        let bell = node.bells.0.lock().entry(worker).or_default().clone();
+        let view = loop {
+            let (rung, view) = (bell.notified(), node.view()?);
+            if view.head.snapshot() < needed || !node.life()?.is_in_touch() {
+                return Err(Error::unavailable("this replica of the ledger is behind"));
+            }
+            if has_news(&view, worker, &follow) || Instant::now() >= deadline {
+                break view;
+            }
+            drop(view);
+            let _ = timeout_at(deadline, rung).await;
+        };
+        let page = node.host.io(move || page(&view, worker, &follow)).await;
+        node.suspect_index(page)
+    });
+}
+
+fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
+    let state = &view.head.state;
+    Some(state.catalog.version.max(state.layout.version)) > follow.seen
+        || held(&state.layout, worker, &follow.cursor)
+            .any(|(partition, after)| state.changed_shards(partition, after).next().is_some())
+}
+
+fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
+    let (state, through) = (&view.head.state, view.head.snapshot());
+    let mut all_news = BTreeMap::new();
+    for (partition, after) in held(&state.layout, worker, &follow.cursor) {
+        let mut news = News::default();
+        for shard in state.changed_shards(partition, after) {
+            let span = Span { after, through: news.cut.unwrap_or(through) };
+            let entries = view.entries(shard, span, PAGE_ENTRIES)?;
+            news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
+            news.entries.sort_by_key(|(_, entry)| entry.snapshot);
+            if let Some(cut) = news.entries.get(PAGE_ENTRIES - 1).map(|(_, entry)| entry.snapshot) {
+                news.entries.retain(|(_, entry)| entry.snapshot <= cut);
+                news.cut = Some(cut);
+            }
+        }
+        if !news.entries.is_empty() {
+            all_news.insert(partition, news);
+        }
+    }
+    let is_new = |version| Some(version) > follow.seen;
+    Ok(Page {
+        through,
+        catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
+        layout: is_new(state.layout.version).then(|| state.layout.clone()),
+        fences: is_new(state.fences.version).then(|| state.fences.clone()),
+        news: all_news,
+    })
+}

@@ -1,0 +1,235 @@
+//! A worker's side of the feed.
+//!
+//! It polls a gateway, since those hear of a commit first, and in its own site if there is one. A
+//! replica that fails a poll is asked last for a while.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::{
+    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Snapshot, Span, TableId,
+};
+use tallyfold_net::Net;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Config, Fences,
+    cluster::{Cluster, Hello},
+    feed::{Follow, HOLD, Page, held},
+};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// How long a snapshot that someone waits for may take to arrive, before another replica is asked.
+const PATIENCE: Duration = Duration::from_millis(150);
+
+/// How far a worker has followed each partition. One that is absent is fed from its start.
+pub type Cursor = BTreeMap<PartitionId, Snapshot>;
+
+/// What has happened since a [`Cursor`].
+#[derive(Clone, Debug)]
+pub struct Update {
+    /// The snapshot at which the catalog and layout stand. It never goes back.
+    pub through: Snapshot,
+    /// The tables and views.
+    pub catalog: Arc<Catalog>,
+    /// The nodes and partitions.
+    pub layout: Arc<Layout>,
+    /// One for each partition that this worker holds, as a replica or leaving.
+    pub partitions: Vec<Progress>,
+    /// Given only if every partition's span ends at `through`. A copy that they cover, and that no
+    /// entry has named by then, will never count.
+    pub fences: Option<Arc<Fences>>,
+}
+
+/// One partition's next stretch of the ledger.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// The partition.
+    pub partition: PartitionId,
+    /// From the cursor on. It ends early if there is too much for one update.
+    pub span: Span,
+    /// Every batch committed in the span, of every table that still exists, in order.
+    pub entries: Vec<(TableId, Entry)>,
+}
+
+/// Follows the ledger for one worker. Cheap to clone.
+#[derive(Clone)]
+pub struct Follower(Arc<Inner>);
+
+struct Inner {
+    cluster: Arc<Cluster>,
+    known: Mutex<Known>,
+    changed: Notify,
+    expected: watch::Sender<Snapshot>,
+    shunned: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+#[derive(Default)]
+struct Known {
+    seen: Option<Snapshot>,
+    catalog: Arc<Catalog>,
+    layout: Arc<Layout>,
+    fences: Arc<Fences>,
+}
+
+impl Follower {
+    /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
+    pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
+        let cluster = Cluster::open(&config, host, net).await?;
+        if !config.me.roles.keeps_ledger() {
+            cluster.serve_hello();
+        }
+        Ok(Self(Arc::new(Inner {
+            cluster,
+            known: Mutex::default(),
+            changed: Notify::new(),
+            expected: watch::Sender::default(),
+            shunned: Mutex::default(),
+        })))
+    }
+
+    /// The catalog of the last update.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.0.known.lock().catalog.clone()
+    }
+
+    /// The layout of the last update.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.0.known.lock().layout.clone()
+    }
+
+    /// Completes at the first change of catalog or layout after this call.
+    pub fn changed(&self) -> impl Future<Output = ()> + Send {
+        self.0.changed.notified()
+    }
+
+    /// Says that someone is waiting for a snapshot. If it does not come soon, the replica that is
+    /// being polled is taken for dead.
+    pub fn expect(&self, snapshot: Snapshot) {
+        if Some(snapshot) > self.0.known.lock().seen {
+            self.0.expected.send_modify(|expected| *expected = snapshot.max(*expected));
+        }
+    }
+
+    /// Waits for news, or for two seconds without any. Joins the cluster first if need be, and tries
+    /// other replicas for as long as it takes. Fails only if this node is refused for good.
+    ///
+    /// One task calls this in a loop, and nothing else keeps the catalog and layout fresh.
+    pub async fn next(&self, cursor: &Cursor) -> Result<Update> {
+        let cluster = &self.0.cluster;
+        let mut hold = true;
+        loop {
+            if let Some(refusal) = cluster.refusal.get() {
+                return Err(refusal.clone());
+            }
+            let source = self.best_source();
+            match source {
+                Some(source) if cluster.id.get().is_some() => {
+                    match self.poll(source, cursor, hold).await {
+                        Ok(update) => return Ok(update),
+                        Err(error) => {
+                            tracing::debug!(%source, %error, "a poll of the ledger failed")
+                        }
+                    }
+                    hold = false;
+                    let mut shunned = self.0.shunned.lock();
+                    let all_have_failed = shunned.insert(source, Instant::now()).is_some();
+                    if !all_have_failed {
+                        continue;
+                    }
+                }
+                _ => {}
+            }
+            sleep(RETRY_PAUSE).await;
+            self.find_replicas().await;
+        }
+    }
+
+    async fn find_replicas(&self) {
+        let cluster = &self.0.cluster;
+        if cluster.me.roles.keeps_ledger() {
+            // The node's own replica has seen to that.
+            let card = cluster.net.call(cluster.me.id, &Hello(None), REPLY_TIMEOUT).await;
+            if let Ok(Some(card)) = card {
+                let _ = cluster.adopt(&card).await;
+            }
+        } else if cluster.id.get().is_some() {
+            cluster.ask_seeds().await;
+        } else {
+            cluster.find().await;
+        }
+    }
+
+    fn best_source(&self) -> Option<NodeId> {
+        let (me, mut shunned) = (&self.0.cluster.me, self.0.shunned.lock());
+        shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
+        let layout = self.layout();
+        let best = self.0.cluster.replicas().into_iter().min_by_key(|replica| {
+            let Member { id, site, roles, .. } = replica;
+            // Workers of one site spread over its gateways.
+            let luck = crc32c::crc32c_append(me.id.0, &id.0.to_le_bytes());
+            let gone = !layout.members.contains_key(id);
+            (shunned.get(id).copied(), gone, !roles.gateway, *site != me.site, *id != me.id, luck)
+        });
+        best.map(|replica| replica.id)
+    }
+
+    async fn poll(&self, source: NodeId, cursor: &Cursor, hold: bool) -> Result<Update> {
+        let cluster = &self.0.cluster;
+        let seen = self.0.known.lock().seen;
+        if !self.layout().members.contains_key(&cluster.me.id) {
+            cluster.join_through(source).await?;
+        }
+        let follow = Follow { seen, cursor: cursor.clone(), hold };
+        let limit = REPLY_TIMEOUT + if hold { HOLD } else { Duration::ZERO };
+        let overdue = async {
+            let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
+            sleep(PATIENCE).await;
+            self.0.expected.send_replace(Snapshot::EMPTY);
+        };
+        tokio::select! {
+            biased;
+            page = cluster.call(source, follow, limit) => Ok(self.take(page?, cursor)),
+            () = overdue, if hold && seen.is_some() => Err(Error::unavailable("a snapshot is overdue")),
+        }
+    }
+
+    fn take(&self, page: Page, cursor: &Cursor) -> Update {
+        let Page { through, catalog, layout, fences, mut news } = page;
+        let changed = catalog.is_some() || layout.is_some();
+        let mut known = self.0.known.lock();
+        if let Some(layout) = layout {
+            self.0.cluster.learn(&layout);
+            known.layout = layout;
+        }
+        known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
+        known.fences = fences.unwrap_or_else(|| known.fences.clone());
+        known.seen = Some(through);
+        if changed {
+            self.0.changed.notify_waiters();
+        }
+
+        let progress = |(partition, after)| {
+            let news = news.remove(&partition).unwrap_or_default();
+            let span = Span { after, through: news.cut.unwrap_or(through) };
+            Progress { partition, span, entries: news.entries }
+        };
+        let partitions: Vec<_> =
+            held(&known.layout, self.0.cluster.me.id, cursor).map(progress).collect();
+        let complete = partitions.iter().all(|progress| progress.span.through == through);
+        let fences = complete.then(|| known.fences.clone());
+        Update {
+            through,
+            catalog: known.catalog.clone(),
+            layout: known.layout.clone(),
+            partitions,
+            fences,
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! A replica as the rest of the node uses it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use openraft::async_runtime::WatchReceiver;
+use tallyfold_host::Host;
+use tallyfold_model::{
+    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Result,
+    Shard, Snapshot, Span, TableId, TableSpec, WriterId,
+};
+use tallyfold_net::Net;
+use tokio::time::sleep;
+
+use crate::{
+    Commit, Config, Fences, Outcome, ShardStatus, Storage,
+    cluster::{Card, Cluster, ClusterId, Hello, Join},
+    consensus, feed,
+    node::Node,
+    rules::{Change, Command, Done, founding_layout},
+    storage::View,
+    ticks::{self, Ticks},
+};
+
+const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
+const FOUNDERS_ASKED_AT_ONCE: usize = 32;
+const REJOIN_EVERY: Duration = Duration::from_secs(1);
+/// A producer's name is part of a key in the index.
+const LONGEST_PRODUCER_BYTES: usize = 1024;
+
+/// This node's replica of the ledger. Cheap to clone.
+///
+/// Whatever needs the leader tries again through elections until the caller stops waiting, and takes
+/// effect at most once. Whatever does not reads this replica, which may lag: call
+/// [`newest`](Self::newest) first.
+#[derive(Clone)]
+pub struct Ledger(Arc<Node>);
+
+impl Ledger {
+    /// Returns at once. The replica finds its cluster, joins it and catches up by itself.
+    pub async fn start(config: Config, host: Host, net: Net, storage: Storage) -> Result<Self> {
+        let cluster = Cluster::open(&config, host.clone(), net).await?;
+        let (ticks, queue) = Ticks::new();
+        let node = Arc::new(Node::new(config, storage, cluster, ticks));
+        node.cluster.serve_hello();
+        consensus::serve(&node);
+        ticks::serve(&node);
+        feed::serve(&node);
+        node.serve(|node, _, Join(member)| async move { Self(node).admit(member).await });
+        host.spawn(consensus::live(node.clone()));
+        host.spawn(ticks::run(node.clone(), queue));
+        host.spawn(stay_a_member(node.clone()));
+        Ok(Self(node))
+    }
+
+    /// Creates a cluster of these nodes, which must be running and belong to none. This node must be
+    /// one of them, with the role `ledger`.
+    pub async fn init(&self, founders: Vec<Member>) -> Result<()> {
+        let Node { cluster, config, host, .. } = &*self.0;
+        if !config.me.roles.ledger || !founders.contains(&config.me) {
+            let message = format!("{} is not among the founders as a voter", config.me.id);
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        let layout = founding_layout(&founders)?;
+        founders.iter().for_each(|founder| cluster.net.learn(founder));
+        let ids: Vec<_> = founders.iter().map(|founder| founder.id).collect();
+        let check = |id| async move {
+            match cluster.net.call(id, &Hello(None), FOUNDER_TIMEOUT).await {
+                Ok(None) => Ok(()),
+                Ok(Some(_)) => {
+                    Err(Error::new(Code::AlreadyExists, format!("{id} is in a cluster")))
+                }
+                Err(error) => Err(Error::unavailable(error.message).at(id)),
+            }
+        };
+        check(config.me.id).await?;
+        stream::iter(ids).map(check).buffered(FOUNDERS_ASKED_AT_ONCE).try_collect::<()>().await?;
+
+        let replicas = founders.into_iter().filter(|founder| founder.roles.keeps_ledger());
+        let card = Card { id: ClusterId(host.random() as u32), replicas: replicas.collect() };
+        consensus::found(&self.0, card.id, layout).await?;
+        cluster.adopt(&card).await?;
+        // The cluster now exists. A replica that misses this hears of it from its seeds.
+        let offer = Hello(Some(card.clone()));
+        let offers: Vec<_> = card
+            .replicas
+            .iter()
+            .map(|to| cluster.net.call(to.id, &offer, FOUNDER_TIMEOUT))
+            .collect();
+        join_all(offers).await;
+        Ok(())
+    }
+
+    /// Whether this node belongs to a cluster.
+    pub fn is_founded(&self) -> bool {
+        self.0.cluster.id.initialized()
+    }
+
+    /// Whether this replica has made up for all that it may have forgotten, and hears from a leader.
+    pub fn is_caught_up(&self) -> bool {
+        self.0.life().is_ok_and(|life| life.is_sound() && life.is_in_touch())
+    }
+
+    /// Returns only if this node can never take part, with the reason.
+    pub async fn refused(&self) -> Error {
+        self.0.cluster.refusal.wait().await.clone()
+    }
+
+    /// A snapshot that holds all that was acknowledged anywhere before this call. This replica has
+    /// applied it.
+    pub async fn newest(&self) -> Result<Snapshot> {
+        let (snapshot, _) = self.0.submit(Vec::new()).await?;
+        self.reached(snapshot).await;
+        Ok(snapshot)
+    }
+
+    /// How far this replica has come.
+    pub fn applied(&self) -> Snapshot {
+        *self.0.applied.borrow()
+    }
+
+    /// Waits until this replica has applied a snapshot.
+    pub async fn reached(&self, snapshot: Snapshot) {
+        self.0.reached(snapshot).await;
+    }
+
+    /// The tables and views.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.0.state(|state| state.catalog.clone())
+    }
+
+    /// The nodes and partitions.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.0.state(|state| state.layout.clone())
+    }
+
+    /// The writers that may still commit.
+    pub fn fences(&self) -> Arc<Fences> {
+        self.0.state(|state| state.fences.clone())
+    }
+
+    /// The leader, unless this replica has not heard from one lately.
+    pub fn leader(&self) -> Option<NodeId> {
+        let leader = *self.0.leader.borrow();
+        leader.filter(|_| self.0.life().is_ok_and(|life| life.is_in_touch()))
+    }
+
+    /// The replicas that vote.
+    pub fn voters(&self) -> Vec<NodeId> {
+        let Ok(life) = self.0.life() else { return Vec::new() };
+        life.raft.metrics().borrow_watched().membership_config.voter_ids().collect()
+    }
+
+    /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
+    /// have changed since.
+    pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        self.read(at, |view| view.shards(table, at))
+    }
+
+    /// The batch with this identity, and its partition.
+    pub fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
+        check_producer(batch)?;
+        self.read(self.0.furthest(), |view| view.find(table, batch))
+    }
+
+    /// The first `limit` batches of a span, in order, and any more that share the last one's snapshot.
+    pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
+        self.read(span.through, |view| {
+            let entries = view.entries(shard, span, limit)?;
+            // Checked last: the records of a dropped table go only after it has left the catalog.
+            self.0.state(|state| state.statuses(shard.table).map(|_| entries))
+        })
+    }
+
+    fn read<T>(&self, at: Snapshot, read: impl FnOnce(&View) -> Result<T>) -> Result<T> {
+        let view = self.0.view()?;
+        if view.head.snapshot() < at {
+            return Err(Error::unavailable(format!("this node has not reached snapshot {at}")));
+        }
+        self.0.suspect_index(read(&view))
+    }
+
+    /// Asks that a batch count.
+    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+        check_producer(&commit.batch)?;
+        match self.command(Command::Commit(commit)).await? {
+            Done::Commit(outcome) => Ok(outcome),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// A name for this node's attempts from now on. Fences its earlier ones.
+    pub async fn open_writer(&self) -> Result<WriterId> {
+        self.newest().await?;
+        match self.once(Change::OpenWriter(self.0.config.me.id)).await? {
+            Done::Writer(writer) => Ok(writer),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Fences a writer's attempts below this one.
+    pub async fn raise_floor(&self, floor: Attempt) -> Result<()> {
+        self.command(Command::RaiseFloor(floor)).await.map(drop)
+    }
+
+    /// Fences all of a writer's attempts.
+    pub async fn fence_writer(&self, writer: WriterId) -> Result<()> {
+        self.command(Command::FenceWriter(writer)).await.map(drop)
+    }
+
+    /// Makes a table.
+    pub async fn create_table(&self, spec: TableSpec, if_not_exists: bool) -> Result<Snapshot> {
+        self.change(Change::CreateTable { spec, if_not_exists }).await
+    }
+
+    /// Drops the table that has this name now, with its views.
+    pub async fn drop_table(&self, name: &str, if_exists: bool) -> Result<Snapshot> {
+        let newest = self.newest().await?;
+        match self.catalog().table(name) {
+            Ok(table) => self.change(Change::DropTable(table.id)).await,
+            Err(_) if if_exists => Ok(newest),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes a view.
+    pub async fn create_view(
+        &self,
+        name: String,
+        table: TableId,
+        select: String,
+        if_not_exists: bool,
+    ) -> Result<Snapshot> {
+        self.change(Change::CreateView { name, table, select, if_not_exists }).await
+    }
+
+    /// Drops the view that has this name now.
+    pub async fn drop_view(&self, name: &str, if_exists: bool) -> Result<Snapshot> {
+        let newest = self.newest().await?;
+        match self.catalog().view(name) {
+            Some(view) => self.change(Change::DropView(view.id)).await,
+            None if if_exists => Ok(newest),
+            None => Err(Error::new(Code::UnknownTable, format!("there is no view {name:?}"))),
+        }
+    }
+
+    /// Marks a node as retiring. It loses its vote, and once removed it can never join again.
+    pub async fn retire(&self, node: NodeId) -> Result<Snapshot> {
+        self.change(Change::Retire(node)).await
+    }
+
+    /// Removes a node that holds no partition. Unless it was retiring, it rejoins if it returns.
+    pub async fn remove(&self, node: NodeId) -> Result<Snapshot> {
+        self.change(Change::Remove(node)).await
+    }
+
+    /// Makes a partition. `Conflict` if the id is taken.
+    pub async fn add_partition(
+        &self,
+        partition: PartitionId,
+        replicas: Vec<NodeId>,
+    ) -> Result<Snapshot> {
+        self.change(Change::AddPartition { partition, replicas }).await
+    }
+
+    /// Begins a new epoch, in which `from` is leaving and `to` is a replica. `Conflict` if the
+    /// partition is no longer at `epoch`.
+    pub async fn replace_replica(
+        &self,
+        partition: PartitionId,
+        epoch: Snapshot,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+    ) -> Result<Snapshot> {
+        self.change(Change::Replace { partition, epoch, from, to }).await
+    }
+
+    /// Lets a leaving node delete its copies. `Conflict` if the partition is no longer at `epoch`.
+    pub async fn release(
+        &self,
+        partition: PartitionId,
+        epoch: Snapshot,
+        node: NodeId,
+    ) -> Result<Snapshot> {
+        self.change(Change::Release { partition, epoch, node }).await
+    }
+
+    async fn admit(&self, member: Member) -> Result<()> {
+        self.newest().await?;
+        if !self.0.state(|state| state.has_member(&member))? {
+            self.once(Change::Join(member)).await?;
+        }
+        Ok(())
+    }
+
+    async fn change(&self, change: Change) -> Result<Snapshot> {
+        self.newest().await?;
+        match self.once(change).await? {
+            Done::Changed(snapshot) => Ok(snapshot),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Makes a change and waits until this replica shows it. The replica must be up to date.
+    async fn once(&self, change: Change) -> Result<Done> {
+        let command = Command::Once { nonce: self.0.host.random(), basis: self.applied(), change };
+        let (snapshot, mut answers) = self.0.submit(vec![command]).await?;
+        self.reached(snapshot).await;
+        answers.remove(0)
+    }
+
+    async fn command(&self, command: Command) -> Result<Done> {
+        self.0.submit(vec![command]).await?.1.remove(0)
+    }
+}
+
+fn check_producer(batch: &BatchId) -> Result<()> {
+    if batch.producer.len() <= LONGEST_PRODUCER_BYTES {
+        return Ok(());
+    }
+    let message = format!("a producer's name has at most {LONGEST_PRODUCER_BYTES} bytes");
+    Err(Error::new(Code::BadRequest, message))
+}
+
+fn unexpected(done: Done) -> Error {
+    Error::new(Code::Internal, format!("the ledger answered {done:?} to another kind of command"))
+}
+
+/// Joins once, and again whenever the leader falls silent, which may mean that this node was removed.
+async fn stay_a_member(node: Arc<Node>) {
+    node.cluster.find().await;
+    let mut joined = false;
+    while !node.cluster.refusal.initialized() {
+        if !joined || node.life().is_ok_and(|life| !life.is_in_touch()) {
+            joined = node.cluster.join().await;
+        }
+        sleep(REJOIN_EVERY).await;
+    }
+}

@@ -1,0 +1,28 @@
+//! What counts, and where it lives: one replicated record of batches, tables and nodes.
+//!
+//! The ledger is a Raft log, and a snapshot is a position in it. Voters and gateways each keep a
+//! whole replica and use it through a [`Ledger`]. Workers keep none: a [`Follower`] tells them of
+//! the batches in their own partitions.
+//!
+//! From the inside out: `rules` says what each command does, as plain functions; `storage` keeps
+//! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
+//! when a restarted voter may be believed; `ticks` gathers requests so that they share messages;
+//! and `feed` answers the followers.
+//!
+//! This crate must not know about rows.
+
+mod cluster;
+mod config;
+mod consensus;
+mod feed;
+mod follower;
+mod ledger;
+mod node;
+mod rules;
+mod storage;
+mod ticks;
+
+pub use config::{Config, Storage};
+pub use follower::{Cursor, Follower, Progress, Update};
+pub use ledger::Ledger;
+pub use rules::{Commit, Fences, Outcome, ShardStatus};

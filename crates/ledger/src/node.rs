@@ -1,0 +1,159 @@
+//! What the parts of one replica share, across its lives.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
+use tokio::sync::watch;
+
+use crate::{
+    Config, Storage,
+    cluster::{Cluster, Message, Stamped},
+    consensus::Life,
+    feed::Bells,
+    rules::State,
+    storage::View,
+    ticks::Ticks,
+};
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub storage: Storage,
+    pub host: Host,
+    pub cluster: Arc<Cluster>,
+    pub ticks: Ticks,
+    pub bells: Bells,
+    pub leader: watch::Sender<Option<NodeId>>,
+    /// Goes back when a new life starts from a checkpoint.
+    pub applied: watch::Sender<Snapshot>,
+    /// The running life and its newest view, or why there is none.
+    current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
+    /// The newest state that any life has reached, so that the catalog and layout never go back.
+    furthest: Mutex<(Snapshot, State)>,
+    index_damage: watch::Sender<Option<Error>>,
+}
+
+/// Lets go of a life when dropped, and so of its files.
+pub(crate) struct Living<'a>(&'a Node);
+
+impl Drop for Living<'_> {
+    fn drop(&mut self) {
+        *self.0.current.lock() = Err(Error::unavailable("the ledger has stopped on this node"));
+        self.0.leader.send_replace(None);
+        self.0.bells.ring_all();
+    }
+}
+
+impl Node {
+    pub fn new(config: Config, storage: Storage, cluster: Arc<Cluster>, ticks: Ticks) -> Self {
+        Self {
+            config,
+            storage,
+            host: cluster.host.clone(),
+            cluster,
+            ticks,
+            bells: Bells::default(),
+            leader: watch::Sender::default(),
+            applied: watch::Sender::default(),
+            current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),
+            furthest: Mutex::default(),
+            index_damage: watch::Sender::default(),
+        }
+    }
+
+    /// Answers one kind of message, from nodes of this cluster only.
+    pub fn serve<M: Message, F>(self: &Arc<Self>, handler: fn(Arc<Self>, NodeId, M) -> F)
+    where
+        F: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        let node = self.clone();
+        self.cluster.net.serve(move |from, Stamped(cluster, message)| {
+            let work = node.cluster.check(cluster).map(|()| handler(node.clone(), from, message));
+            async move { work?.await }
+        });
+    }
+
+    pub fn begin(&self, life: Arc<Life>, view: Arc<View>) -> Living<'_> {
+        self.index_damage.send_replace(None);
+        *self.current.lock() = Ok((life, view.clone()));
+        self.publish(view, None);
+        Living(self)
+    }
+
+    /// Notes why the last life ended, or the next could not begin.
+    pub fn fail(&self, error: Error) {
+        let before = std::mem::replace(&mut *self.current.lock(), Err(error.clone()));
+        if before.err().as_ref() != Some(&error) {
+            tracing::error!(%error, "the ledger has failed on this node, and will start again");
+        }
+    }
+
+    pub fn life(&self) -> Result<Arc<Life>> {
+        self.current.lock().as_ref().map(|(life, _)| life.clone()).map_err(Error::clone)
+    }
+
+    pub fn view(&self) -> Result<Arc<View>> {
+        self.current.lock().as_ref().map(|(_, view)| view.clone()).map_err(Error::clone)
+    }
+
+    pub fn furthest(&self) -> Snapshot {
+        self.furthest.lock().0
+    }
+
+    pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        read(&self.furthest.lock().1)
+    }
+
+    /// Makes a view the current one, and wakes whom it concerns: the holders of the partitions that
+    /// have `grown`, or everyone if that is not known.
+    pub fn publish(&self, view: Arc<View>, grown: Option<BTreeSet<PartitionId>>) {
+        let (snapshot, state) = (view.head.snapshot(), &view.head.state);
+        let before = match &mut *self.current.lock() {
+            Ok((_, current)) => std::mem::replace(current, view.clone()),
+            Err(_) => return,
+        };
+        let moved = before.head.state.layout.version != state.layout.version;
+        let reshaped = moved || before.head.state.catalog.version != state.catalog.version;
+        {
+            let mut furthest = self.furthest.lock();
+            if furthest.0 < snapshot {
+                if furthest.1.layout.version != state.layout.version {
+                    self.cluster.learn(&state.layout);
+                }
+                *furthest = (snapshot, state.clone());
+            }
+        }
+        self.applied.send_replace(snapshot);
+        match grown.filter(|_| !reshaped) {
+            Some(grown) => {
+                let partitions = grown.iter().filter_map(|id| state.layout.partitions.get(id));
+                self.bells.ring(partitions.flat_map(|partition| partition.holders()));
+            }
+            None => self.bells.ring_all(),
+        }
+    }
+
+    pub async fn reached(&self, snapshot: Snapshot) {
+        let _ = self.applied.subscribe().wait_for(|applied| *applied >= snapshot).await;
+    }
+
+    /// Passes on the result of using the index. If that shows damage, this life ends, and the next
+    /// does without the index.
+    pub fn suspect_index<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(error @ Error { code: Code::Corrupt, .. }) = &result {
+            self.index_damage.send_replace(Some(error.clone()));
+        }
+        result
+    }
+
+    pub fn index_is_damaged(&self) -> bool {
+        self.index_damage.borrow().is_some()
+    }
+
+    pub async fn index_damage(&self) -> Error {
+        let mut damage = self.index_damage.subscribe();
+        let found = damage.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        found.expect("the sender is part of this node")
+    }
+}

@@ -1,0 +1,129 @@
+//! Whether a batch counts.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, TableId,
+};
+
+use super::{State, catalog::dropped};
+
+/// A request that a batch count, made once enough replicas have it on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Where the copies are.
+    pub shard: Shard,
+    /// The partition's epoch when its replicas were chosen.
+    pub epoch: Snapshot,
+    /// The batch's identity.
+    pub batch: BatchId,
+    /// The name of the copies.
+    pub attempt: Attempt,
+    /// The hash of its rows.
+    pub digest: Digest,
+    /// How many rows it has.
+    pub rows: u32,
+    /// What they span.
+    pub extent: Extent,
+}
+
+/// The ledger's verdict on a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// This attempt counts, from this snapshot on.
+    Saved(Snapshot),
+    /// Another attempt with the same rows counts, from this snapshot on.
+    Duplicate(Snapshot),
+    /// The identity is taken by other rows.
+    Conflict,
+    /// The partition's replicas have changed since the copies were written.
+    Stale,
+    /// The attempt was given up for dead, and its copies may be gone.
+    Fenced,
+}
+
+/// What one table has in one partition, as of some snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The snapshot of its last commit.
+    pub changed: Snapshot,
+    /// How many batches it has.
+    pub batches: u64,
+    /// How many rows.
+    pub rows: u64,
+    /// What they span. It may take in later batches too.
+    pub extent: Arc<Extent>,
+}
+
+/// A committed batch, with its shard's running totals so that any past status is one look-up away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub entry: Entry,
+    pub batches: u64,
+    pub rows: u64,
+}
+
+/// The records of all batches so far, which are too many for memory.
+pub(crate) trait Records {
+    fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>>;
+    fn add(&mut self, shard: Shard, record: Record);
+}
+
+impl State {
+    pub(super) fn commit(
+        &mut self,
+        at: Snapshot,
+        commit: Commit,
+        records: &mut impl Records,
+    ) -> Result<Result<Outcome>> {
+        let Commit { shard, epoch, batch, attempt, digest, rows, extent } = commit;
+        if !self.catalog.tables.contains_key(&shard.table) {
+            return Ok(Err(dropped(shard.table)));
+        }
+        // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
+        let refusal = match records.find(shard.table, &batch)? {
+            Some(saved) if saved.digest != digest => Some(Outcome::Conflict),
+            Some(saved) if saved.attempt == attempt => Some(Outcome::Saved(saved.snapshot)),
+            Some(saved) => Some(Outcome::Duplicate(saved.snapshot)),
+            None if !self.fences.admits(attempt) => Some(Outcome::Fenced),
+            None => {
+                let partition = self.layout.partitions.get(&shard.partition);
+                partition.is_none_or(|now| now.epoch != epoch).then_some(Outcome::Stale)
+            }
+        };
+        if let Some(outcome) = refusal {
+            return Ok(Ok(outcome));
+        }
+
+        let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
+        let status = statuses.entry(shard.partition).or_default();
+        status.partition = shard.partition;
+        status.changed = at;
+        status.batches += 1;
+        status.rows += u64::from(rows);
+        Arc::make_mut(&mut status.extent).include(&extent);
+        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
+        records.add(shard, Record { entry, batches: status.batches, rows: status.rows });
+        Ok(Ok(Outcome::Saved(at)))
+    }
+
+    /// The shards of one partition that have a commit after a snapshot.
+    pub fn changed_shards(
+        &self,
+        partition: PartitionId,
+        after: Snapshot,
+    ) -> impl Iterator<Item = Shard> {
+        self.shards.iter().filter_map(move |(&table, statuses)| {
+            (statuses.get(&partition)?.changed > after).then_some(Shard { table, partition })
+        })
+    }
+
+    /// The newest status of each of a table's shards that holds anything.
+    pub fn statuses(&self, table: TableId) -> Result<impl Iterator<Item = &ShardStatus>> {
+        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        Ok(self.shards.get(&table).into_iter().flat_map(|statuses| statuses.values()))
+    }
+}

@@ -1,0 +1,76 @@
+//! Making and dropping tables and views. A drop names an id, so it cannot hit a later namesake.
+
+use std::sync::Arc;
+
+use tallyfold_model::{
+    Catalog, Code, Error, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+};
+
+use super::State;
+
+pub(super) fn dropped(table: TableId) -> Error {
+    Error::new(Code::UnknownTable, format!("table {table} has been dropped"))
+}
+
+impl State {
+    pub(super) fn create_table(
+        &mut self,
+        at: Snapshot,
+        spec: TableSpec,
+        if_not_exists: bool,
+    ) -> Result<()> {
+        if let Some(id) = self.claim(&spec.name, if_not_exists)?.map(TableId) {
+            self.catalog_mut(at).tables.insert(id, Arc::new(Table { id, created: at, spec }));
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_table(&mut self, at: Snapshot, table: TableId) {
+        let catalog = self.catalog_mut(at);
+        catalog.tables.remove(&table);
+        catalog.views.retain(|_, view| view.table != table);
+        self.shards.remove(&table);
+    }
+
+    pub(super) fn create_view(
+        &mut self,
+        at: Snapshot,
+        name: String,
+        table: TableId,
+        select: String,
+        if_not_exists: bool,
+    ) -> Result<()> {
+        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        if let Some(id) = self.claim(&name, if_not_exists)?.map(ViewId) {
+            self.catalog_mut(at).views.insert(id, Arc::new(View { id, name, table, select }));
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_view(&mut self, at: Snapshot, view: ViewId) {
+        self.catalog_mut(at).views.remove(&view);
+    }
+
+    /// The ids of dropped tables, among others that never were a table's.
+    pub fn unused_table_ids(&self) -> impl Iterator<Item = TableId> {
+        (0..self.names_made).map(TableId).filter(|id| !self.catalog.tables.contains_key(id))
+    }
+
+    /// A new id for the name, or none if the name is taken and that is no error.
+    fn claim(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
+        if self.catalog.table(name).is_err() && self.catalog.view(name).is_none() {
+            self.names_made += 1;
+            Ok(Some(self.names_made - 1))
+        } else if if_not_exists {
+            Ok(None)
+        } else {
+            Err(Error::new(Code::AlreadyExists, format!("{name:?} already exists")))
+        }
+    }
+
+    fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version = at;
+        catalog
+    }
+}

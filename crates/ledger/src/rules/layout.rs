@@ -1,0 +1,143 @@
+//! Nodes that come and go, and partitions that move between them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_model::{
+    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Snapshot,
+};
+
+use super::State;
+
+fn conflict(message: String) -> Error {
+    Error::new(Code::Conflict, message)
+}
+
+impl State {
+    /// Whether the node is a member just as it describes itself, or why it can never be one.
+    pub fn has_member(&self, member: &Member) -> Result<bool> {
+        let id = member.id;
+        match self.layout.members.get(&id) {
+            Some(known) if *known == Member { retiring: known.retiring, ..member.clone() } => {
+                Ok(true)
+            }
+            // With nobody else to confuse, a cluster of one may move.
+            Some(_) if self.layout.members.len() == 1 => Ok(false),
+            Some(Member { peer, site, roles, .. }) => Err(Error::new(
+                Code::AlreadyExists,
+                format!("the cluster knows {id} at {peer} in site {site:?} with {roles:?}"),
+            )),
+            None if self.retired.contains(&id) => Err(Error::new(
+                Code::AlreadyExists,
+                format!("{id} has been retired, and can join only under a new id"),
+            )),
+            None => Ok(false),
+        }
+    }
+
+    pub(super) fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {
+        if !self.has_member(&member)? {
+            self.layout_mut(at).members.insert(member.id, member);
+        }
+        Ok(())
+    }
+
+    pub(super) fn retire(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
+        let member = self.layout.members.get(&node).cloned();
+        let member = member
+            .ok_or_else(|| Error::new(Code::BadRequest, format!("{node} is not a member")))?;
+        self.keep_a_replica(node)?;
+        self.layout_mut(at).members.insert(node, Member { retiring: true, ..member });
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
+        let holds = |partition: &Partition| partition.holders().any(|holder| holder == node);
+        if let Some((id, _)) = self.layout.partitions.iter().find(|(_, kept)| holds(kept)) {
+            return Err(conflict(format!("{node} still holds partition {id}")));
+        }
+        self.keep_a_replica(node)?;
+        if self.layout_mut(at).members.remove(&node).is_some_and(|member| member.retiring) {
+            Arc::make_mut(&mut self.retired).insert(node);
+        }
+        Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
+        Ok(())
+    }
+
+    pub(super) fn add_partition(
+        &mut self,
+        at: Snapshot,
+        id: PartitionId,
+        replicas: Vec<NodeId>,
+    ) -> Result<()> {
+        if self.layout.partitions.contains_key(&id) {
+            return Err(conflict(format!("partition {id} already exists")));
+        }
+        self.place(at, id, Partition { epoch: at, replicas, leaving: Vec::new() })
+    }
+
+    pub(super) fn replace_replica(
+        &mut self,
+        at: Snapshot,
+        id: PartitionId,
+        epoch: Snapshot,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+    ) -> Result<()> {
+        let Partition { mut replicas, mut leaving, .. } = self.partition(id, epoch)?;
+        if let Some(from) = from.filter(|from| !replicas.contains(from)) {
+            return Err(conflict(format!("{from} is not a replica of partition {id}")));
+        }
+        replicas.retain(|&node| Some(node) != from);
+        replicas.extend(to);
+        leaving.extend(from);
+        leaving.retain(|&node| Some(node) != to);
+        self.place(at, id, Partition { epoch: at, replicas, leaving })
+    }
+
+    pub(super) fn release(
+        &mut self,
+        at: Snapshot,
+        id: PartitionId,
+        epoch: Snapshot,
+        node: NodeId,
+    ) -> Result<()> {
+        let mut partition = self.partition(id, epoch)?;
+        partition.leaving.retain(|&leaving| leaving != node);
+        self.place(at, id, partition)
+    }
+
+    /// The partition, provided that it has not moved since the caller looked.
+    fn partition(&self, id: PartitionId, epoch: Snapshot) -> Result<Partition> {
+        let found = self.layout.partitions.get(&id).filter(|partition| partition.epoch == epoch);
+        found.cloned().ok_or_else(|| conflict(format!("partition {id} is not at epoch {epoch}")))
+    }
+
+    fn place(&mut self, at: Snapshot, id: PartitionId, partition: Partition) -> Result<()> {
+        let works = |node: &&NodeId| self.layout.members.get(node).is_some_and(|m| m.roles.worker);
+        let workers: BTreeSet<_> = partition.replicas.iter().filter(works).collect();
+        if workers.is_empty() || workers.len() != partition.replicas.len() {
+            return Err(conflict(format!(
+                "the replicas of partition {id} must be distinct workers"
+            )));
+        }
+        self.layout_mut(at).partitions.insert(id, partition);
+        Ok(())
+    }
+
+    fn keep_a_replica(&self, without: NodeId) -> Result<()> {
+        let stays = |m: &Member| m.id != without && m.roles.keeps_ledger() && !m.retiring;
+        if self.layout.members.values().any(stays) {
+            return Ok(());
+        }
+        Err(Error::new(
+            Code::BadRequest,
+            format!("without {without} no node would keep the ledger"),
+        ))
+    }
+
+    fn layout_mut(&mut self, at: Snapshot) -> &mut Layout {
+        let layout = Arc::make_mut(&mut self.layout);
+        layout.version = at;
+        layout
+    }
+}

@@ -1,0 +1,167 @@
+//! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
+//!
+//! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
+//! commit is recognised by its batch's identity, and a fence only ever rises. Every other change
+//! carries a nonce, and the state remembers the answers that it gave lately.
+
+mod batches;
+mod catalog;
+mod fences;
+mod founding;
+mod layout;
+mod seats;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Attempt, Catalog, Error, Layout, Member, NodeId, PartitionId, Result, Snapshot, TableId,
+    TableSpec, ViewId, WriterId,
+};
+
+pub use batches::{Commit, Outcome, ShardStatus};
+pub(crate) use batches::{Record, Records};
+pub use fences::Fences;
+pub(crate) use founding::founding_layout;
+pub(crate) use seats::{Health, choose_voters};
+
+/// How many changes may pass between a change's first try and its last.
+const REMEMBERED_CHANGES: usize = 1024;
+
+/// What the log is made of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Commit(Commit),
+    RaiseFloor(Attempt),
+    FenceWriter(WriterId),
+    Found(Arc<Layout>),
+    /// `basis` is a snapshot from before the change was first sent.
+    Once {
+        nonce: u64,
+        basis: Snapshot,
+        change: Change,
+    },
+}
+
+/// A command that would do harm if it took effect twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    CreateTable { spec: TableSpec, if_not_exists: bool },
+    DropTable(TableId),
+    CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
+    DropView(ViewId),
+    OpenWriter(NodeId),
+    Join(Member),
+    Retire(NodeId),
+    Remove(NodeId),
+    AddPartition { partition: PartitionId, replicas: Vec<NodeId> },
+    Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
+    Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
+}
+
+/// What a command answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Done {
+    Commit(Outcome),
+    Changed(Snapshot),
+    Writer(WriterId),
+}
+
+/// All that the ledger knows, apart from its records of single batches. Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub catalog: Arc<Catalog>,
+    pub layout: Arc<Layout>,
+    pub fences: Arc<Fences>,
+    pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
+    /// How many tables and views were ever made: the next one's id.
+    names_made: u32,
+    /// Nodes that left for good.
+    retired: Arc<BTreeSet<NodeId>>,
+    answers: Arc<VecDeque<Answer>>,
+    /// The newest snapshot with a change that `answers` no longer holds.
+    forgotten: Snapshot,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Answer {
+    nonce: u64,
+    at: Snapshot,
+    result: Result<Done>,
+}
+
+impl State {
+    /// Carries out one command of the log entry `at`. The inner result is the command's answer, the
+    /// same on every replica; the outer fails only if `records` cannot be read.
+    pub fn apply(
+        &mut self,
+        at: Snapshot,
+        command: Command,
+        records: &mut impl Records,
+    ) -> Result<Result<Done>> {
+        match command {
+            Command::Commit(commit) => {
+                return Ok(self.commit(at, commit, records)?.map(Done::Commit));
+            }
+            Command::Once { nonce, basis, change } => {
+                return Ok(self.once(at, nonce, basis, change));
+            }
+            Command::RaiseFloor(floor) => Arc::make_mut(&mut self.fences).raise(at, floor),
+            Command::FenceWriter(writer) => {
+                Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
+            }
+            Command::Found(layout) => {
+                self.layout = Arc::new(Layout { version: at, ..Arc::unwrap_or_clone(layout) });
+            }
+        }
+        Ok(Ok(Done::Changed(at)))
+    }
+
+    fn once(&mut self, at: Snapshot, nonce: u64, basis: Snapshot, change: Change) -> Result<Done> {
+        if let Some(answer) = self.answers.iter().find(|answer| answer.nonce == nonce) {
+            return answer.result.clone();
+        }
+        if basis < self.forgotten {
+            return Err(Error::unavailable("the change is too old to tell whether it was made"));
+        }
+        let result = self.change(at, change);
+        let answers = Arc::make_mut(&mut self.answers);
+        answers.push_back(Answer { nonce, at, result: result.clone() });
+        if answers.len() > REMEMBERED_CHANGES {
+            self.forgotten = answers.pop_front().map_or(self.forgotten, |oldest| oldest.at);
+        }
+        result
+    }
+
+    fn change(&mut self, at: Snapshot, change: Change) -> Result<Done> {
+        match change {
+            Change::CreateTable { spec, if_not_exists } => {
+                self.create_table(at, spec, if_not_exists)?
+            }
+            Change::DropTable(table) => self.drop_table(at, table),
+            Change::CreateView { name, table, select, if_not_exists } => {
+                self.create_view(at, name, table, select, if_not_exists)?;
+            }
+            Change::DropView(view) => self.drop_view(at, view),
+            Change::OpenWriter(node) => {
+                return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
+            }
+            Change::Join(member) => self.join(at, member)?,
+            Change::Retire(node) => self.retire(at, node)?,
+            Change::Remove(node) => self.remove(at, node)?,
+            Change::AddPartition { partition, replicas } => {
+                self.add_partition(at, partition, replicas)?;
+            }
+            Change::Replace { partition, epoch, from, to } => {
+                self.replace_replica(at, partition, epoch, from, to)?;
+            }
+            Change::Release { partition, epoch, node } => {
+                self.release(at, partition, epoch, node)?
+            }
+        }
+        Ok(Done::Changed(at))
+    }
+}

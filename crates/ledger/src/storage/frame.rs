@@ -1,0 +1,66 @@
+//! A value on disk: its length, a checksum of the length, a checksum of the body, and the body,
+//! which is a format number and then postcard. The length has a checksum of its own so that a
+//! reader can find the next frame after a damaged one.
+
+use std::io::ErrorKind;
+
+use bytes::Bytes;
+use crc32c::crc32c;
+use serde::{Serialize, de::DeserializeOwned};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, Result};
+
+const FORMAT: u8 = 1;
+const HEADER_BYTES: usize = 12;
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the ledger's types all have a known length")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::corrupt(format!("a ledger record cannot be read: {error}")))
+}
+
+pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
+    let body = encode(&(FORMAT, value));
+    let length = u32::try_from(body.len()).expect("a frame is under 4 GiB").to_le_bytes();
+    [&length[..], &crc32c(&length).to_le_bytes(), &crc32c(&body).to_le_bytes(), &body].concat()
+}
+
+/// Every frame that is whole. Fails only on a format that a later version wrote.
+pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<T>> {
+    let mut values = Vec::new();
+    while !bytes.is_empty() {
+        match first_body(bytes) {
+            Some(body @ [FORMAT, value @ ..]) => {
+                values.extend(decode(value).ok());
+                bytes = &bytes[HEADER_BYTES + body.len()..];
+            }
+            Some([format, ..]) => {
+                let message = format!("the ledger on disk has format {format}; I know {FORMAT}");
+                return Err(Error::new(Code::Unsupported, message));
+            }
+            _ => bytes = &bytes[1..],
+        }
+    }
+    Ok(values)
+}
+
+fn first_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (length_sum, rest) = rest.split_first_chunk()?;
+    let (body_sum, rest) = rest.split_first_chunk()?;
+    let length =
+        (crc32c(length).to_le_bytes() == *length_sum).then(|| u32::from_le_bytes(*length))?;
+    rest.get(..length as usize).filter(|body| crc32c(body).to_le_bytes() == *body_sum)
+}
+
+/// The value in a file of one frame, unless the file is missing or damaged.
+pub(super) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Option<T>> {
+    let bytes = match host.read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Bytes::new(),
+        bytes => bytes?,
+    };
+    Ok(unseal(&bytes)?.pop())
+}

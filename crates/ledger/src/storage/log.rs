@@ -1,0 +1,260 @@
+//! Raft's log and ballot.
+//!
+//! All of the log that is not purged is in memory, so the files are read only at a start. One task
+//! writes them: whatever arrives during one sync goes into the next.
+
+use std::{
+    collections::VecDeque,
+    fmt::Debug,
+    io,
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use tallyfold_host::{File, Host};
+use tallyfold_model::Result;
+use tokio::sync::{mpsc, watch};
+
+use super::{
+    Salvage, frame,
+    salvage::{Entries, Run},
+};
+use crate::consensus::{Ballot, LogEntry, LogId, Types, Vote};
+
+const SEGMENT_BYTES: u64 = 1 << 20;
+const QUEUED_WRITES: usize = 256;
+/// The most commands that one message to a follower carries, unless a single entry is larger.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+/// A handle on the log. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Log {
+    host: Host,
+    vote_path: Arc<str>,
+    memory: Arc<Mutex<(Entries, Option<Vote>)>>,
+    writes: mpsc::Sender<Write>,
+    /// The last entry that was synced.
+    synced: watch::Receiver<Option<LogId>>,
+}
+
+enum Write {
+    Append(Run, IOFlushed<Types>),
+    Purge(u64),
+}
+
+impl Log {
+    /// Writes what was salvaged anew, in place of the old files: after a failed sync they may hold
+    /// bytes that can be read and yet will never reach the disk. Blocks.
+    pub fn rewrite(host: &Host, folder: &str, salvage: &Salvage) -> Result<Segments> {
+        if let Some(ballot) = salvage.ballot {
+            host.replace(&format!("{folder}/vote"), &frame::seal(&ballot))?;
+        }
+        let folder = format!("{folder}/log");
+        let old = host.list(&folder)?;
+        let number = old.iter().filter_map(|name| name.parse::<u64>().ok()).max().unwrap_or(0) + 1;
+        let Entries { purged, kept } = &salvage.entries;
+        let first = frame::seal(&vec![Run { previous: *purged, entries: kept.clone().into() }]);
+        let path = segment_path(&folder, number);
+        host.replace(&path, &first)?;
+        for name in old.iter().filter(|name| **name != format!("{number:020}.draft")) {
+            host.remove(&format!("{folder}/{name}"))?;
+        }
+        let ends = [(number, salvage.entries.last().next_index())].into();
+        let (file, size) = (host.open(&path)?, first.len() as u64);
+        Ok(Segments { host: host.clone(), folder, ends, file, size })
+    }
+
+    /// The log, and the task that writes it. That ends when the disk fails.
+    pub fn open(
+        host: Host,
+        folder: &str,
+        Salvage { entries, ballot, .. }: Salvage,
+        segments: Segments,
+    ) -> (Self, impl Future<Output = Result<()>> + use<>) {
+        let (writes, queue) = mpsc::channel(QUEUED_WRITES);
+        let (announce, synced) = watch::channel(entries.last());
+        // Whoever won the ballot must prove again that it leads.
+        let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
+        let memory = Arc::new(Mutex::new((entries, vote)));
+        let log = Self { host, vote_path: format!("{folder}/vote").into(), memory, writes, synced };
+        (log, segments.write(queue, announce))
+    }
+
+    /// The highest ballot on disk.
+    pub fn ballot(&self) -> Option<Ballot> {
+        self.memory.lock().1.map(|vote| vote.leader_id)
+    }
+
+    /// The last entry, synced or not.
+    pub fn last(&self) -> Option<LogId> {
+        self.memory.lock().0.last()
+    }
+
+    /// Waits until the log on disk is at least as good as one that ends in `id`.
+    pub async fn synced(&self, id: Option<LogId>) {
+        let purged = self.memory.lock().0.purged;
+        if id > purged && self.synced.clone().wait_for(|synced| *synced >= id).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    async fn enqueue(&self, write: Write) -> io::Result<()> {
+        self.writes.send(write).await.map_err(|_| io::Error::other("the log cannot be written"))
+    }
+}
+
+fn segment_path(folder: &str, number: u64) -> String {
+    format!("{folder}/{number:020}")
+}
+
+/// The log's files.
+pub(crate) struct Segments {
+    host: Host,
+    folder: String,
+    /// Each file's number, and an index beyond all its entries. The last file is the open one.
+    ends: VecDeque<(u64, u64)>,
+    file: Arc<dyn File>,
+    size: u64,
+}
+
+impl Segments {
+    async fn write(
+        mut self,
+        mut queue: mpsc::Receiver<Write>,
+        synced: watch::Sender<Option<LogId>>,
+    ) -> Result<()> {
+        let mut writes = Vec::new();
+        while queue.recv_many(&mut writes, QUEUED_WRITES).await > 0 {
+            let (mut runs, mut callbacks, mut purge_below) = (Vec::new(), Vec::new(), 0);
+            for write in writes.drain(..) {
+                match write {
+                    Write::Append(run, callback) => {
+                        runs.push(run);
+                        callbacks.push(callback);
+                    }
+                    Write::Purge(below) => purge_below = below,
+                }
+            }
+            let last = runs.iter().flat_map(|run| &run.entries).next_back().map(|e| e.log_id);
+            let host = self.host.clone();
+            let work =
+                move || self.append(&runs).and_then(|()| self.purge(purge_below)).map(|()| self);
+            self = host.io(work).await?;
+            synced.send_modify(|synced| *synced = last.or(*synced));
+            callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, runs: &[Run]) -> io::Result<()> {
+        let ends = runs.iter().flat_map(|run| &run.entries).map(|entry| entry.log_id.index + 1);
+        let Some(mut end) = ends.max() else { return Ok(()) };
+        let (mut number, old_end) = self.ends.pop_back().expect("one file is always open");
+        if self.size < SEGMENT_BYTES {
+            end = end.max(old_end);
+        } else {
+            self.ends.push_back((number, old_end));
+            number += 1;
+            (self.file, self.size) = (self.host.create(&segment_path(&self.folder, number))?, 0);
+            self.host.sync_folder(&self.folder)?;
+        }
+        self.ends.push_back((number, end));
+        let bytes = frame::seal(&runs);
+        self.file.write_at(self.size, &bytes)?;
+        self.size += bytes.len() as u64;
+        self.file.sync()
+    }
+
+    fn purge(&mut self, below: u64) -> io::Result<()> {
+        while self.ends.len() > 1
+            && let Some((number, _)) = self.ends.pop_front_if(|(_, end)| *end <= below)
+        {
+            self.host.remove(&segment_path(&self.folder, number))?;
+        }
+        Ok(())
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<LogEntry>> {
+        let entries = &self.memory.lock().0;
+        let first = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let from_first = entries.kept.range(entries.position(first)..);
+        Ok(from_first.take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            let fits = bytes < MESSAGE_BYTES;
+            if let EntryPayload::Normal(commands) = &entry.payload {
+                bytes += commands.0.len();
+            }
+            fits
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.memory.lock().1)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let entries = &self.memory.lock().0;
+        Ok(LogState { last_purged_log_id: entries.purged, last_log_id: entries.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        if self.ballot() != Some(vote.leader_id) {
+            let (host, path) = (self.host.clone(), self.vote_path.clone());
+            let bytes = frame::seal(&vote.leader_id);
+            self.host.io(move || host.replace(&path, &bytes)).await?;
+        }
+        self.memory.lock().1 = Some(*vote);
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = LogEntry, IntoIter: Send> + Send,
+    {
+        let run = Run { previous: self.last(), entries: entries.into_iter().collect() };
+        self.memory.lock().0.kept.extend(run.entries.iter().cloned());
+        self.enqueue(Write::Append(run, callback)).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.memory.lock().0.truncate_after(last);
+        Ok(())
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        {
+            let entries = &mut self.memory.lock().0;
+            entries.kept.drain(..entries.position(through.index + 1));
+            entries.purged = Some(through);
+        }
+        self.enqueue(Write::Purge(through.index + 1)).await
+    }
+}

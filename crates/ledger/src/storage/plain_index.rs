@@ -1,0 +1,49 @@
+//! The index of a simulated node: a map that reaches the disk only when it is synced.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::Result;
+
+use super::{Index, Pair, Pairs, frame};
+
+pub(super) struct PlainIndex {
+    host: Host,
+    path: String,
+    pairs: Mutex<BTreeMap<Bytes, Bytes>>,
+}
+
+impl PlainIndex {
+    pub fn open(host: Host, path: String) -> Result<Self> {
+        let pairs = Mutex::new(frame::load(&host, &path)?.unwrap_or_default());
+        Ok(Self { host, path, pairs })
+    }
+}
+
+impl Index for PlainIndex {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.pairs.lock().get(key).cloned())
+    }
+
+    fn range(&self, keys: Range<Bytes>) -> Pairs {
+        let copy = |(key, value): (&Bytes, &Bytes)| Ok((key.clone(), value.clone()));
+        Box::new(self.pairs.lock().range(keys).map(copy).collect::<Vec<_>>().into_iter())
+    }
+
+    fn insert(&self, pairs: Vec<Pair>) -> Result<()> {
+        self.pairs.lock().extend(pairs);
+        Ok(())
+    }
+
+    fn remove(&self, keys: Vec<Bytes>) -> Result<()> {
+        let mut pairs = self.pairs.lock();
+        keys.iter().for_each(|key| drop(pairs.remove(key)));
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        Ok(self.host.replace(&self.path, &frame::seal(&*self.pairs.lock()))?)
+    }
+}

@@ -1,0 +1,143 @@
+//! The applied state, in memory and on disk. Every call here may block.
+//!
+//! Applying the log makes a new [`View`] and leaves the old one as it was, so readers take no lock
+//! and never wait for the disk's writes.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, PartitionId, Result, Snapshot};
+
+use super::{Index, decode, frame, index, records::Additions};
+use crate::{
+    Storage,
+    consensus::{Answers, LogEntry, LogId, Membership},
+    rules::{Command, State},
+};
+
+/// The state, and the place in the log at which it stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub applied: Option<LogId>,
+    pub membership: Arc<Membership>,
+    pub state: State,
+}
+
+impl Head {
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.applied.map_or(0, |id| id.index))
+    }
+}
+
+/// The whole ledger as of one snapshot.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub head: Head,
+    pub index: Arc<dyn Index>,
+    /// Names the index on disk.
+    generation: u64,
+}
+
+impl View {
+    /// The view after some more of the log, each entry's answers, and the partitions that grew.
+    pub fn apply(
+        &self,
+        entries: Vec<LogEntry>,
+    ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
+        let (mut head, mut additions) = (self.head.clone(), Additions::to(self));
+        let mut answers = Vec::new();
+        for LogEntry { log_id, payload } in entries {
+            head.applied = Some(log_id);
+            let commands: Vec<Command> = match payload {
+                EntryPayload::Normal(commands) => decode(&commands.0)?,
+                EntryPayload::Blank => Vec::new(),
+                EntryPayload::Membership(membership) => {
+                    head.membership = Arc::new(Membership::new(head.applied, membership));
+                    Vec::new()
+                }
+            };
+            let apply = |command| head.state.apply(Snapshot(log_id.index), command, &mut additions);
+            answers.push(commands.into_iter().map(apply).collect::<Result<_>>()?);
+        }
+        self.index.insert(additions.pairs())?;
+        let view = Self { head, index: self.index.clone(), generation: self.generation };
+        Ok((view, answers, additions.partitions().collect()))
+    }
+}
+
+/// Where views are kept between lives.
+pub(crate) struct Replica {
+    host: Host,
+    storage: Storage,
+    folder: String,
+    /// The snapshot of the head on disk, which must not go back.
+    saved: Mutex<Snapshot>,
+}
+
+impl Replica {
+    pub fn new(host: Host, storage: Storage, folder: String) -> Self {
+        Self { host, storage, folder, saved: Mutex::default() }
+    }
+
+    /// The last checkpoint, if there is one and it can be read.
+    pub fn load(&self) -> Result<Option<View>> {
+        let saved = frame::load::<(u64, Head)>(&self.host, &self.head_path())?;
+        let Some((generation, head)) = saved else { return Ok(None) };
+        let index =
+            self.open_index(generation).and_then(|index| Ok((index.synced_through()?, index)));
+        match index {
+            Ok((through, index)) if through >= Some(head.snapshot()) => {
+                *self.saved.lock() = head.snapshot();
+                Ok(Some(View { head, index, generation }))
+            }
+            Err(error) if error.code != Code::Corrupt => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    /// A view of nothing, with an index of its own.
+    pub fn empty_view(&self) -> Result<View> {
+        let generation = self.host.random();
+        Ok(View { head: Head::default(), index: self.open_index(generation)?, generation })
+    }
+
+    /// Makes a view the one that the next life starts from.
+    pub fn checkpoint(&self, view: &View) -> Result<()> {
+        let mut saved = self.saved.lock();
+        if view.head.snapshot() < *saved {
+            return Ok(());
+        }
+        view.index.sync_through(view.head.snapshot())?;
+        self.host.replace(&self.head_path(), &frame::seal(&(view.generation, &view.head)))?;
+        *saved = view.head.snapshot();
+        // Only now can no replay of the log need the records of a dropped table.
+        view.index.sweep(view.head.state.unused_table_ids())
+    }
+
+    /// Deletes every index but this view's.
+    pub fn keep_only(&self, view: &View) -> Result<()> {
+        let _no_checkpoint_meanwhile = self.saved.lock();
+        for name in self.host.list(&self.folder)? {
+            let path = format!("{}/{name}", self.folder);
+            if name.starts_with("index-") && path != self.index_path(view.generation) {
+                self.host.remove(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_index(&self, generation: u64) -> Result<Arc<dyn Index>> {
+        index::open(&self.storage, &self.host, self.index_path(generation))
+    }
+
+    fn index_path(&self, generation: u64) -> String {
+        format!("{}/index-{generation:016x}", self.folder)
+    }
+
+    fn head_path(&self) -> String {
+        format!("{}/head", self.folder)
+    }
+}

@@ -1,0 +1,182 @@
+//! Gathers commands and reads so that they share messages.
+//!
+//! Every replica has one queue. Each tick it sends all that waits there to the leader, in whose
+//! queue it joins the others' and becomes one log entry. A read is a request with no commands: the
+//! entry was proposed after it arrived, so the entry's snapshot is new enough for it. Only a tick
+//! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
+//! is trusted either way.
+//!
+//! Waiting for a tick saves nothing while requests come one at a time, and then nobody waits.
+
+use std::{sync::Arc, time::Duration};
+
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Code, Error, Result, Snapshot};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{
+    cluster::message,
+    consensus::{Answers, Commands, unavailable},
+    node::Node,
+    rules::Command,
+};
+
+const MOST_WAITING: usize = 16_384;
+const MOST_COMMANDS_PER_TICK: usize = 1024;
+const MOST_TICKS_IN_FLIGHT: usize = 32;
+/// A tick is taken for lost, and its requests are sent again, when it has taken twice as long as the
+/// last one. Slow disks then make the ledger slow, where a fixed limit would stop it.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const MOST_PATIENCE: Duration = Duration::from_secs(8);
+const RETRY_PAUSE: Duration = Duration::from_millis(40);
+/// How long requests are made to wait for ticks, after two were last seen at once.
+const CROWDED_FOR: Duration = Duration::from_millis(500);
+
+/// A snapshot that holds all that was acknowledged before a request, and its commands' answers.
+type Reply = (Snapshot, Answers);
+
+#[derive(Serialize, Deserialize)]
+struct Submit(Vec<Command>);
+message!(Submit => Reply, 6, Ledger);
+
+pub(crate) struct Job {
+    commands: Vec<Command>,
+    reply: oneshot::Sender<Result<Reply>>,
+}
+
+pub(crate) struct Ticks {
+    queue: mpsc::Sender<Job>,
+    waiting: Semaphore,
+    last_took: Mutex<Duration>,
+}
+
+fn overloaded() -> Error {
+    Error::new(Code::Overloaded, "too many requests are waiting for the ledger")
+}
+
+impl Ticks {
+    pub fn new() -> (Self, mpsc::Receiver<Job>) {
+        let (queue, jobs) = mpsc::channel(MOST_WAITING);
+        (Self { queue, waiting: Semaphore::new(MOST_WAITING), last_took: Mutex::default() }, jobs)
+    }
+
+    async fn once(&self, commands: Vec<Command>) -> Result<Reply> {
+        let (reply, replied) = oneshot::channel();
+        self.queue.try_send(Job { commands, reply }).map_err(|full| match full {
+            mpsc::error::TrySendError::Full(_) => overloaded(),
+            mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
+        })?;
+        replied.await.map_err(unavailable)?
+    }
+}
+
+impl Node {
+    /// Has the leader carry out commands, trying again through elections for as long as it takes.
+    pub async fn submit(&self, commands: Vec<Command>) -> Result<Reply> {
+        let _waiting = self.ticks.waiting.try_acquire().map_err(|_| overloaded())?;
+        loop {
+            if let Some(refusal) = self.cluster.refusal.get() {
+                return Err(unavailable(refusal));
+            }
+            match self.ticks.once(commands.clone()).await {
+                Err(Error { code: Code::Unavailable | Code::Timeout, .. })
+                    if !self.ticks.queue.is_closed() =>
+                {
+                    sleep(RETRY_PAUSE).await;
+                }
+                reply => return reply,
+            }
+        }
+    }
+}
+
+pub(crate) fn serve(node: &Arc<Node>) {
+    node.serve(|node, _, Submit(commands)| async move {
+        if *node.leader.borrow() != Some(node.config.me.id) {
+            return Err(unavailable("not the leader"));
+        }
+        // What ails this node need not end the sender's tries.
+        node.ticks.once(commands).await.map_err(|error| match error.code {
+            Code::Overloaded => error,
+            _ => unavailable(error),
+        })
+    });
+}
+
+pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
+    let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
+    let mut crowded_until = Instant::now();
+    while let Some(first) = queue.recv().await {
+        let overlaps = in_flight.available_permits() < MOST_TICKS_IN_FLIGHT;
+        let Ok(permit) = in_flight.clone().acquire_owned().await else { return };
+        let (mut commands, mut jobs) = (first.commands.len(), vec![first]);
+        while commands < MOST_COMMANDS_PER_TICK
+            && let Ok(job) = queue.try_recv()
+        {
+            commands += job.commands.len();
+            jobs.push(job);
+        }
+        jobs.retain(|job| !job.reply.is_closed());
+
+        let now = Instant::now();
+        // A cluster of one sends no bytes, and has none to save.
+        if (overlaps || jobs.len() > 1) && node.state(|state| state.layout.members.len()) > 1 {
+            crowded_until = now + CROWDED_FOR;
+        }
+        let sender = node.clone();
+        node.host.spawn(async move {
+            let commands = jobs.iter().flat_map(|job| job.commands.clone()).collect();
+            let reply = send(&sender, commands).await;
+            drop(permit);
+            answer(jobs, reply);
+        });
+        if now < crowded_until && commands < MOST_COMMANDS_PER_TICK {
+            sleep_until(now + node.config.tick).await;
+        }
+    }
+}
+
+async fn send(node: &Node, commands: Vec<Command>) -> Result<Reply> {
+    let life = node.life()?;
+    let mut leaders = node.leader.subscribe();
+    let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
+    let expected = commands.len();
+    let patience = (2 * *node.ticks.last_took.lock()).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+    let (start, work) = (Instant::now(), async {
+        if leader != node.config.me.id {
+            node.cluster.call(leader, Submit(commands), MOST_PATIENCE).await
+        } else if commands.is_empty() {
+            let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
+        } else {
+            let written =
+                life.raft.client_write(Commands::of(&commands)).await.map_err(unavailable)?;
+            Ok((Snapshot(written.log_id.index), written.data))
+        }
+    });
+    let reply = tokio::select! {
+        biased;
+        reply = timeout(patience, work) => reply,
+        _ = leaders.changed() => return Err(unavailable("the leader has changed")),
+    };
+    *node.ticks.last_took.lock() = start.elapsed();
+    let (snapshot, answers) = reply.map_err(unavailable)??;
+    if answers.len() != expected {
+        return Err(Error::corrupt("the ledger's leader did not answer every command"));
+    }
+    Ok((snapshot, answers))
+}
+
+fn answer(jobs: Vec<Job>, mut reply: Result<Reply>) {
+    for job in jobs.into_iter().rev() {
+        let share = reply.as_mut().map_err(|error| error.clone()).map(|(snapshot, answers)| {
+            (*snapshot, answers.split_off(answers.len() - job.commands.len()))
+        });
+        let _ = job.reply.send(share);
+    }
+}

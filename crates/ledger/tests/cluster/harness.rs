@@ -1,0 +1,222 @@
+//! A cluster in one process, on simulated disks and wires, and a record of what it acknowledged.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_ledger::{Commit, Config, Follower, Ledger, Outcome, Storage};
+use tallyfold_model::*;
+use tallyfold_net::{MemoryNetwork, Weather};
+use tokio::time::{sleep, timeout};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Fails the test if the work takes longer than any recovery should, in simulated time.
+pub async fn soon<T>(work: impl Future<Output = T>) -> T {
+    timeout(ms(30_000), work).await.expect("it never happened")
+}
+
+pub async fn until(mut holds: impl FnMut() -> bool) {
+    soon(async {
+        while !holds() {
+            sleep(ms(10)).await;
+        }
+    })
+    .await;
+}
+
+pub async fn never<T: std::fmt::Debug>(work: impl Future<Output = T>) {
+    timeout(ms(10_000), work).await.expect_err("it should have waited");
+}
+
+/// Node `i` of a cluster in three sites, where the first three are gateways.
+pub fn member(i: u32, voters: u32) -> Member {
+    let roles = Roles { ledger: i < voters, gateway: i < 3, worker: true };
+    Member {
+        id: NodeId(i),
+        site: format!("s{}", i % 3),
+        peer: format!("host{i}:1"),
+        roles,
+        retiring: false,
+    }
+}
+
+pub fn table(name: &str) -> TableSpec {
+    let column = Column { name: "x".into(), column_type: ColumnType::Int, nullable: true };
+    TableSpec {
+        name: name.into(),
+        columns: vec![column],
+        time_column: None,
+        cluster_by: None,
+        retention: None,
+        placement: Placement::Packed,
+    }
+}
+
+/// A gateway's means to commit batches to the table `t`.
+#[derive(Clone)]
+pub struct Writer {
+    pub ledger: Ledger,
+    id: WriterId,
+}
+
+impl Writer {
+    pub async fn open(ledger: Ledger) -> Self {
+        Self { id: soon(ledger.open_writer()).await.unwrap(), ledger }
+    }
+
+    pub fn request(&self, seq: u64) -> Commit {
+        let layout = self.ledger.layout();
+        let partition = PartitionId((seq % layout.partitions.len() as u64) as u32);
+        let time = 1_800_000_000_000_000 + seq as i64;
+        let keys = KeySet::Only([ClusterKey::Text(format!("district-{}", seq % 100))].into());
+        Commit {
+            shard: Shard { table: self.ledger.catalog().table("t").unwrap().id, partition },
+            epoch: layout.partitions[&partition].epoch,
+            batch: batch(seq),
+            attempt: Attempt { writer: self.id, serial: seq },
+            digest: Digest(u128::from(seq).to_le_bytes()),
+            rows: 200,
+            extent: Extent { times: Some(TimeSpan { first: time, last: time }), keys },
+        }
+    }
+
+    pub async fn save(&self, seq: u64) -> Result<Snapshot> {
+        match self.ledger.commit(self.request(seq)).await? {
+            Outcome::Saved(snapshot) | Outcome::Duplicate(snapshot) => Ok(snapshot),
+            other => panic!("batch {seq}: {other:?}"),
+        }
+    }
+}
+
+pub fn batch(seq: u64) -> BatchId {
+    BatchId { producer: format!("c{}", seq % 2000), seq }
+}
+
+/// Checks that a replica has each acknowledged batch at its snapshot, and no batch twice.
+pub async fn check(ledger: &Ledger, acknowledged: &BTreeMap<u64, Snapshot>) {
+    let newest = soon(ledger.newest()).await.unwrap();
+    let table = ledger.catalog().table("t").unwrap().id;
+    let mut listed = BTreeMap::new();
+    for status in ledger.shards(table, newest).unwrap() {
+        let shard = Shard { table, partition: status.partition };
+        let entries = ledger.entries(shard, Span::through(newest), usize::MAX).unwrap();
+        assert_eq!(entries.len() as u64, status.batches);
+        for entry in entries {
+            assert_eq!(listed.insert(entry.batch.seq, entry.snapshot), None, "counted twice");
+        }
+    }
+    for (&seq, snapshot) in acknowledged {
+        assert_eq!(listed.get(&seq), Some(snapshot), "batch {seq}");
+        assert_eq!(ledger.find(table, &batch(seq)).unwrap().unwrap().1.snapshot, *snapshot);
+    }
+}
+
+pub struct Node {
+    pub config: Config,
+    pub machine: MemoryMachine,
+    host: Host,
+    ledger: Option<Ledger>,
+    pub follower: Follower,
+}
+
+pub struct Cluster {
+    pub network: MemoryNetwork,
+    pub nodes: BTreeMap<u32, Node>,
+    pub acknowledged: BTreeMap<u64, Snapshot>,
+    seed: u64,
+}
+
+impl Cluster {
+    /// Nodes that are running and belong to no cluster, 30 ms there and back.
+    pub async fn unfounded(seed: u64, members: Vec<Member>, tune: fn(&mut Config)) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let network = MemoryNetwork::new(seed);
+        network.set_weather(Weather { delay: ms(15)..=ms(15), ..Weather::default() });
+        let mut cluster =
+            Self { network, nodes: BTreeMap::new(), acknowledged: BTreeMap::new(), seed };
+        for member in members {
+            cluster.add(member.id.0, member, tune).await;
+        }
+        cluster
+    }
+
+    /// A cluster in service, with a table `t`.
+    pub async fn new(seed: u64, nodes: u32, voters: u32, tune: fn(&mut Config)) -> Self {
+        let members: Vec<_> = (0..nodes).map(|i| member(i, voters)).collect();
+        let cluster = Self::unfounded(seed, members.clone(), tune).await;
+        soon(cluster.ledger(0).init(members)).await.unwrap();
+        soon(cluster.ledger(0).create_table(table("t"), false)).await.unwrap();
+        cluster.settle().await;
+        cluster
+    }
+
+    pub async fn add(&mut self, slot: u32, me: Member, tune: fn(&mut Config)) {
+        let mut config = Config::new(me, (0..3).map(|i| member(i, 0).peer).collect());
+        tune(&mut config);
+        self.start(slot, config, MemoryMachine::new(self.seed << 8 | u64::from(slot))).await;
+    }
+
+    async fn start(&mut self, slot: u32, config: Config, machine: MemoryMachine) {
+        let host = Host::new(machine.clone());
+        let net = self.network.attach(&config.me, host.clone());
+        let mut ledger = None;
+        if config.me.roles.keeps_ledger() {
+            let started = Ledger::start(config.clone(), host.clone(), net.clone(), Storage::Plain);
+            ledger = Some(started.await.unwrap());
+        }
+        let follower = Follower::start(config.clone(), host.clone(), net).await.unwrap();
+        self.nodes.insert(slot, Node { config, machine, host, ledger, follower });
+    }
+
+    pub fn kill(&self, i: u32) {
+        self.nodes[&i].host.stop();
+    }
+
+    /// Cuts a node's power and starts it again.
+    pub async fn restart(&mut self, i: u32) {
+        self.kill(i);
+        self.start(i, self.nodes[&i].config.clone(), self.nodes[&i].machine.power_loss()).await;
+    }
+
+    pub async fn restart_from(&mut self, i: u32, disk: DiskImage) {
+        self.kill(i);
+        self.start(i, self.nodes[&i].config.clone(), self.nodes[&i].machine.restart_from(disk))
+            .await;
+    }
+
+    pub fn ledger(&self, i: u32) -> Ledger {
+        self.nodes[&i].ledger.clone().unwrap()
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = &Ledger> {
+        self.nodes.values().filter_map(|node| node.ledger.as_ref())
+    }
+
+    pub async fn settle(&self) {
+        until(|| self.ledgers().all(Ledger::is_caught_up)).await;
+    }
+
+    /// The leader as node `i` knows it, once that is in service.
+    pub async fn leader(&self, i: u32) -> u32 {
+        soon(self.ledger(i).newest()).await.unwrap();
+        self.ledger(i).leader().unwrap().0
+    }
+
+    /// Saves batches through node `i`, one after another.
+    pub async fn save(&mut self, i: u32, seqs: Range<u64>) {
+        let writer = Writer::open(self.ledger(i)).await;
+        for seq in seqs {
+            let snapshot = soon(writer.save(seq)).await.unwrap();
+            assert_eq!(*self.acknowledged.entry(seq).or_insert(snapshot), snapshot);
+        }
+    }
+
+    pub async fn check(&self, nodes: impl IntoIterator<Item = u32>) {
+        for i in nodes {
+            check(&self.ledger(i), &self.acknowledged).await;
+        }
+    }
+}
