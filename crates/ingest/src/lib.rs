@@ -1,7 +1,51 @@
-//! The way of a batch: check, place, copy, commit. And the upkeep of its copies ever after.
+//! The way of a batch (check, place, copy, commit) and the upkeep of its copies ever after.
+//!
+//! - [`check`] turns a client's bytes into a table's rows.
+//! - The [`Intake`], on each gateway, copies them to a partition's workers and has the ledger
+//!   commit them.
+//! - The [`Replica`], on each worker, takes the copies, learns from the ledger which of them count,
+//!   and fetches those that it lacks.
+//! - The [`Steward`], on the ledger's leader, decides which workers keep which partition.
 //!
 //! This crate must not know about HTTP or SQL, nor how a disk is laid out.
 
+mod budget;
 mod check;
+mod copies;
+mod intake;
+mod replica;
+mod steward;
+
+use std::time::Duration;
 
 pub use check::{Format, check};
+pub use intake::{Intake, Receipt};
+pub use replica::Replica;
+pub use steward::{ClusterStatus, NodeStatus, PartitionStatus, Steward};
+
+/// What an operator may tune.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The largest body that is taken as a batch.
+    pub largest_batch_bytes: usize,
+    /// The most memory that one batch's rows may take.
+    pub unpacked_bytes: usize,
+    /// The most that a gateway, or a worker, holds of batches on their way. It refuses the next.
+    pub budget_bytes: usize,
+    /// How long a worker may be down before its partitions are given to others.
+    pub replace_after: Duration,
+    /// How fast a worker rereads its disk to find rot.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            largest_batch_bytes: 64 << 20,
+            unpacked_bytes: 256 << 20,
+            budget_bytes: 256 << 20,
+            replace_after: Duration::from_secs(60),
+            scrub_bytes_per_second: 1 << 20,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A copy is a batch's rows, encoded once by the gateway. These are the ways in which one travels.
+
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, TableSpec};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_store::Wanted;
+
+pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
+    let mut writer = Writer::new();
+    writer.rows(rows)?;
+    Ok(writer.into_bytes().into())
+}
+
+/// The rows of a copy, if they are the ones that `digest` names.
+pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
+    let mut reader = Reader::new(copy);
+    let rows = reader.rows(&table.arrow_schema(), None)?;
+    reader.finish()?;
+    if tallyfold_codec::digest(&rows) != digest {
+        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
+    }
+    Ok(rows)
+}
+
+/// Asks a replica to keep a new copy. The reply says that it is durable.
+#[derive(Serialize, Deserialize)]
+pub struct Keep {
+    pub shard: Shard,
+    pub attempt: Attempt,
+    /// A snapshot in which the table exists and the receiver is a replica.
+    pub since: Snapshot,
+    pub digest: Digest,
+    pub copy: Bytes,
+}
+
+impl Request for Keep {
+    type Reply = ();
+    const METHOD: Method = Method { id: 32, purpose: Purpose::Copy, cancellable: false };
+}
+
+/// Asks for stored copies. The reply has an item for each of the first so many batches, at least
+/// one and as many as fit a page: its copy, or `None` if the holder has no good one.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    pub shard: Shard,
+    pub wanted: Vec<Wanted>,
+}
+
+impl Fetch {
+    /// A reply ends with the copy that takes it past this size.
+    pub const PAGE_BYTES: usize = 4 << 20;
+    /// Long enough for the largest batch on a slow link.
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// Gives up early on a holder that has fallen silent.
+    pub async fn ask(&self, net: &Net, holder: NodeId) -> Result<Vec<Option<Bytes>>> {
+        tokio::select! {
+            biased;
+            reply = net.call(holder, self, Self::TIMEOUT) => match reply? {
+                page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
+                page => Ok(page),
+            },
+            () = until(|| net.is_suspect(holder)) => {
+                Err(Error::unavailable(format!("{holder} does not answer")))
+            }
+        }
+    }
+}
+
+impl Request for Fetch {
+    type Reply = Vec<Option<Bytes>>;
+    const METHOD: Method = Method { id: 33, purpose: Purpose::Repair, cancellable: true };
+}
+
+/// Returns once a suspicion holds, but leaves a node that was suspect before the time to answer.
+pub async fn until(suspicion: impl Fn() -> bool) {
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    while !suspicion() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Who may have a shard's copies, best first: those who answer, and of them those in our site.
+pub fn holders(net: &Net, layout: &Layout, shard: Shard) -> Vec<NodeId> {
+    let partition = layout.partitions.get(&shard.partition);
+    let mut holders: Vec<_> = partition.into_iter().flat_map(|it| it.holders()).collect();
+    let is_far = |node| layout.site(node) != layout.site(net.me());
+    holders.sort_by_cached_key(|&node| (net.is_suspect(node), is_far(node)));
+    holders
+}

@@ -1,0 +1,117 @@
+//! Copy, then commit, until the ledger has decided about the batch.
+//!
+//! Every try is a new attempt, under the layout as it is then. Whatever an earlier try left on some
+//! disks was never committed, so it does not count and will be collected.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tallyfold_ledger::{Commit, Outcome};
+use tallyfold_model::{
+    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, Result, Shard, Table,
+};
+
+use super::{Receipt, Shared, conflict, place::place};
+use crate::copies::{Keep, until};
+
+const MOST_TRIES: u32 = 6;
+/// How long replicas that answer, but are slow to sync, are waited for at the first try.
+const PATIENCE: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
+
+/// A checked batch, ready to travel.
+pub struct Parcel {
+    pub batch: BatchId,
+    pub digest: Digest,
+    pub rows: u32,
+    pub extent: Extent,
+    pub copy: Bytes,
+}
+
+impl Shared {
+    pub(super) async fn write(&self, table: &Table, parcel: Parcel) -> Result<Receipt> {
+        let Parcel { batch, digest, rows, extent, copy } = parcel;
+        let mut failures = BTreeMap::new();
+        let mut last_error = Error::unavailable("the cluster kept changing under this batch");
+        for tries in 0..MOST_TRIES {
+            let attempt = self.writer.begin().await?;
+            let layout = self.ledger.layout();
+            let handicap = |id, it: &_| (!self.seems_reachable(it), failures.get(&id).copied());
+            let (id, partition) = place(&layout, table.spec.placement, &batch, handicap)
+                .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
+            let (shard, epoch) = (Shard { table: table.id, partition: id }, partition.epoch);
+
+            let since = epoch.max(table.created);
+            let keep = Keep { shard, attempt: attempt.name, since, digest, copy: copy.clone() };
+            if let Err(error) = self.copy(&layout, partition, &keep, tries).await {
+                last_error = error.at(format_args!("too few replicas of partition {id} took it"));
+                if last_error.code == Code::UnknownTable {
+                    break;
+                }
+                *failures.entry(id).or_insert(0) += 1;
+                tokio::time::sleep(Duration::from_millis(20) * tries).await;
+                continue;
+            }
+
+            let (name, extent) = (attempt.name, extent.clone());
+            let commit =
+                Commit { shard, epoch, batch: batch.clone(), attempt: name, digest, rows, extent };
+            match self.ledger.commit(commit).await? {
+                Outcome::Saved(snapshot) => {
+                    attempt.committed();
+                    return Ok(Receipt { snapshot, rows, duplicate: false });
+                }
+                Outcome::Duplicate(snapshot) => {
+                    return Ok(Receipt { snapshot, rows, duplicate: true });
+                }
+                Outcome::Conflict => return Err(conflict(&batch)),
+                Outcome::Stale => drop(self.ledger.newest().await?),
+                Outcome::Fenced => self.writer.was_fenced(name.writer).await,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Sends a copy to every replica, and returns once a quorum has made it durable.
+    async fn copy(&self, layout: &Layout, to: &Partition, keep: &Keep, tries: u32) -> Result<()> {
+        let travel = Duration::from_secs_f64(keep.copy.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+        let timeout = PATIENCE * (tries + 1) + travel;
+        let send = |&node| self.net.call(node, keep, timeout).map(move |reply| (node, reply));
+        let mut replies: FuturesUnordered<_> = to.replicas.iter().map(send).collect();
+        let (mut awaited, mut needed) = (to.replicas.clone(), to.write_quorum());
+        while needed > 0 {
+            let is_better_elsewhere = || {
+                self.answering(&awaited) < needed
+                    && layout.partitions.values().any(|other| self.seems_reachable(other))
+            };
+            let (node, reply) = tokio::select! {
+                biased;
+                Some(reply) = replies.next() => reply,
+                () = until(is_better_elsewhere) => {
+                    return Err(Error::unavailable("they do not answer"));
+                }
+            };
+            awaited.retain(|&other| other != node);
+            match reply {
+                Ok(()) => needed -= 1,
+                Err(error) if awaited.len() < needed => return Err(error),
+                Err(_) => {}
+            }
+        }
+        // The last copy has a budget of its own, so that a stalled worker cannot use up the room of
+        // new batches. If it is dropped here, its replica fetches it from the others.
+        if let Ok(room) = self.stragglers.admit(keep.copy.len()) {
+            self.host.spawn(replies.count().map(|_| drop(room)));
+        }
+        Ok(())
+    }
+
+    fn seems_reachable(&self, partition: &Partition) -> bool {
+        self.answering(&partition.replicas) >= partition.write_quorum()
+    }
+
+    fn answering(&self, nodes: &[NodeId]) -> usize {
+        nodes.iter().filter(|&&node| !self.net.is_suspect(node)).count()
+    }
+}

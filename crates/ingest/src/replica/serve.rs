@@ -1,0 +1,93 @@
+//! What a worker answers: a gateway's new copy, a peer's call for old ones, the steward's probe.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Replica, View};
+use crate::{
+    copies::{self, Fetch, Keep},
+    steward::survey::{Probe, Report},
+};
+
+/// How long a copy waits for this worker to hear of a new table or layout.
+const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disk that has failed is soon given no more copies, and then only time can clear its name.
+const DISK_DOUBT: Duration = Duration::from_secs(600);
+
+impl Replica {
+    pub(super) fn serve(self: &Arc<Self>) {
+        let replica = self.clone();
+        self.net.serve(move |_, keep: Keep| replica.clone().keep(keep));
+        let replica = self.clone();
+        self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
+        let store = self.store.clone();
+        self.net.serve(move |_, Fetch { shard, wanted }| {
+            let store = store.clone();
+            async move { Ok(store.read(shard, wanted, Fetch::PAGE_BYTES).await) }
+        });
+    }
+
+    async fn keep(self: Arc<Self>, keep: Keep) -> Result<()> {
+        let _room = self.budget.admit(keep.copy.len())?;
+        let attempt = keep.attempt;
+        self.arriving.lock().insert(attempt);
+        let kept = self.check_and_put(keep).await;
+        self.arriving.lock().remove(&attempt);
+        kept.map_err(|error| error.at(self.net.me()))
+    }
+
+    async fn check_and_put(&self, keep: Keep) -> Result<()> {
+        let Keep { shard, attempt, since, digest, copy } = keep;
+        // Were the copy stored first, an older view could yet arrive and have it deleted.
+        if self.view.borrow().through < since {
+            self.follower.expect(since);
+            let mut views = self.view.subscribe();
+            let heard = timeout(NEWS_TIMEOUT, views.wait_for(|view| view.through >= since)).await;
+            heard.map(drop).map_err(|_| Error::unavailable("it is behind the ledger"))?;
+        }
+        let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
+        let bytes = copy.clone();
+        self.host.compute(move || copies::decode(&table.spec, &bytes, digest).map(drop)).await?;
+        self.put(shard, attempt, digest, copy).await
+    }
+
+    async fn report(self: Arc<Self>, Probe(duties): Probe) -> Result<Report> {
+        let asked = Instant::now();
+        loop {
+            let lacking = duties.iter().map(|&(id, through)| self.lacking(id, through));
+            let lacking: Vec<_> = lacking.collect();
+            if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
+                let is_disk_failing =
+                    self.disk_failed.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT);
+                return Ok(Report { lacking, is_disk_failing });
+            }
+            sleep(Probe::GRACE / 10).await;
+        }
+    }
+
+    /// Zero only if every batch of the partition through that snapshot is held.
+    fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
+        let view = self.view.borrow();
+        if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
+            self.follower.expect(through);
+            return None;
+        }
+        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
+        let behind = shards.filter(|&shard| self.store.followed(shard) < through);
+        behind.map(|shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0)).sum()
+    }
+}
+
+impl View {
+    /// The shard's table, if it exists and this node is one of the partition's replicas.
+    pub(super) fn table_to_keep(&self, me: NodeId, shard: Shard) -> Result<Arc<Table>> {
+        let partition = self.layout.partitions.get(&shard.partition);
+        if !partition.is_some_and(|partition| partition.replicas.contains(&me)) {
+            return Err(Error::unavailable("it is no longer a replica"));
+        }
+        let table = self.catalog.tables.get(&shard.table).cloned();
+        table.ok_or_else(|| Error::new(Code::UnknownTable, "the table has been dropped"))
+    }
+}

@@ -1,0 +1,168 @@
+//! Looks after the layout: survey, plan, tell the ledger, and again.
+//!
+//! Every node that keeps the ledger has a steward, but only the leader's acts. It keeps nothing that
+//! matters: a new leader starts by trusting everybody, and each change names the epoch that it was
+//! planned for, so the ledger refuses the plans of a steward that has fallen behind.
+
+mod plan;
+mod status;
+pub(crate) mod survey;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tallyfold_host::Host;
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Layout, NodeId};
+use tallyfold_net::Net;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::status::{ClusterStatus, NodeStatus, PartitionStatus};
+use self::{
+    plan::{Change, Facts, Standing, plan},
+    survey::{ProbeLedger, Survey},
+};
+use crate::Config;
+
+/// How many surveys in a row a node should miss, within `replace_after`, before it is taken for dead.
+const SURVEYS_TO_DIE: u32 = 12;
+/// The pause between surveys while something is on the move.
+const BUSY_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Replaces dead workers, makes use of new ones, sees retiring ones off, and tells how the cluster
+/// stands. Cheap to clone.
+#[derive(Clone)]
+pub struct Steward {
+    net: Net,
+    ledger: Ledger,
+    /// The last status, and when work on it began.
+    last_status: Arc<tokio::sync::Mutex<Option<(Instant, ClusterStatus)>>>,
+}
+
+impl Steward {
+    /// Starts on a node that keeps the ledger.
+    pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
+        let probed = ledger.clone();
+        net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
+        let steward = Self { net, ledger, last_status: Arc::default() };
+        host.spawn(steward.clone().keep_watch(config.replace_after));
+        steward
+    }
+
+    /// How the cluster stands, by a survey begun after this call and shared by all who wait.
+    pub async fn status(&self) -> ClusterStatus {
+        let asked = Instant::now();
+        let mut last = self.last_status.lock().await;
+        if let Some((_, status)) = last.as_ref().filter(|(begun, _)| *begun > asked) {
+            return status.clone();
+        }
+        let begun = Instant::now();
+        let leader = self.confirmed_leader().await;
+        let survey = Survey::take(&self.net, &self.ledger).await;
+        let status = ClusterStatus::of(&survey, leader, &self.ledger.voters());
+        last.insert((begun, status)).1.clone()
+    }
+
+    async fn confirmed_leader(&self) -> Option<NodeId> {
+        timeout(LEDGER_TIMEOUT, self.ledger.newest()).await.ok()?.ok()?;
+        self.ledger.leader()
+    }
+
+    async fn keep_watch(self, replace_after: Duration) {
+        let idle_pause = (replace_after / SURVEYS_TO_DIE).clamp(BUSY_PAUSE, LONGEST_PAUSE);
+        let me = Some(self.net.me());
+        let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
+        let (mut surveyed, mut version) = (Instant::now(), None);
+        loop {
+            sleep(BUSY_PAUSE).await;
+            let layout = self.ledger.layout();
+            let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
+            if self.ledger.leader() != me {
+                streaks.of.clear();
+            } else if is_busy || surveyed.elapsed() >= idle_pause {
+                let survey = Survey::take(&self.net, &self.ledger).await;
+                // To a leader that is cut off, everybody else looks dead.
+                if self.confirmed_leader().await == me {
+                    self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
+                } else {
+                    streaks.of.clear();
+                }
+                (surveyed, version) = (Instant::now(), Some(survey.layout.version));
+            }
+        }
+    }
+
+    async fn act(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) {
+        let layout = &survey.layout;
+        let fences = self.ledger.fences();
+        let is_gone = |node| {
+            !survey.answers.contains_key(&node)
+                && standings.get(&node).is_none_or(|&it| it == Standing::Dead)
+        };
+        // Fencing a live gateway by mistake only makes it open a new writer.
+        let orphans = fences.writers().filter(|&(_, node)| is_gone(node));
+        let orphans: Vec<_> = orphans.map(|(writer, _)| self.ledger.fence_writer(writer)).collect();
+
+        let whole = layout.partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect();
+        let changes = plan(layout, &Facts { standings, whole }).into_iter().map(|it| self.make(it));
+        let all = futures::future::join(join_all(orphans), join_all(changes));
+        // Whatever fails or is late is planned again after the next survey.
+        drop(timeout(LEDGER_TIMEOUT, all).await);
+    }
+
+    async fn make(&self, change: Change) {
+        let ledger = &self.ledger;
+        let made = match change.clone() {
+            Change::Add { partition, replicas } => ledger.add_partition(partition, replicas).await,
+            Change::Replace { partition, epoch, from, to } => {
+                ledger.replace_replica(partition, epoch, from, Some(to)).await
+            }
+            Change::Release { partition, epoch, node } => {
+                ledger.release(partition, epoch, node).await
+            }
+            Change::Remove(node) => ledger.remove(node).await,
+        };
+        match made {
+            Ok(_) => tracing::info!(?change, "changed the layout"),
+            Err(error) => tracing::warn!(?change, %error, "the ledger refused a change of layout"),
+        }
+    }
+}
+
+/// Whether the next step waits for a survey to show that some copying is done.
+fn is_on_the_move(layout: &Layout) -> bool {
+    layout.partitions.values().any(|partition| !partition.leaving.is_empty())
+}
+
+/// For how long each node has been seen up, or down, without a break.
+struct Streaks {
+    replace_after: Duration,
+    idle_pause: Duration,
+    of: BTreeMap<NodeId, (bool, Duration)>,
+}
+
+impl Streaks {
+    fn update(&mut self, survey: &Survey, elapsed: Duration) -> BTreeMap<NodeId, Standing> {
+        // Time in which this process was itself paused says nothing about the others.
+        let watched = elapsed.min(self.idle_pause + LEDGER_TIMEOUT);
+        self.of.retain(|node, _| survey.layout.members.contains_key(node));
+        let standing = |&node| {
+            let is_up = survey.answers.get(&node).is_some_and(|answer| !answer.is_disk_failing);
+            let streak = match self.of.get(&node) {
+                Some(&(was_up, streak)) if was_up == is_up => streak + watched,
+                _ => Duration::ZERO,
+            };
+            self.of.insert(node, (is_up, streak));
+            let standing = match is_up {
+                true if streak >= self.idle_pause => Standing::Steady,
+                true => Standing::Up,
+                false if streak >= self.replace_after => Standing::Dead,
+                false => Standing::Down,
+            };
+            (node, standing)
+        };
+        survey.layout.members.keys().map(standing).collect()
+    }
+}

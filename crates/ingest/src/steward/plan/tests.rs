@@ -1,0 +1,159 @@
+use tallyfold_model::{Member, Roles};
+
+use super::{Standing::*, *};
+
+/// A layout and its facts, to which plans are applied as the ledger would apply them.
+struct World {
+    layout: Layout,
+    facts: Facts,
+    sites: u32,
+}
+
+impl World {
+    /// Node `i` stands in site `i mod sites`.
+    fn settled(nodes: u32, sites: u32) -> Self {
+        let facts = Facts { standings: BTreeMap::new(), whole: BTreeSet::new() };
+        let mut world = Self { layout: Layout::default(), facts, sites };
+        (0..nodes).for_each(|node| world.join(node));
+        world.settle();
+        world
+    }
+
+    fn join(&mut self, node: u32) {
+        let (id, site) = (NodeId(node), format!("s{}", node % self.sites));
+        let roles = Roles { worker: true, ..Roles::default() };
+        let member = Member { id, site, peer: String::new(), roles, retiring: false };
+        self.layout.members.insert(id, member);
+        self.set(&[node], Steady);
+    }
+
+    fn set(&mut self, nodes: &[u32], standing: Standing) {
+        self.facts.standings.extend(nodes.iter().map(|&node| (NodeId(node), standing)));
+    }
+
+    fn retire(&mut self, node: u32) {
+        self.layout.members.get_mut(&NodeId(node)).unwrap().retiring = true;
+    }
+
+    /// Makes the planned changes. No copying is done, so the partitions changed are not whole.
+    fn step(&mut self) -> usize {
+        let changes = plan(&self.layout, &self.facts);
+        let partitions = &mut self.layout.partitions;
+        for change in changes.iter().cloned() {
+            match change {
+                Change::Add { partition, replicas } => {
+                    let new = Partition { epoch: Snapshot(1), replicas, leaving: Vec::new() };
+                    assert!(partitions.insert(partition, new).is_none());
+                }
+                Change::Replace { partition, from, to, .. } => {
+                    self.facts.whole.remove(&partition);
+                    let Partition { replicas, leaving, .. } =
+                        partitions.get_mut(&partition).unwrap();
+                    assert!(!replicas.contains(&to));
+                    replicas.retain(|&node| Some(node) != from);
+                    replicas.push(to);
+                    leaving.retain(|&node| node != to);
+                    leaving.extend(from);
+                }
+                Change::Release { partition, node, .. } => {
+                    partitions.get_mut(&partition).unwrap().leaving.retain(|&it| it != node);
+                }
+                Change::Remove(node) => drop(self.layout.members.remove(&node)),
+            }
+        }
+        changes.len()
+    }
+
+    /// Plans and copies until there is nothing left to do, and says how many changes that took.
+    fn settle(&mut self) -> usize {
+        let mut changes = 0;
+        while changes < 1000 {
+            let is_up = |node| self.facts.standings[node] >= Up;
+            let whole = self.layout.partitions.iter().filter(|it| it.1.replicas.iter().all(is_up));
+            self.facts.whole = whole.map(|(&id, _)| id).collect();
+            match self.step() {
+                0 => return changes,
+                more => changes += more,
+            }
+        }
+        panic!("the plans never end");
+    }
+
+    fn loads(&self) -> Vec<usize> {
+        let partitions = self.layout.partitions.values();
+        let load = |id| partitions.clone().filter(|it| it.holders().any(|node| node == id)).count();
+        self.layout.members.keys().map(|&id| load(id)).collect()
+    }
+
+    fn spans_three_sites(&self) -> bool {
+        let sites = |it: &Partition| it.replicas.iter().map(|node| node.0 % self.sites).collect();
+        self.layout.partitions.values().map(sites).all(|sites: BTreeSet<_>| sites.len() == 3)
+    }
+}
+
+#[test]
+fn a_dead_worker_is_replaced_in_its_site_and_gets_its_share_back() {
+    let mut world = World::settled(6, 3);
+    world.set(&[4], Down);
+    assert_eq!(world.settle(), 0);
+
+    world.set(&[4], Dead);
+    assert_eq!((world.step(), world.step()), (1, 0));
+    assert_eq!(world.loads(), [1, 2, 1, 1, 1, 1], "it is kept until its successor is whole");
+    world.settle();
+    assert_eq!(world.loads(), [1, 2, 1, 1, 0, 1]);
+
+    world.set(&[4], Up);
+    assert_eq!(world.settle(), 0);
+    world.set(&[4], Steady);
+    world.settle();
+    assert_eq!(world.loads(), [1; 6]);
+}
+
+#[test]
+fn a_dead_site_is_replaced_only_by_another_site() {
+    let mut world = World::settled(9, 3);
+    world.set(&[0, 3, 6], Dead);
+    assert_eq!(world.settle(), 0);
+
+    let mut world = World::settled(8, 4);
+    world.set(&[0, 4], Dead);
+    world.settle();
+    assert_eq!(world.loads(), [0, 1, 1, 1, 0, 1, 1, 1]);
+    assert!(world.spans_three_sites());
+}
+
+#[test]
+fn a_partition_with_no_live_holder_is_waited_for() {
+    let mut world = World::settled(9, 3);
+    let replicas = &world.layout.partitions[&PartitionId(1)].replicas;
+    world.set(&replicas.iter().map(|node| node.0).collect::<Vec<_>>(), Dead);
+    assert_eq!(world.settle(), 0);
+}
+
+#[test]
+fn a_cluster_grows_from_one_node_to_even_shares() {
+    let mut world = World::settled(1, 3);
+    for node in 1..12 {
+        world.join(node);
+        world.settle();
+        assert!(!world.loads().contains(&0));
+    }
+    assert_eq!(world.loads(), [1; 12]);
+    assert!(world.spans_three_sites());
+}
+
+#[test]
+fn a_retiring_node_leaves_once_others_can_take_its_place() {
+    let mut world = World::settled(3, 3);
+    world.retire(2);
+    assert_eq!(world.settle(), 0, "two copies are too few");
+
+    world.join(3);
+    world.settle();
+    assert!(!world.layout.members.contains_key(&NodeId(2)));
+
+    world.join(5);
+    world.settle();
+    assert!(world.spans_three_sites());
+}

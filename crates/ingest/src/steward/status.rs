@@ -1,0 +1,107 @@
+//! The cluster as an operator sees it. What could not be found out counts as bad news.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tallyfold_model::{Member, NodeId, Partition, PartitionId};
+
+use super::survey::Survey;
+
+/// The state of the cluster, in the shape of `GET /v1/cluster`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Who leads the ledger, or `None` if no quorum could be reached.
+    pub ledger_leader: Option<String>,
+    /// Whether there is a leader, every voter has caught up, and no partition is under-replicated.
+    pub healthy: bool,
+    /// Every member.
+    pub nodes: Vec<NodeStatus>,
+    /// Every partition.
+    pub partitions: Vec<PartitionStatus>,
+}
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Its id, like `n7`.
+    pub id: String,
+    /// Its site.
+    pub site: String,
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Any of `ledger`, `gateway` and `worker`.
+    pub roles: Vec<&'static str>,
+    /// Whether it votes in the ledger now.
+    pub voter: bool,
+    /// Whether it has just answered.
+    pub alive: bool,
+    /// Whether it holds all that it should, of the ledger and of its partitions.
+    pub caught_up: bool,
+    /// Whether its disk refused the last copy.
+    pub disk_failing: bool,
+    /// Whether it is on its way out.
+    pub retiring: bool,
+}
+
+/// The state of one partition.
+#[derive(Clone, Debug, Serialize)]
+pub struct PartitionStatus {
+    /// Its id.
+    pub id: u32,
+    /// The workers that take its batches.
+    pub replicas: Vec<String>,
+    /// Former replicas that still keep their copies.
+    pub leaving: Vec<String>,
+    /// Its rows, of all tables.
+    pub rows: u64,
+    /// How many batches each replica lacks, or `None` if it is down or behind the ledger.
+    pub lacking: BTreeMap<String, Option<u64>>,
+    /// False only if every replica has just shown that it holds every batch.
+    pub under_replicated: bool,
+}
+
+impl ClusterStatus {
+    /// Without a `leader`, the survey rests on a ledger that may be behind, and proves nothing.
+    pub(super) fn of(survey: &Survey, leader: Option<NodeId>, voters: &[NodeId]) -> Self {
+        let names = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect();
+        let partition = |(&id, partition): (&PartitionId, &Partition)| {
+            let lacking = |&node: &NodeId| (node.to_string(), survey.lacking(id, node));
+            PartitionStatus {
+                id: id.0,
+                replicas: names(&partition.replicas),
+                leaving: names(&partition.leaving),
+                rows: survey.rows.get(&id).copied().unwrap_or(0),
+                lacking: partition.replicas.iter().map(lacking).collect(),
+                under_replicated: leader.is_none() || !survey.is_whole(id),
+            }
+        };
+        let partitions: Vec<_> = survey.layout.partitions.iter().map(partition).collect();
+        let node = |member: &Member| NodeStatus::of(survey, member, voters.contains(&member.id));
+        let nodes: Vec<_> = survey.layout.members.values().map(node).collect();
+        let healthy = leader.is_some()
+            && nodes.iter().all(|node| node.caught_up || !node.voter)
+            && partitions.iter().all(|partition| !partition.under_replicated);
+        Self { ledger_leader: leader.map(|node| node.to_string()), healthy, nodes, partitions }
+    }
+}
+
+impl NodeStatus {
+    fn of(survey: &Survey, member: &Member, voter: bool) -> Self {
+        let (answer, roles) = (survey.answers.get(&member.id), member.roles);
+        let roles =
+            [(roles.ledger, "ledger"), (roles.gateway, "gateway"), (roles.worker, "worker")];
+        Self {
+            id: member.id.to_string(),
+            site: member.site.clone(),
+            peer: member.peer.clone(),
+            roles: roles.into_iter().filter_map(|(has, name)| has.then_some(name)).collect(),
+            voter,
+            alive: answer.is_some(),
+            caught_up: answer.is_some_and(|it| {
+                !it.is_ledger_behind && it.lacking.values().all(|&lacking| lacking == Some(0))
+            }),
+            disk_failing: answer.is_some_and(|it| it.is_disk_failing),
+            retiring: member.retiring,
+        }
+    }
+}

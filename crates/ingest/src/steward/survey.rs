@@ -1,0 +1,117 @@
+//! Asks every node, at one go, whether it is alive and what it lacks.
+//!
+//! Nodes send nothing unasked. A survey is one small call to each, so its cost for a node is the
+//! same in a cluster of any size, and there is no second, gossiped view of the cluster to disagree
+//! with the ledger's.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Snapshot};
+use tallyfold_net::{Method, Net, Purpose, Request};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks a worker how many batches it lacks in each of these partitions, through these snapshots.
+#[derive(Serialize, Deserialize)]
+pub struct Probe(pub Vec<(PartitionId, Snapshot)>);
+
+impl Probe {
+    /// How long a worker may wait for batches that are merely on their way before it answers.
+    pub const GRACE: Duration = Duration::from_millis(300);
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// For each partition asked about; `None` if the worker has not followed the ledger so far.
+    pub lacking: Vec<Option<u64>>,
+    pub is_disk_failing: bool,
+}
+
+impl Request for Probe {
+    type Reply = Report;
+    const METHOD: Method = Method { id: 34, purpose: Purpose::Upkeep, cancellable: true };
+}
+
+/// Asks a node that keeps the ledger whether its replica has recovered since it started.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeLedger;
+
+impl Request for ProbeLedger {
+    type Reply = bool;
+    const METHOD: Method = Method { id: 35, purpose: Purpose::Upkeep, cancellable: true };
+}
+
+/// What the nodes said, about the batches that were committed when they were asked.
+pub struct Survey {
+    pub layout: Arc<Layout>,
+    pub rows: BTreeMap<PartitionId, u64>,
+    /// The nodes that answered.
+    pub answers: BTreeMap<NodeId, Answer>,
+}
+
+pub struct Answer {
+    /// For each partition that the node is a replica of.
+    pub lacking: BTreeMap<PartitionId, Option<u64>>,
+    pub is_disk_failing: bool,
+    pub is_ledger_behind: bool,
+}
+
+impl Survey {
+    pub async fn take(net: &Net, ledger: &Ledger) -> Self {
+        // The layout is read first, so that `at` takes in every commit made under an earlier epoch.
+        let layout = ledger.layout();
+        let at = ledger.applied().max(layout.version);
+        let (mut rows, mut changes) = (BTreeMap::new(), BTreeMap::new());
+        for &table in ledger.catalog().tables.keys() {
+            for shard in ledger.shards(table, at).unwrap_or_default() {
+                *rows.entry(shard.partition).or_default() += shard.rows;
+                let changed = changes.entry(shard.partition).or_insert(shard.changed);
+                *changed = shard.changed.max(*changed);
+            }
+        }
+        let mut duties: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for (&id, partition) in &layout.partitions {
+            let through = partition.epoch.max(changes.get(&id).copied().unwrap_or_default());
+            for &node in &partition.replicas {
+                duties.entry(node).or_default().push((id, through));
+            }
+        }
+        let calls = FuturesUnordered::new();
+        for (&node, member) in &layout.members {
+            let probe = Probe(duties.remove(&node).unwrap_or_default());
+            calls.push(ask(net, member, probe).map(move |answer| (node, answer)));
+        }
+        let answers: Vec<_> = calls.collect().await;
+        let answers = answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
+        Self { layout, rows, answers }
+    }
+
+    /// How many of a partition's batches a replica lacks, if that is known.
+    pub fn lacking(&self, partition: PartitionId, node: NodeId) -> Option<u64> {
+        *self.answers.get(&node)?.lacking.get(&partition)?
+    }
+
+    /// Whether every replica has shown that it holds every batch.
+    pub fn is_whole(&self, partition: PartitionId) -> bool {
+        let replicas = &self.layout.partitions[&partition].replicas;
+        replicas.iter().all(|&node| self.lacking(partition, node) == Some(0))
+    }
+}
+
+async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
+    let Member { id, roles, .. } = *member;
+    let worker = OptionFuture::from(roles.worker.then(|| net.call(id, &probe, TIMEOUT)));
+    let keeper =
+        OptionFuture::from(roles.keeps_ledger().then(|| net.call(id, &ProbeLedger, TIMEOUT)));
+    let (report, has_recovered) = futures::future::join(worker, keeper).await;
+    let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
+    let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;
+    Some(Answer {
+        lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
+        is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
+        is_ledger_behind: has_recovered == Some(false),
+    })
+}

@@ -1,0 +1,177 @@
+//! A whole cluster in one thread: real ledgers, stores and ingest, on machines and wires in memory.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_ingest::{ClusterStatus, Config, Format, Intake, Receipt, Replica, Steward};
+use tallyfold_ledger::{Follower, Ledger, Storage};
+use tallyfold_model::*;
+use tallyfold_net::{MemoryNetwork, Purpose, Weather};
+use tallyfold_store::{Status, Store, StoreConfig};
+use tokio::time::{sleep, timeout};
+
+pub const REPLACE_AFTER: Duration = Duration::from_secs(60);
+const GATEWAYS: u32 = 3;
+
+/// Nodes 0 to 2 vote and are gateways. The others are workers, so the ledger outlives their faults.
+pub struct Cluster {
+    pub wires: MemoryNetwork,
+    pub config: Config,
+    nodes: BTreeMap<u32, Node>,
+}
+
+pub struct Node {
+    pub machine: MemoryMachine,
+    host: Host,
+    gateway: Option<(Ledger, Intake, Steward)>,
+    store: Option<Store>,
+}
+
+fn member(id: u32) -> Member {
+    let roles = Roles { ledger: id < GATEWAYS, gateway: id < GATEWAYS, worker: id >= GATEWAYS };
+    let (site, peer) = (format!("s{}", id % 3), format!("n{id}:1"));
+    Member { id: NodeId(id), site, peer, roles, retiring: false }
+}
+
+pub fn table_of(column: &str) -> TableSpec {
+    let column = Column { name: column.into(), column_type: ColumnType::BigInt, nullable: false };
+    TableSpec {
+        name: "t".into(),
+        columns: vec![column],
+        time_column: None,
+        cluster_by: None,
+        retention: None,
+        placement: Placement::Scattered,
+    }
+}
+
+pub fn batch(seq: u64) -> BatchId {
+    BatchId { producer: "p".into(), seq }
+}
+
+pub async fn seconds(count: u64) {
+    sleep(Duration::from_secs(count)).await;
+}
+
+impl Cluster {
+    /// Starts with the table `t`, whose one column is `v`.
+    pub async fn of(workers: u32) -> Self {
+        let wires = MemoryNetwork::new(1);
+        let delay = Duration::from_millis(1)..=Duration::from_millis(15);
+        wires.set_weather(Weather { delay, ..Weather::default() });
+        let config = Config { replace_after: REPLACE_AFTER, ..Config::default() };
+        let mut cluster = Self { wires, config, nodes: BTreeMap::new() };
+        let ids = 0..GATEWAYS + workers;
+        for id in ids.clone() {
+            cluster.start(id, MemoryMachine::new(id.into())).await;
+        }
+        cluster.ledger(0).init(ids.map(member).collect()).await.unwrap();
+        cluster.ledger(0).create_table(table_of("v"), false).await.unwrap();
+        cluster.heal().await;
+        cluster
+    }
+
+    pub async fn start(&mut self, id: u32, machine: MemoryMachine) {
+        let (me, host, config) = (member(id), Host::new(machine.clone()), &self.config);
+        let net = self.wires.attach(&me, host.clone());
+        let seeds = (0..GATEWAYS).map(|id| member(id).peer).collect();
+        let joining = tallyfold_ledger::Config::new(me, seeds);
+        let mut node = Node { machine, host: host.clone(), gateway: None, store: None };
+        if id < GATEWAYS {
+            let ledger = Ledger::start(joining, host.clone(), net.clone(), Storage::Plain);
+            let ledger = ledger.await.unwrap();
+            let intake = Intake::start(config, host.clone(), net.clone(), ledger.clone());
+            let steward = Steward::start(config, host, net, ledger.clone());
+            node.gateway = Some((ledger, intake, steward));
+        } else {
+            let tiny = StoreConfig { segment_batches: 8, log_slack_bytes: 0, ..Default::default() };
+            let store = Store::open(host.clone(), tiny).await.unwrap();
+            let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
+            Replica::start(config, host, net, store.clone(), follower);
+            node.store = Some(store);
+        }
+        self.nodes.insert(id, node);
+    }
+
+    /// Cuts a node's power, and returns its machine for the next life.
+    pub fn kill(&mut self, id: u32) -> MemoryMachine {
+        let node = self.nodes.remove(&id).unwrap();
+        node.host.stop();
+        node.machine.power_loss()
+    }
+
+    pub fn machine(&self, id: u32) -> &MemoryMachine {
+        &self.nodes[&id].machine
+    }
+
+    pub fn ledger(&self, id: u32) -> &Ledger {
+        &self.nodes[&id].gateway.as_ref().unwrap().0
+    }
+
+    pub fn intake(&self, id: u32) -> &Intake {
+        &self.nodes[&id].gateway.as_ref().unwrap().1
+    }
+
+    pub async fn status(&self, id: u32) -> ClusterStatus {
+        self.nodes[&id].gateway.as_ref().unwrap().2.status().await
+    }
+
+    pub fn replicas(&self, partition: u32) -> Vec<u32> {
+        let layout = self.ledger(0).layout();
+        layout.partitions[&PartitionId(partition)].replicas.iter().map(|node| node.0).collect()
+    }
+
+    pub async fn save_csv(&self, gateway: u32, seq: u64, csv: &str) -> Result<Receipt> {
+        let save = self.intake(gateway).save("t", batch(seq), Format::Csv, csv.to_owned().into());
+        timeout(Duration::from_secs(60), save).await.expect("the batch is never decided")
+    }
+
+    /// Saves batches, each with its own number as its row, through the first two gateways in turn.
+    pub async fn save(&self, seqs: std::ops::Range<u64>) {
+        for seq in seqs {
+            self.save_csv(seq as u32 % 2, seq, &format!("v\n{seq}")).await.unwrap();
+        }
+    }
+
+    /// Waits until the cluster says that it is healthy.
+    pub async fn heal(&self) {
+        for _ in 0..100 {
+            if self.status(0).await.healthy {
+                return;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        panic!("it does not heal: {:#?}", self.status(0).await);
+    }
+
+    /// Adds up something over one worker's shards, by its store's own account.
+    pub fn count(&self, id: u32, what: fn(Status) -> u64) -> u64 {
+        let store = self.nodes[&id].store.as_ref().unwrap();
+        store.shards().into_iter().filter_map(|shard| store.status(shard)).map(what).sum()
+    }
+
+    pub fn total(&self, what: fn(Status) -> u64) -> u64 {
+        self.nodes.range(GATEWAYS..).map(|(&id, _)| self.count(id, what)).sum()
+    }
+
+    pub fn sent_bytes(&self, purpose: Purpose) -> u64 {
+        self.wires.traffic().bytes_for(purpose)
+    }
+
+    /// Checks that the live workers hold three copies of each batch, and that each can be read.
+    pub async fn assert_holds(&self, batches: u64) {
+        assert_eq!(self.total(held), 3 * batches);
+        for seq in 0..batches {
+            let rows = self.intake(0).fetch("t", &batch(seq)).await.unwrap();
+            assert_eq!(rows.column(0).as_ref(), &arrow::array::Int64Array::from(vec![seq as i64]));
+        }
+    }
+}
+
+pub fn held(shard: Status) -> u64 {
+    shard.batches - shard.lacking
+}
+
+pub fn uncommitted(shard: Status) -> u64 {
+    shard.uncommitted
+}

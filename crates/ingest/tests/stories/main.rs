@@ -1,0 +1,6 @@
+//! Stories of batches and their copies, on a paused clock.
+
+mod cluster;
+mod layout;
+mod repair;
+mod saving;

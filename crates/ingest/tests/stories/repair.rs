@@ -1,0 +1,72 @@
+//! Workers that come back with less than they should have.
+
+use tallyfold_host::MemoryMachine;
+use tallyfold_model::NodeId;
+use tallyfold_net::Purpose;
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_old_or_empty_disk_catches_up_and_the_status_waits_for_it() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..10).await;
+    let old = cluster.machine(3).image();
+    cluster.save(10..30).await;
+
+    let machine = cluster.kill(3);
+    let status = cluster.status(1).await;
+    assert!(status.partitions[0].under_replicated && !status.nodes[3].alive && !status.healthy);
+    assert_eq!(status.partitions[0].rows, 30);
+    cluster.start(3, machine.restart_from(old)).await;
+    cluster.heal().await;
+    cluster.assert_holds(30).await;
+
+    cluster.kill(4);
+    cluster.start(4, MemoryMachine::new(44)).await;
+    [3, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(4), NodeId(peer)));
+    seconds(5).await;
+    assert_eq!(cluster.status(1).await.partitions[0].lacking["n4"], Some(30));
+    cluster.wires.heal();
+    cluster.heal().await;
+    cluster.assert_holds(30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_one_holder_lacks_is_fetched_from_the_other() {
+    let mut cluster = Cluster::of(3).await;
+    // Workers 4 and 5 cannot mend each other, and each misses half of the batches.
+    cluster.wires.cut(NodeId(4), NodeId(5));
+    for (gateway, worker) in [(0, 4), (1, 5)] {
+        cluster.wires.cut(NodeId(gateway), NodeId(worker));
+        cluster.wires.cut(NodeId(3), NodeId(worker));
+    }
+    cluster.save(0..20).await;
+    cluster.kill(3);
+    seconds(5).await;
+    assert_eq!((cluster.count(4, held), cluster.count(5, held)), (10, 10));
+
+    cluster.wires.heal();
+    cluster.wires.cut(NodeId(4), NodeId(5));
+    cluster.start(3, MemoryMachine::new(33)).await;
+    cluster.heal().await;
+    cluster.assert_holds(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrubber_finds_rot_that_no_query_has_met() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..30).await;
+    seconds(5).await;
+    (0..20).for_each(|_| drop(cluster.machine(3).flip_bit("")));
+    seconds(65).await;
+    assert!(cluster.sent_bytes(Purpose::Repair) > 0);
+
+    for other in [4, 5] {
+        cluster.kill(other);
+    }
+    for other in [4, 5] {
+        cluster.start(other, MemoryMachine::new(7)).await;
+    }
+    cluster.heal().await;
+    cluster.assert_holds(30).await;
+}
