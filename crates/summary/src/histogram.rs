@@ -12,8 +12,9 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    Fraction, Statistic,
+    Statistic,
     count::add_counts,
+    percentile,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -120,11 +121,9 @@ impl<V: Value> Histogram<V> {
         *self = Self::of(entries);
     }
 
-    /// The first value with at least this share of the rows at or below it. The product is taken
-    /// in floating point, as PostgreSQL takes it.
-    pub fn percentile(&self, share: Fraction) -> Option<V> {
+    /// The value of the row with this rank, counted from 1, if there is such a row.
+    pub fn value_at(&self, mut rank: u64) -> Option<V> {
         const STRIDE: usize = 64;
-        let mut rank = ((share.get() * self.rows as f64).ceil() as u64).max(1).min(self.rows);
         // Only the side of the window on which the rank falls needs sorting, and often neither.
         let base = V::from_integer(self.base).filter(|_| !self.window.is_empty());
         let is_below = |entry: &Entry<V>| base.as_ref().is_none_or(|base| entry.0 < *base);
@@ -266,10 +265,6 @@ impl<V: Value> Summary for Histogram<V> {
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
-        let (Statistic::PercentileDisc(share) | Statistic::ApproxQuantile(share)) = *statistic
-        else {
-            unreachable!("no other statistic is finished from a histogram")
-        };
-        V::to_array(states.iter().map(|state| state.percentile(share)).collect(), input)
+        percentile::finish(states, statistic, input)
     }
 }

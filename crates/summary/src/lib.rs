@@ -24,6 +24,7 @@ mod extreme;
 mod frequent;
 mod histogram;
 mod moments;
+mod percentile;
 mod quantiles;
 mod states;
 mod statistic;

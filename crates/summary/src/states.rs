@@ -112,6 +112,7 @@ impl States {
     /// The statistic of each of these groups, as a column of its [`Statistic::result_type`].
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
         self.check(statistic.kind(), &self.input)?;
+        statistic.result_type(&self.input)?;
         self.column.finish(statistic, &self.input, groups)
     }
 

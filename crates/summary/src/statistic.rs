@@ -31,6 +31,10 @@ pub enum Statistic {
     CountDistinct,
     /// The first value that has at least this share of the values at or below it.
     PercentileDisc(Fraction),
+    /// As [`Self::PercentileDisc`], going down from the greatest value.
+    PercentileDiscDesc(Fraction),
+    /// The point this share of the way from the first double to the last, between its neighbours.
+    PercentileCont(Fraction),
     /// About how many differ.
     ApproxCountDistinct,
     /// One of the values, with about this share of them at or below it.
@@ -53,7 +57,9 @@ impl Statistic {
             Self::Min => Kind::Min,
             Self::Max => Kind::Max,
             Self::CountDistinct => Kind::DistinctValues,
-            Self::PercentileDisc(_) => Kind::Histogram,
+            Self::PercentileDisc(_) | Self::PercentileDiscDesc(_) | Self::PercentileCont(_) => {
+                Kind::Histogram
+            }
             Self::ApproxCountDistinct => Kind::DistinctSketch,
             Self::ApproxQuantile(_) => Kind::Quantiles,
             Self::ApproxTopK(_) => Kind::Frequent,
@@ -84,9 +90,15 @@ impl Statistic {
             Self::Avg | Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => {
                 DataType::Float64
             }
-            Self::Min | Self::Max | Self::PercentileDisc(_) | Self::ApproxQuantile(_) => {
-                input.clone()
+            Self::PercentileCont(_) if *input != DataType::Float64 => {
+                return Err(Error::new(Code::BadSql, "only doubles can be interpolated"));
             }
+            Self::Min
+            | Self::Max
+            | Self::PercentileDisc(_)
+            | Self::PercentileDiscDesc(_)
+            | Self::PercentileCont(_)
+            | Self::ApproxQuantile(_) => input.clone(),
             Self::ApproxTopK(1..=Self::MOST_TOP_K) => {
                 DataType::new_list(DataType::Struct(top_k_fields(input)), true)
             }

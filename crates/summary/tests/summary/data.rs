@@ -29,7 +29,12 @@ pub fn statistics(kind: Kind) -> Vec<Statistic> {
     let mut all = vec![Count, Sum, Avg, VarSamp, VarPop, StddevSamp, StddevPop, Min, Max];
     all.extend([CountDistinct, ApproxCountDistinct, ApproxTopK(1), ApproxTopK(1000)]);
     for q in [0.0, 0.3, 0.5, 0.99, 1.0].map(share) {
-        all.extend([PercentileDisc(q), ApproxQuantile(q)]);
+        all.extend([
+            PercentileDisc(q),
+            PercentileDiscDesc(q),
+            PercentileCont(q),
+            ApproxQuantile(q),
+        ]);
     }
     all.retain(|statistic| kind.includes(statistic.kind()));
     all

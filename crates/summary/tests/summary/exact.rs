@@ -150,6 +150,9 @@ fn special_doubles_behave_as_in_postgresql() {
         (Min, &[0.0, -0.0], "-0.0"),
         (Max, &[-0.0, 0.0], "0.0"),
         (PercentileDisc(share(1.0)), &[-nan, inf, 1.0], "NaN"),
+        (PercentileCont(share(0.75)), &[8.0, 1.0, 2.0, 4.0], "5.0"),
+        (PercentileCont(share(0.5)), &[inf, 1.0, nan], "inf"),
+        (PercentileCont(share(0.5)), &[], ""),
         (CountDistinct, &[nan, -nan, 0.0, -0.0], "2"),
         (ApproxCountDistinct, &[nan, -nan, 0.0, -0.0], "2"),
         (ApproxTopK(1), &[1.0, 0.0, -0.0], "[{value: 0.0, count: 2}]"),
@@ -165,9 +168,16 @@ fn no_values_give_zero_counts_and_null_for_the_rest() {
         assert_eq!(of(&statistic, &nulls).unwrap().as_primitive::<Int64Type>().values(), &[0]);
     }
     let half = share(0.5);
-    for statistic in
-        [Sum, Avg, VarPop, Min, PercentileDisc(half), ApproxQuantile(half), ApproxTopK(3)]
-    {
+    for statistic in [
+        Sum,
+        Avg,
+        VarPop,
+        Min,
+        PercentileDisc(half),
+        PercentileDiscDesc(half),
+        ApproxQuantile(half),
+        ApproxTopK(3),
+    ] {
         assert!(of(&statistic, &nulls).unwrap().is_null(0), "{statistic:?}");
     }
     assert_eq!(of(&Count, &NullArray::new(3)).unwrap().as_primitive::<Int64Type>().value(0), 0);
@@ -188,7 +198,9 @@ fn order_statistics_agree_with_sorting() {
         assert_eq!(of(&Min, &values), Ok(nth(0)));
         assert_eq!(of(&Max, &values), Ok(nth(n - 1)));
         for q in [0.0, 0.07, 0.1, 0.25, 0.5, 0.7, 0.99, 1.0] {
-            let expected = Ok(nth(((q * n as f64).ceil() as usize).max(1) - 1));
+            let rank = ((q * n as f64).ceil() as usize).max(1);
+            assert_eq!(of(&PercentileDiscDesc(share(q)), &values), Ok(nth(n - rank)));
+            let expected = Ok(nth(rank - 1));
             assert_eq!(of(&PercentileDisc(share(q)), &values), expected, "{input}, seed {seed}");
             assert_eq!(of(&ApproxQuantile(share(q)), &values), expected, "{input}, seed {seed}");
         }
