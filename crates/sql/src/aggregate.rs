@@ -1,0 +1,201 @@
+//! The aggregate functions, and how a call of one becomes a statistic of one argument.
+//!
+//! As SQL writes them they have fractions, `FILTER`, `DISTINCT` and `WITHIN GROUP`. [`resolve`]
+//! moves all that into the [`Statistic`] and the argument, which is all that a worker needs.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{
+        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, TypeSignature, Volatility,
+        expr::{AggregateFunction, AggregateFunctionParams},
+        function::{AccumulatorArgs, StateFieldsArgs},
+        lit, when,
+    },
+};
+use tallyfold_summary::{Fraction, Kind, Statistic};
+
+use crate::{
+    accumulator::Summarised,
+    error::{bad_sql, carry, unsupported},
+    scalar,
+    types::{canonical, type_name},
+    typing::Typer,
+};
+
+/// The statistic that an aggregate function of a planned query takes of its one argument.
+pub fn statistic_of(function: &AggregateUDF) -> Option<&Statistic> {
+    Some(&function.inner().downcast_ref::<Summarise>()?.statistic)
+}
+
+/// Every aggregate of ours, by each of its names. Parameters are filled in by [`resolve`].
+pub(crate) fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
+    use Statistic::*;
+    let half = Fraction::new(0.5).expect("a half is a fraction");
+    let all = [
+        ("count", Count),
+        ("sum", Sum),
+        ("avg", Avg),
+        ("var_samp", VarSamp),
+        ("variance", VarSamp),
+        ("var_pop", VarPop),
+        ("stddev_samp", StddevSamp),
+        ("stddev", StddevSamp),
+        ("stddev_pop", StddevPop),
+        ("min", Min),
+        ("max", Max),
+        ("bool_and", Min),
+        ("every", Min),
+        ("bool_or", Max),
+        ("percentile_disc", PercentileDisc(half)),
+        ("approx_count_distinct", ApproxCountDistinct),
+        ("approx_quantile", ApproxQuantile(half)),
+        ("approx_median", ApproxQuantile(half)),
+        ("approx_top_k", ApproxTopK(1)),
+    ];
+    all.into_iter().map(|(name, statistic)| function(name, statistic))
+}
+
+fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
+    Arc::new(AggregateUDF::from(Summarise { name, statistic }))
+}
+
+/// The same call with one argument and no clauses. `DISTINCT` stays only where the statistic must
+/// be taken of each value once, as in `sum(DISTINCT x)`.
+pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<AggregateFunction> {
+    use Statistic::*;
+    let Some(Summarise { name, statistic }) = call.func.inner().downcast_ref() else {
+        return Ok(call);
+    };
+    let AggregateFunctionParams { args, distinct, filter, order_by, .. } = call.params;
+    let fraction = |given: &Expr| match typer.convert(given.clone(), &DataType::Float64)? {
+        Expr::Literal(ScalarValue::Float64(Some(share)), _) => Fraction::new(share).map_err(carry),
+        _ => Err(bad_sql(format!("\"{name}\" needs a constant fraction from 0 to 1"))),
+    };
+    let statistic = match (*name, statistic, &args[..]) {
+        (_, Count, [_, ..]) if distinct => CountDistinct,
+        (_, ApproxCountDistinct, [_, ..]) => ApproxCountDistinct,
+        ("percentile_disc", _, [_, share]) if order_by.len() == 1 && order_by[0].asc => {
+            PercentileDisc(fraction(share)?)
+        }
+        ("approx_quantile", _, [_, share]) => ApproxQuantile(fraction(share)?),
+        (_, ApproxTopK(_), [_, Expr::Literal(ScalarValue::Int32(Some(k @ 0..)), _)]) => {
+            ApproxTopK(*k as u32)
+        }
+        (_, _, [_]) if usage(name).is_none() => statistic.clone(),
+        _ => {
+            let usage = usage(name).unwrap_or("(x)");
+            return Err(bad_sql(format!("\"{name}\" is written {name}{usage}")));
+        }
+    };
+    let mut argument = match statistic {
+        CountDistinct | ApproxCountDistinct => counted(args)?,
+        _ => args[0].clone(),
+    };
+    let is_constant = matches!(&argument, Expr::Literal(value, _) if !value.is_null());
+    if statistic == Count && is_constant {
+        argument = lit(true);
+    }
+    let given = typer.type_of(&argument)?;
+    if matches!(*name, "bool_and" | "bool_or" | "every") && given != DataType::Boolean {
+        return Err(bad_sql(format!("\"{name}\" needs a BOOLEAN, not {}", type_name(&given))));
+    }
+    argument = typer.convert(argument, &input_type(&given))?;
+    if let Some(condition) = filter {
+        argument = when(typer.condition(*condition)?, argument).end()?;
+    }
+    let repeats_matter = !matches!(
+        statistic.kind(),
+        Kind::Min | Kind::Max | Kind::DistinctValues | Kind::DistinctSketch
+    );
+    let (function, distinct) = (function(name, statistic), distinct && repeats_matter);
+    Ok(AggregateFunction::new_udf(function, vec![argument], distinct, None, Vec::new(), None))
+}
+
+fn usage(name: &str) -> Option<&'static str> {
+    match name {
+        "percentile_disc" => Some("(fraction) WITHIN GROUP (ORDER BY x)"),
+        "approx_quantile" => Some("(x, fraction)"),
+        "approx_top_k" => Some("(x, k) with a constant k"),
+        _ => None,
+    }
+}
+
+/// What a distinct count counts. Several arguments count only where none is NULL, while a row
+/// `(a, b)` is a value whatever it holds.
+fn counted(mut arguments: Vec<Expr>) -> Result<Expr> {
+    if let [_, _, ..] = arguments[..] {
+        let all_known = arguments.iter().cloned().map(Expr::is_not_null).reduce(Expr::and);
+        return when(all_known.unwrap_or(lit(true)), scalar::call("row_key", arguments)).end();
+    }
+    Ok(match arguments.remove(0) {
+        Expr::ScalarFunction(row) if row.name() == "struct" => scalar::call("row_key", row.args),
+        single => single,
+    })
+}
+
+fn input_type(given: &DataType) -> DataType {
+    if given.is_null() { DataType::Int32 } else { canonical(given) }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Summarise {
+    name: &'static str,
+    statistic: Statistic,
+}
+
+impl AggregateUDFImpl for Summarise {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| {
+            let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
+            Signature::one_of(any, Volatility::Immutable)
+        });
+        &ANY
+    }
+
+    fn supports_within_group_clause(&self) -> bool {
+        self.name.starts_with("percentile_")
+    }
+
+    fn return_type(&self, given: &[DataType]) -> Result<DataType> {
+        let name = self.name;
+        match (self.statistic.kind(), given.first().map(input_type)) {
+            (
+                Kind::Count | Kind::DistinctValues | Kind::DistinctSketch,
+                Some(DataType::Struct(_)),
+            ) => Ok(DataType::Int64),
+            (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
+                format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
+            )),
+            (_, Some(input)) => (self.statistic.result_type(&input))
+                .map_err(|error| carry(error.at(format_args!("\"{name}\"")))),
+            (_, None) => Err(bad_sql(format!("\"{name}\" needs an argument"))),
+        }
+    }
+
+    fn default_value(&self, result: &DataType) -> Result<ScalarValue> {
+        match self.statistic.kind() {
+            Kind::Count | Kind::DistinctValues | Kind::DistinctSketch => Ok(0i64.into()),
+            _ => ScalarValue::try_from(result),
+        }
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![Arc::new(Field::new(args.name, DataType::Binary, true))])
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(Summarised::new(&self.statistic, args.expr_fields[0].data_type())?))
+    }
+
+    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(Summarised::new(&self.statistic, args.expr_fields[0].data_type())?.sliding()))
+    }
+}

@@ -1,0 +1,364 @@
+//! Cuts a plan in two: what reads a table's rows, and what reads the results of that.
+//!
+//! From each table we go up the plan, gathering filters and computed columns, until an aggregate,
+//! a `DISTINCT` or a `LIMIT` makes the rows few. All that becomes a [`Fragment`], and a slot for
+//! its result takes its place. Any other step on the way would need every row in one place, and
+//! is refused. Above an aggregate, a filter on its keys still moves into the fragment.
+
+use std::sync::Arc;
+
+use arrow::{compute::SortOptions, datatypes::Field};
+use datafusion::{
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::{DataFusionError, Result},
+    logical_expr::{
+        Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder, SkipType,
+        SortExpr, Subquery,
+        expr::{Placeholder, Unnest},
+        lit,
+        utils::{conjunction, split_conjunction, split_conjunction_owned},
+    },
+    prelude::ident,
+};
+use tallyfold_model::Table;
+
+use crate::{
+    Fragment, Measure, Shape,
+    error::{carry, unsupported},
+    expand::call_of,
+    session, statistic_of, table_of,
+    typing::{Typer, check_size, fold, renamed},
+};
+
+const MOST_FRAGMENTS: usize = 64;
+
+/// A plan whose leaves are slots, and the fragment that fills each.
+#[derive(Clone, Debug)]
+pub(crate) struct Stage {
+    pub(crate) plan: LogicalPlan,
+    pub(crate) fragments: Vec<Fragment>,
+}
+
+/// The query's own stage, and before it the subqueries whose results its fragments wait for. The
+/// result of the nth has a placeholder named n, in that stage or a later one.
+pub(crate) fn cut(plan: LogicalPlan) -> Result<(Vec<Stage>, Stage)> {
+    let mut cutter = Cutter::default();
+    let last = cutter.stage(plan)?;
+    Ok((cutter.earlier, last))
+}
+
+#[derive(Default)]
+struct Cutter {
+    fragments: Vec<Fragment>,
+    earlier: Vec<Stage>,
+    fragments_made: usize,
+}
+
+/// What a step of the plan has become.
+enum Part {
+    /// Still a table's rows, one for one.
+    Rows(Rows),
+    /// Something that the gateway can run, and the groups that it passes on one for one, if any.
+    Results(LogicalPlan, Option<Groups>),
+}
+
+struct Rows {
+    table: Arc<Table>,
+    filter: Vec<Expr>,
+    /// Each column of the step, in terms of the table's.
+    columns: Vec<Expr>,
+    order: Vec<SortExpr>,
+}
+
+struct Groups {
+    fragment: usize,
+    /// The same for each column that follows from the keys alone.
+    columns: Vec<Option<Expr>>,
+}
+
+fn must_move_rows(what: &str, table: &Table) -> DataFusionError {
+    unsupported(format!(
+        "{what} would have to move all the rows of \"{}\"; aggregate them first, or give them a LIMIT",
+        table.spec.name
+    ))
+}
+
+/// `expr` with each column replaced by what it stands for, if all are known.
+fn inline(
+    expr: &Expr,
+    schema: &DFSchema,
+    known: impl Fn(usize) -> Option<Expr>,
+) -> Result<Option<Expr>> {
+    let mut complete = true;
+    let inlined = expr.clone().transform_up(|node| {
+        Ok(Transformed::yes(match node {
+            Expr::Alias(alias) => *alias.expr,
+            Expr::Column(ref column) => {
+                known(schema.index_of_column(column)?).unwrap_or_else(|| {
+                    complete = false;
+                    node
+                })
+            }
+            _ => fold(node),
+        }))
+    });
+    let inlined = inlined.data()?;
+    check_size(&inlined)?;
+    Ok(complete.then_some(inlined))
+}
+
+impl Groups {
+    fn on_keys(&self, expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+        let reads_more = expr.exists(|node| {
+            use Expr::{Exists, InSubquery, OuterReferenceColumn, ScalarSubquery};
+            Ok(matches!(
+                node,
+                ScalarSubquery(_) | InSubquery(_) | Exists(_) | OuterReferenceColumn(..)
+            ))
+        });
+        if reads_more? { Ok(None) } else { inline(expr, schema, |at| self.columns[at].clone()) }
+    }
+}
+
+impl Cutter {
+    fn stage(&mut self, plan: LogicalPlan) -> Result<Stage> {
+        let outer = std::mem::take(&mut self.fragments);
+        let plan = self.results(plan, "a query without LIMIT")?;
+        Ok(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
+    }
+
+    fn results(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
+        match self.part(plan)? {
+            Part::Rows(rows) => Err(must_move_rows(reader, &rows.table)),
+            Part::Results(plan, _) => Ok(plan),
+        }
+    }
+
+    #[recursive::recursive]
+    fn part(&mut self, step: LogicalPlan) -> Result<Part> {
+        if let LogicalPlan::TableScan(scan) = &step
+            && let Some(table) = table_of(scan)
+        {
+            let columns = step.schema().fields().iter().map(|field| ident(field.name())).collect();
+            return Ok(Part::Rows(Rows {
+                table: table.clone(),
+                filter: Vec::new(),
+                columns,
+                order: Vec::new(),
+            }));
+        }
+        let [input] = step.inputs()[..] else {
+            let reader = if let LogicalPlan::Join(_) = step { "a join" } else { "a UNION" };
+            let step = step.map_children(|input| self.results(input, reader).map(Transformed::yes));
+            return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
+        };
+        let (input, mut groups) = match self.part(input.clone())? {
+            Part::Rows(rows) => return self.over_rows(&step, input.schema(), rows),
+            Part::Results(input, groups) => (input, groups),
+        };
+        let schema = input.schema().clone();
+        let step = match (step, &mut groups) {
+            (LogicalPlan::Filter(filter), Some(from)) => {
+                let mut kept = Vec::new();
+                for condition in split_conjunction(&filter.predicate) {
+                    match from.on_keys(condition, &schema)? {
+                        Some(on_rows) => self.fragments[from.fragment].filter.push(on_rows),
+                        None => kept.push(condition.clone()),
+                    }
+                }
+                let Some(rest) = conjunction(kept) else { return Ok(Part::Results(input, groups)) };
+                LogicalPlan::Filter(Filter::try_new(rest, filter.input)?)
+            }
+            (LogicalPlan::Projection(projection), Some(from)) => {
+                let columns = projection.expr.iter().map(|expr| from.on_keys(expr, &schema));
+                from.columns = columns.collect::<Result<_>>()?;
+                LogicalPlan::Projection(projection)
+            }
+            (step @ (LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_)), _) => step,
+            (step, _) => {
+                groups = None;
+                step
+            }
+        };
+        let step = step.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
+        Ok(Part::Results(self.at_gateway(step)?, groups))
+    }
+
+    /// A step whose inputs are cut, with its subqueries cut too.
+    fn at_gateway(&mut self, step: LogicalPlan) -> Result<LogicalPlan> {
+        let step = step
+            .map_subqueries(|subquery| self.results(subquery, "a subquery").map(Transformed::yes));
+        step.data()?.recompute_schema()
+    }
+
+    fn over_rows(&mut self, step: &LogicalPlan, schema: &DFSchema, mut rows: Rows) -> Result<Part> {
+        let mut on_rows = |expr: &Expr| self.on_rows(expr, schema, &rows);
+        match step {
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {}
+            LogicalPlan::Projection(projection) => {
+                rows.columns = projection.expr.iter().map(on_rows).collect::<Result<_>>()?;
+            }
+            LogicalPlan::Filter(filter) => {
+                let conditions = split_conjunction_owned(on_rows(&filter.predicate)?);
+                rows.filter
+                    .extend(conditions.into_iter().filter(|condition| *condition != lit(true)));
+            }
+            LogicalPlan::Sort(sort) => {
+                let order = sort.expr.iter().map(|key| Ok(key.with_expr(on_rows(&key.expr)?)));
+                rows.order = order.collect::<Result<_>>()?;
+            }
+            LogicalPlan::Limit(limit) => return self.first_rows(limit, rows),
+            LogicalPlan::Distinct(Distinct::All(_)) => {
+                return self.groups(rows.columns.clone(), Vec::new(), rows, step.schema());
+            }
+            LogicalPlan::Aggregate(aggregate) => {
+                let keys = aggregate.group_expr.iter().map(&mut on_rows).collect::<Result<_>>()?;
+                let measures = aggregate.aggr_expr.iter().filter_map(call_of).map(|call| {
+                    let reader = format!("\"{}\"", call.func.name());
+                    let statistic = statistic_of(&call.func)
+                        .ok_or_else(|| must_move_rows(&reader, &rows.table))?;
+                    Ok(Measure {
+                        statistic: statistic.clone(),
+                        argument: on_rows(&call.params.args[0])?,
+                    })
+                });
+                let measures = measures.collect::<Result<_>>()?;
+                return self.groups(keys, measures, rows, step.schema());
+            }
+            LogicalPlan::Window(_) => return Err(must_move_rows("a window function", &rows.table)),
+            LogicalPlan::Distinct(_) => return Err(must_move_rows("DISTINCT ON", &rows.table)),
+            _ => return Err(must_move_rows("this query", &rows.table)),
+        }
+        Ok(Part::Rows(rows))
+    }
+
+    /// An expression of a step, in terms of the table's columns and of earlier stages' results.
+    fn on_rows(&mut self, expr: &Expr, schema: &DFSchema, rows: &Rows) -> Result<Expr> {
+        let inlined = inline(expr, schema, |at| Some(rows.columns[at].clone()))?;
+        let correlated =
+            || must_move_rows("a subquery that reads the row of another query", &rows.table);
+        let mut earlier =
+            |subquery: Subquery, shape: fn(LogicalPlanBuilder) -> Result<LogicalPlanBuilder>| {
+                if !subquery.outer_ref_columns.is_empty() {
+                    return Err(correlated());
+                }
+                let stage = self.stage(shape(subquery.subquery.into())?.build()?)?;
+                let field = Field::new("", stage.plan.schema().field(0).data_type().clone(), true);
+                self.earlier.push(stage);
+                let name = format!("${}", self.earlier.len());
+                Ok(Expr::Placeholder(Placeholder::new_with_field(name, Some(Arc::new(field)))))
+            };
+        let waiting = inlined.expect("every column is known").transform_up(|node| {
+            Ok(Transformed::yes(match node {
+                Expr::OuterReferenceColumn(..) => return Err(correlated()),
+                Expr::ScalarSubquery(subquery) => earlier(subquery, |rows| rows.limit(0, Some(2)))?,
+                Expr::Exists(exists) => {
+                    let any = earlier(exists.subquery, |rows| {
+                        rows.limit(0, Some(1))?.project([lit(true)])
+                    })?;
+                    if exists.negated { any.is_null() } else { any.is_not_null() }
+                }
+                Expr::InSubquery(among) => {
+                    // Wrapped, so that it stands for all the rows and not for one value.
+                    let all = Expr::Unnest(Unnest::new(earlier(
+                        among.subquery,
+                        LogicalPlanBuilder::distinct,
+                    )?));
+                    among.expr.in_list(vec![all], among.negated)
+                }
+                other => other,
+            }))
+        });
+        waiting.data()
+    }
+
+    fn groups(
+        &mut self,
+        keys: Vec<Expr>,
+        measures: Vec<Measure>,
+        rows: Rows,
+        names: &DFSchema,
+    ) -> Result<Part> {
+        let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
+        let (mut own_keys, mut own_measures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+        for key in &keys {
+            positions.push(position(&mut own_keys, Typer::of(&stored).comparable(key.clone())?));
+        }
+        for measure in measures {
+            positions.push(own_keys.len() + position(&mut own_measures, measure));
+        }
+        // With no keys there is a group even of no rows, so no filter can move below it.
+        let groups = (!keys.is_empty()).then(|| {
+            let mut columns: Vec<_> = keys.into_iter().map(Some).collect();
+            columns.resize(positions.len(), None);
+            Groups { fragment: self.fragments.len(), columns }
+        });
+        let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
+        Ok(Part::Results(picked(slot, &positions, names)?, groups))
+    }
+
+    fn first_rows(&mut self, limit: &Limit, mut rows: Rows) -> Result<Part> {
+        let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
+            (limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return Err(must_move_rows("a query without a constant LIMIT", &rows.table));
+        };
+        let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
+        let mut columns = Vec::new();
+        let positions: Vec<_> =
+            rows.columns.drain(..).map(|column| position(&mut columns, column)).collect();
+        let mut order = Vec::new();
+        for key in rows.order.drain(..) {
+            let at = position(&mut columns, Typer::of(&stored).comparable(key.expr)?);
+            order.push((at, SortOptions::new(!key.asc, key.nulls_first)));
+        }
+        if columns.is_empty() {
+            columns.push(lit(true));
+        }
+        let shape =
+            Shape::Rows { columns, order: order.clone(), limit: skip.saturating_add(fetch) };
+        let mut first = LogicalPlanBuilder::from(self.slot(shape, rows)?);
+        if !order.is_empty() {
+            let slot = first.schema().columns();
+            let key = |(at, by): (usize, SortOptions)| {
+                Expr::Column(slot[at].clone()).sort(!by.descending, by.nulls_first)
+            };
+            first = first.sort(order.into_iter().map(key).collect::<Vec<_>>())?;
+        }
+        let first = first.limit(skip, Some(fetch))?.build()?;
+        Ok(Part::Results(picked(first, &positions, limit.input.schema())?, None))
+    }
+
+    fn slot(&mut self, shape: Shape, rows: Rows) -> Result<LogicalPlan> {
+        self.fragments_made += 1;
+        if self.fragments_made > MOST_FRAGMENTS {
+            return Err(unsupported(format!(
+                "a query may pass over tables {MOST_FRAGMENTS} times at most"
+            )));
+        }
+        let fragment = Fragment { table: rows.table.id, filter: rows.filter, shape };
+        let slot = session::slot(
+            self.fragments.len(),
+            fragment.output_schema(&rows.table).map_err(carry)?,
+        );
+        self.fragments.push(fragment);
+        slot
+    }
+}
+
+/// Where `item` is in `list`, to which it is added if it is new.
+fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|listed| *listed == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}
+
+fn picked(input: LogicalPlan, positions: &[usize], names: &DFSchema) -> Result<LogicalPlan> {
+    let columns =
+        positions.iter().map(|&at| Expr::from(input.schema().qualified_field(at))).collect();
+    renamed(columns, Arc::new(input), names)
+}

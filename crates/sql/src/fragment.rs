@@ -1,0 +1,145 @@
+//! The part of a query that runs where the rows are.
+
+use std::{fmt, sync::Arc};
+
+use arrow::{
+    compute::SortOptions,
+    datatypes::{DataType, Field, Schema, SchemaRef},
+};
+use datafusion::{
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TreeNode},
+    },
+    logical_expr::{Expr, ExprSchemable},
+};
+use tallyfold_model::{Result, Table, TableId};
+use tallyfold_summary::Statistic;
+
+use crate::{error_of, type_name};
+
+/// One pass over one table. Its expressions read the table's columns by their bare names, are
+/// fully typed, and depend on nothing else.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fragment {
+    /// The table.
+    pub table: TableId,
+    /// A row counts if all of these are true of it.
+    pub filter: Vec<Expr>,
+    /// What is made of those rows.
+    pub shape: Shape,
+}
+
+/// What a fragment yields.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Shape {
+    /// A row for each group, in any order: its keys, then its finished measures.
+    Groups {
+        /// What the rows are grouped by. With none there is one group, even of no rows.
+        keys: Vec<Expr>,
+        /// What is asked of each group. There may be none.
+        measures: Vec<Measure>,
+    },
+    /// Plain rows. More than `limit` may be given, in any order, as long as the first are there.
+    Rows {
+        /// What each row holds.
+        columns: Vec<Expr>,
+        /// Positions in `columns` that decide which rows are the first.
+        order: Vec<(usize, SortOptions)>,
+        /// How many are needed, counting those that `OFFSET` skips.
+        limit: usize,
+    },
+}
+
+/// A statistic of an expression.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Measure {
+    /// The statistic.
+    pub statistic: Statistic,
+    /// Its argument: `true` for `count(*)`, and NULL where a `FILTER` leaves the row out.
+    pub argument: Expr,
+}
+
+impl Fragment {
+    /// The shape of the rows that it yields.
+    pub fn output_schema(&self, table: &Table) -> Result<SchemaRef> {
+        let rows = DFSchema::try_from(table.spec.arrow_schema()).map_err(error_of)?;
+        let type_of = |expr: &Expr| expr.get_type(&rows).map_err(error_of);
+        let types: Result<Vec<DataType>> = match &self.shape {
+            Shape::Groups { keys, measures } => {
+                let finished = |m: &Measure| m.statistic.result_type(&type_of(&m.argument)?);
+                keys.iter().map(type_of).chain(measures.iter().map(finished)).collect()
+            }
+            Shape::Rows { columns, .. } => columns.iter().map(type_of).collect(),
+        };
+        let field = |(at, data_type)| Field::new(format!("c{at}"), data_type, true);
+        Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
+    }
+
+    pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
+        let shaped: Vec<_> = match &mut self.shape {
+            Shape::Groups { keys, measures } => {
+                keys.iter_mut().chain(measures.iter_mut().map(|m| &mut m.argument)).collect()
+            }
+            Shape::Rows { columns, .. } => columns.iter_mut().collect(),
+        };
+        self.filter.iter_mut().chain(shaped).collect()
+    }
+}
+
+/// Reads much like the SQL that it came from, for `EXPLAIN`.
+impl fmt::Display for Fragment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list =
+            |exprs: &[Expr], between| exprs.iter().map(written).collect::<Vec<_>>().join(between);
+        match &self.shape {
+            Shape::Groups { keys, measures } => {
+                let measure =
+                    |m: &Measure| format!("{:?} of {}", m.statistic, written(&m.argument));
+                write!(f, "[{}]", measures.iter().map(measure).collect::<Vec<_>>().join(", "))?;
+                if !keys.is_empty() {
+                    write!(f, " by {}", list(keys, ", "))?;
+                }
+            }
+            Shape::Rows { columns, order, limit } => {
+                write!(f, "{limit} rows of [{}]", list(columns, ", "))?;
+                for (rank, &(at, options)) in order.iter().enumerate() {
+                    let lead = if rank == 0 { " first by" } else { "," };
+                    write!(f, "{lead} {} {options}", written(&columns[at]))?;
+                }
+            }
+        }
+        if !self.filter.is_empty() {
+            write!(f, " where {}", list(&self.filter, " AND "))?;
+        }
+        Ok(())
+    }
+}
+
+/// Replaces constants and operators by columns named as SQL would write them, and prints that.
+fn written(expr: &Expr) -> String {
+    let named = expr.clone().transform_up(|node| {
+        let text = match &node {
+            Expr::Literal(value, _) if value.is_null() => type_name(&value.data_type()),
+            Expr::Literal(value, _) => {
+                let texts = value
+                    .to_array()
+                    .and_then(|one| Ok(crate::scalar::convert(&one, &DataType::Utf8)?))?;
+                let text = arrow::util::display::array_value_to_string(&texts, 0)?;
+                let is_bare =
+                    value.data_type().is_numeric() || value.data_type() == DataType::Boolean;
+                if is_bare { text } else { format!("'{text}'") }
+            }
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                ("cast", [value, to]) => format!("{value}::{to}"),
+                (op @ ("+" | "-" | "*" | "/" | "%"), [left, right]) => {
+                    format!("({left} {op} {right})")
+                }
+                _ => return Ok(Transformed::no(node)),
+            },
+            _ => return Ok(Transformed::no(node)),
+        };
+        Ok(Transformed::yes(datafusion::prelude::ident(text)))
+    });
+    named.map_or_else(|_| expr.to_string(), |named| named.data.to_string())
+}

@@ -1,0 +1,42 @@
+//! SQL: from the text of a question to the fragments that workers fold, and from their results to
+//! the answer.
+//!
+//! A query passes through these modules in order:
+//!
+//! 1. `syntax` parses it, refuses what is too large, and spells PostgreSQL's habits out.
+//! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
+//! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
+//! 4. `expand` turns grouping sets and `sum(DISTINCT x)` into plain aggregates.
+//! 5. `accuracy` works out what each output column promises.
+//! 6. `cut` replaces all that reads a table's rows by a [`Fragment`].
+//! 7. `session` runs the rest on the fragments' results, when [`Query::finish`] is called.
+//!
+//! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
+//! behind our back. This crate must not know about disks, the network, partitions or snapshots.
+
+mod accumulator;
+mod accuracy;
+mod aggregate;
+mod cut;
+mod ddl;
+mod error;
+mod expand;
+mod fragment;
+mod names;
+mod planner;
+mod query;
+mod scalar;
+mod session;
+mod syntax;
+mod types;
+mod typing;
+mod wire;
+
+pub use accuracy::Accuracy;
+pub use aggregate::statistic_of;
+pub use error::error_of;
+pub use fragment::{Fragment, Measure, Shape};
+pub use names::table_of;
+pub use planner::{Planner, Statement};
+pub use query::{OutputColumn, Query};
+pub use types::type_name;

@@ -1,0 +1,244 @@
+//! What the names in a query stand for: tables, views and functions.
+//!
+//! Only the functions listed here exist. None reads a file, a clock or a random number, so an
+//! answer depends on nothing but its question, its time of asking and its snapshot.
+
+use std::{
+    borrow::Cow,
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::{
+    common::{DFSchema, TableReference, config::ConfigOptions},
+    error::Result,
+    execution::SessionStateDefaults,
+    functions_aggregate::{array_agg, grouping, string_agg},
+    logical_expr::{
+        AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableScan, TableSource,
+        WindowUDF,
+        planner::{ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner},
+    },
+    sql::{
+        planner::{ParserOptions, SqlToRel},
+        sqlparser::ast,
+    },
+};
+use tallyfold_model::{Catalog, Code, Error, Table};
+
+use crate::{
+    aggregate,
+    error::{carry, suggestion, unsupported},
+    scalar, syntax, types,
+};
+
+/// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
+const BORROWED: &str = "acos array_element array_length array_to_string ascii asin atan atan2 \
+    bit_length btrim cardinality cbrt character_length chr coalesce concat concat_ws contains cos \
+    cosh cot decode degrees encode ends_with gcd get_field greatest initcap isnan lcm least left \
+    lower lpad ltrim make_array make_date md5 nullif octet_length overlay pi radians regexp_count \
+    regexp_instr regexp_like regexp_match regexp_replace repeat replace reverse right rpad rtrim \
+    sha224 sha256 sha384 sha512 sin sinh split_part starts_with string_to_array strpos struct \
+    substr tan tanh to_hex translate upper";
+
+const SYNONYMS: [(&str, &str); 10] = [
+    ("ceiling", "ceil"),
+    ("pow", "power"),
+    ("mod", "%"),
+    ("time_bucket", "date_bin"),
+    ("current_timestamp", "now"),
+    ("localtimestamp", "now"),
+    ("statement_timestamp", "now"),
+    ("transaction_timestamp", "now"),
+    ("ifnull", "coalesce"),
+    ("row", "struct"),
+];
+
+/// Every function, by each of its names.
+pub(crate) struct Functions {
+    pub(crate) scalars: BTreeMap<String, Arc<ScalarUDF>>,
+    aggregates: BTreeMap<String, Arc<AggregateUDF>>,
+    windows: BTreeMap<String, Arc<WindowUDF>>,
+    planners: Vec<Arc<dyn ExprPlanner>>,
+    options: ConfigOptions,
+}
+
+pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
+    let mut scalars = BTreeMap::new();
+    let mut borrowed = SessionStateDefaults::default_scalar_functions();
+    borrowed.retain(|function| BORROWED.split(' ').any(|name| name == function.name()));
+    for function in borrowed.iter().chain(scalar::builtins()) {
+        for name in function.aliases().iter().map(String::as_str).chain([function.name()]) {
+            scalars.insert(name.to_owned(), function.clone());
+        }
+    }
+    for (synonym, name) in SYNONYMS {
+        scalars.insert(synonym.to_owned(), scalars[name].clone());
+    }
+    let theirs =
+        [array_agg::array_agg_udaf(), string_agg::string_agg_udaf(), grouping::grouping_udaf()];
+    let aggregates = aggregate::functions().chain(theirs).map(|f| (f.name().to_owned(), f));
+    let windows = SessionStateDefaults::default_window_functions().into_iter();
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Postgres)];
+    planners.extend(SessionStateDefaults::default_expr_planners());
+    let mut options = ConfigOptions::new();
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    Functions {
+        scalars,
+        aggregates: aggregates.collect(),
+        windows: windows.map(|function| (function.name().to_owned(), function)).collect(),
+        planners,
+        options,
+    }
+});
+
+impl Functions {
+    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
+        let names = self.scalars.keys().chain(self.aggregates.keys()).chain(self.windows.keys());
+        names.map(String::as_str)
+    }
+}
+
+/// The table that a scan in a planned query reads.
+pub fn table_of(scan: &TableScan) -> Option<&Arc<Table>> {
+    Some(&scan.source.downcast_ref::<Stored>()?.table)
+}
+
+/// DataFusion's plan for a query, not yet typed by our rules.
+pub(crate) fn plan(mut query: Box<ast::Query>, catalog: &Catalog) -> Result<LogicalPlan> {
+    syntax::spell_out(&mut query)?;
+    let options = ParserOptions::new()
+        .with_parse_float_as_decimal(true)
+        .with_map_string_types_to_utf8view(false);
+    SqlToRel::new_with_options(&Names(catalog), options)
+        .sql_statement_to_plan(ast::Statement::Query(query))
+}
+
+struct Names<'a>(&'a Catalog);
+
+impl ContextProvider for Names<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let is_ours = name.schema().is_none_or(|schema| schema == "public");
+        if let (true, Ok(table)) = (is_ours, self.0.table(name.table())) {
+            // Every column may hold NULL, so that a plan never rests on there being none.
+            let nullable =
+                |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
+            let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
+            return Ok(Arc::new(Stored { table: table.clone(), schema: Arc::new(schema) }));
+        }
+        if let (true, Some(view)) = (is_ours, self.0.view(name.table())) {
+            return Ok(Arc::new(Expanded(plan(syntax::parse_query(&view.select)?, self.0)?)));
+        }
+        let tables = self.0.tables.values().map(|table| table.spec.name.as_str());
+        let known = tables.chain(self.0.views.values().map(|view| view.name.as_str()));
+        let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));
+        Err(carry(Error::new(Code::UnknownTable, message)))
+    }
+
+    fn get_table_function_source(&self, name: &str, _: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &FUNCTIONS.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(Postgres))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        FUNCTIONS.scalars.get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        FUNCTIONS.aggregates.get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        FUNCTIONS.windows.get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &FUNCTIONS.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        FUNCTIONS.scalars.keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        FUNCTIONS.aggregates.keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        FUNCTIONS.windows.keys().cloned().collect()
+    }
+}
+
+struct Stored {
+    table: Arc<Table>,
+    schema: SchemaRef,
+}
+
+impl TableSource for Stored {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+/// A view, which DataFusion replaces by its plan.
+struct Expanded(LogicalPlan);
+
+impl TableSource for Expanded {
+    fn schema(&self) -> SchemaRef {
+        self.0.schema().inner().clone()
+    }
+
+    fn get_logical_plan(&self) -> Option<Cow<'_, LogicalPlan>> {
+        Some(Cow::Borrowed(&self.0))
+    }
+}
+
+/// Plans operators and type names as ours.
+#[derive(Debug)]
+struct Postgres;
+
+impl ExprPlanner for Postgres {
+    fn plan_binary_op(
+        &self,
+        raw: RawBinaryExpr,
+        _: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+        Ok(match raw.op {
+            Plus | Minus | Multiply | Divide | Modulo => {
+                PlannerResult::Planned(scalar::call(&raw.op.to_string(), vec![raw.left, raw.right]))
+            }
+            _ => PlannerResult::Original(raw),
+        })
+    }
+
+    fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(scalar::call("date_part", arguments)))
+    }
+}
+
+impl TypePlanner for Postgres {
+    fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
+        Ok(Some(Arc::new(Field::new("", types::named(name)?, true))))
+    }
+}

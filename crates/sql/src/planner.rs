@@ -1,0 +1,219 @@
+//! The door to this crate.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use arrow::datatypes::SchemaRef;
+use datafusion::{
+    common::DFSchema,
+    execution::SessionState,
+    logical_expr::{Expr, LogicalPlan},
+    physical_expr::PhysicalExpr,
+    sql::sqlparser::ast,
+};
+use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
+
+use crate::{
+    Fragment, Query, ddl, error::unsupported, error_of, names, session, syntax, typing, wire,
+};
+
+/// What some SQL asks for.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// `CREATE TABLE`.
+    CreateTable {
+        /// What it declares.
+        spec: TableSpec,
+        /// Whether a table of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `DROP TABLE`.
+    DropTable {
+        /// The table.
+        name: String,
+        /// Whether its absence is no error.
+        if_exists: bool,
+    },
+    /// `CREATE MATERIALIZED VIEW`.
+    CreateView {
+        /// The view.
+        name: String,
+        /// The table that it summarises.
+        table: TableId,
+        /// Its query, from which [`Planner::view_fragment`] can make a fragment.
+        select: String,
+        /// Whether a view of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `DROP MATERIALIZED VIEW`.
+    DropView {
+        /// The view.
+        name: String,
+        /// Whether its absence is no error.
+        if_exists: bool,
+    },
+    /// A question.
+    Query(Query),
+    /// `EXPLAIN`.
+    Explain {
+        /// Whether the query is to be run as well.
+        analyze: bool,
+        /// The query.
+        query: Query,
+    },
+}
+
+/// Plans SQL. Making one costs nothing: what it needs is built when it is first needed.
+#[derive(Debug)]
+pub struct Planner {
+    memory_bytes: usize,
+    spill_dir: Option<PathBuf>,
+    session: OnceLock<Result<Arc<SessionState>>>,
+}
+
+impl Default for Planner {
+    fn default() -> Self {
+        Self::new(1 << 30, None)
+    }
+}
+
+impl Planner {
+    /// All of its queries together may hold `memory_bytes` in [`Query::finish`]. Beyond that, sorts
+    /// and aggregates spill into the folder if there is one, and otherwise the query fails.
+    pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
+        Self { memory_bytes, spill_dir, session: OnceLock::new() }
+    }
+
+    /// Plans one statement. `now()` is `now_micros` after the start of 1970.
+    pub fn plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<Statement> {
+        guarded(sql, || self.statement(syntax::parse(sql)?, catalog, now_micros))
+    }
+
+    /// A query as one plan over whole tables, typed but not cut, for an independent check to run.
+    /// [`crate::table_of`] and [`crate::statistic_of`] say what its scans and aggregates stand for.
+    pub fn whole_plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<LogicalPlan> {
+        guarded(sql, || typed(syntax::parse_query(sql)?, catalog, Some(now_micros)))
+    }
+
+    /// What each partition keeps ready for a view.
+    pub fn view_fragment(&self, view: &View, table: &Table) -> Result<Fragment> {
+        let catalog =
+            Catalog { tables: [(table.id, Arc::new(table.clone()))].into(), ..Catalog::default() };
+        guarded(&view.select, || {
+            ddl::view_fragment(typed(syntax::parse_query(&view.select)?, &catalog, None)?)
+        })
+    }
+
+    /// The inverse of [`Fragment::encode`].
+    pub fn decode(&self, bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
+        wire::decode(bytes, catalog)
+    }
+
+    /// Makes one of a fragment's expressions ready to run on rows with this schema.
+    pub fn compile(&self, expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
+        DFSchema::try_from(schema.clone())
+            .and_then(|schema| typing::compile(expr, &schema))
+            .map_err(error_of)
+    }
+
+    fn statement(
+        &self,
+        statement: ast::Statement,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> datafusion::error::Result<Statement> {
+        use ast::ObjectType::{MaterializedView, Table, View};
+        let query = |query| {
+            let start = || {
+                session::start(self.memory_bytes, self.spill_dir.clone())
+                    .map(Arc::new)
+                    .map_err(error_of)
+            };
+            let session = self.session.get_or_init(start).clone().map_err(crate::error::carry)?;
+            Query::new(typed(query, catalog, Some(now_micros))?, session)
+        };
+        Ok(match statement {
+            ast::Statement::Query(select) => Statement::Query(query(select)?),
+            ast::Statement::Explain { analyze, statement, options, .. } => {
+                let ast::Statement::Query(select) = *statement else {
+                    return Err(unsupported("\"EXPLAIN\" takes a query"));
+                };
+                let asks = |option: &ast::UtilityOption| {
+                    option.to_string().to_lowercase().trim_end_matches(" true") == "analyze"
+                };
+                let analyze = analyze || options.iter().flatten().any(asks);
+                Statement::Explain { analyze, query: query(select)? }
+            }
+            ast::Statement::CreateTable(create) => Statement::CreateTable {
+                spec: ddl::table_spec(&create)?,
+                if_not_exists: create.if_not_exists,
+            },
+            ast::Statement::CreateView(create) => {
+                if !create.materialized
+                    || create.or_replace
+                    || !create.columns.is_empty()
+                    || create.options != ast::CreateTableOptions::None
+                {
+                    return Err(unsupported(
+                        "a view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
+                    ));
+                }
+                let (name, select) = (ddl::relation_name(&create.name)?, create.query.to_string());
+                // Workers have only the text and the table, so this is how they will read it.
+                let tables = Catalog { views: Default::default(), ..catalog.clone() };
+                let table =
+                    ddl::view_fragment(typed(syntax::parse_query(&select)?, &tables, None)?)?.table;
+                Statement::CreateView { name, table, select, if_not_exists: create.if_not_exists }
+            }
+            ast::Statement::Drop {
+                object_type: kind @ (Table | View | MaterializedView),
+                if_exists,
+                names,
+                ..
+            } => {
+                let [name] = &names[..] else { return Err(unsupported("drop one at a time")) };
+                let name = ddl::relation_name(name)?;
+                if kind == Table {
+                    Statement::DropTable { name, if_exists }
+                } else {
+                    Statement::DropView { name, if_exists }
+                }
+            }
+            other => {
+                let text = other.to_string();
+                let word = text.split(' ').next().unwrap_or_default();
+                return Err(unsupported(match word {
+                    "INSERT" | "COPY" => format!(
+                        "\"{word}\" is not supported: send rows as a batch, or use tallyfold load"
+                    ),
+                    "UPDATE" | "DELETE" | "TRUNCATE" | "MERGE" => {
+                        format!("\"{word}\" is not supported: rows are only ever added")
+                    }
+                    "REFRESH" => format!("\"{word}\" is not needed: a view is never stale"),
+                    _ => format!(
+                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, and CREATE and DROP of a TABLE or a MATERIALIZED VIEW"
+                    ),
+                }));
+            }
+        })
+    }
+}
+
+fn typed(
+    query: Box<ast::Query>,
+    catalog: &Catalog,
+    now_micros: Option<i64>,
+) -> datafusion::error::Result<LogicalPlan> {
+    typing::typed(names::plan(query, catalog)?, now_micros)
+}
+
+/// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where
+/// in `sql` it failed.
+fn guarded<T>(sql: &str, plan: impl FnOnce() -> datafusion::error::Result<T>) -> Result<T> {
+    const STACK_BYTES_PER_BYTE: usize = 4 << 10;
+    let stack_bytes = (sql.len() * STACK_BYTES_PER_BYTE).clamp(256 << 10, 32 << 20);
+    stacker::maybe_grow(stack_bytes, stack_bytes, plan)
+        .map_err(|error| syntax::place(error_of(error), sql))
+}

@@ -1,0 +1,174 @@
+//! `CAST`, as PostgreSQL does it: numbers round, and what does not fit is an error.
+
+use std::{str::FromStr, sync::Arc};
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray, new_null_array},
+    compute::{CastOptions, can_cast_types, cast_with_options, kernels::cast_utils::Parser},
+    datatypes::{
+        ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int32Type,
+        Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
+    },
+};
+use tallyfold_model::TimeSpan;
+
+use super::{Builtin, Evaluated, calendar, decimal, format, plain, power_of_ten, rescale};
+use crate::{
+    error::{bad_value, overflow},
+    types::{self, INTERVAL, TIMESTAMP, digits, type_name},
+};
+
+pub(super) const BUILTINS: &[Builtin] = &[
+    Builtin {
+        name: "cast",
+        types: |given, _| match given {
+            [from, to] if is_possible(from, to) => Some((given.to_vec(), to.clone())),
+            _ => None,
+        },
+        kernel: |call| convert(&call.array(0)?, &call.result),
+    },
+    // A cast to NUMERIC with no digits given.
+    Builtin {
+        name: "numeric",
+        types: |given, _| {
+            let [from] = given else { return None };
+            let (before, after) = digits(from).unwrap_or((22, 16));
+            let to = types::decimal(before, after);
+            is_possible(from, &to).then(|| (vec![to.clone()], to))
+        },
+        kernel: |call| call.array(0),
+    },
+];
+
+fn is_possible(from: &DataType, to: &DataType) -> bool {
+    // Arrow would hand over its count of days or microseconds.
+    let mixes_kinds = |time: &DataType, other: &DataType| time.is_temporal() && other.is_numeric();
+    can_cast_types(from, to) && !mixes_kinds(from, to) && !mixes_kinds(to, from)
+}
+
+/// The values as another type. From double to double, it makes zeros and NaNs plain.
+pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
+    use DataType::*;
+    let too_large = || overflow(type_name(to));
+    match (values.data_type(), to) {
+        (Float64, Float64) => map::<Float64Type, Float64Type>(values, to, |x| Ok(plain(x))),
+        (from, to) if from == to => Ok(values.clone()),
+        (Null, _) => Ok(new_null_array(to, values.len())),
+        (_, Utf8) => format::as_text(values),
+        (Utf8, _) => parse(values.as_string(), to),
+        (Int64, Int32) => {
+            map::<Int64Type, Int32Type>(values, to, |x| x.try_into().map_err(|_| too_large()))
+        }
+        (Float64, Int32 | Int64) => {
+            let whole = map::<Float64Type, Int64Type>(values, &Int64, |x| {
+                let fits = (i64::MIN as f64..-(i64::MIN as f64)).contains(&x);
+                fits.then_some(x.round_ties_even() as i64).ok_or_else(too_large)
+            });
+            convert(&whole?, to)
+        }
+        (Float64, &Decimal128(precision, scale)) => {
+            // PostgreSQL trusts 15 digits of a double, so that 0.1 stays 0.1.
+            map::<Float64Type, Decimal128Type>(values, to, |x| {
+                let (value, exponent) =
+                    decimal::parse(&format!("{x:.14e}")).ok_or_else(too_large)?;
+                fit(value, exponent + i32::from(scale), precision).ok_or_else(too_large)
+            })
+        }
+        (&Decimal128(_, scale), Float64) => map::<Decimal128Type, Float64Type>(values, to, |x| {
+            Ok(decimal::to_double(x, scale.into()))
+        }),
+        (&Decimal128(_, scale), Int32 | Int64) => {
+            let whole = map::<Decimal128Type, Int64Type>(values, &Int64, |x| {
+                rescale(x, -i32::from(scale)).and_then(|x| x.try_into().ok()).ok_or_else(too_large)
+            });
+            convert(&whole?, to)
+        }
+        (&Decimal128(_, from), &Decimal128(precision, scale)) => {
+            let shift = i32::from(scale) - i32::from(from);
+            map::<Decimal128Type, Decimal128Type>(values, to, |x| {
+                fit(x, shift, precision).ok_or_else(too_large)
+            })
+        }
+        (Int32 | Int64, &Decimal128(precision, scale)) => {
+            map::<Int64Type, Decimal128Type>(&convert(values, &Int64)?, to, |x| {
+                fit(x.into(), scale.into(), precision).ok_or_else(too_large)
+            })
+        }
+        (from, Date32) if *from == TIMESTAMP => {
+            map::<TimestampMicrosecondType, Date32Type>(values, to, |micros| {
+                Ok(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32)
+            })
+        }
+        (Date32, to) if *to == TIMESTAMP => {
+            map::<Date32Type, TimestampMicrosecondType>(values, to, |days| {
+                calendar::timestamp(i128::from(days) * i128::from(TimeSpan::MICROS_PER_DAY))
+            })
+        }
+        _ => by_arrow(values, to),
+    }
+}
+
+pub(super) fn by_arrow(values: &dyn Array, to: &DataType) -> Evaluated {
+    cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })
+}
+
+fn fit(value: i128, shift: i32, precision: u8) -> Option<i128> {
+    let limit = power_of_ten(precision.into())?.unsigned_abs();
+    rescale(value, shift).filter(|value| value.unsigned_abs() < limit)
+}
+
+fn map<A: ArrowPrimitiveType, R: ArrowPrimitiveType>(
+    values: &ArrayRef,
+    to: &DataType,
+    apply: impl Fn(A::Native) -> Evaluated<R::Native>,
+) -> Evaluated {
+    let results = values.as_primitive::<A>().try_unary::<_, R, _>(apply)?;
+    Ok(Arc::new(results.with_data_type(to.clone())))
+}
+
+fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
+    match to {
+        DataType::Int32 | DataType::Int64 => {
+            let wide = DataType::Decimal128(types::MOST_DIGITS, 0);
+            let read = |text: &str| i128::from_str(text).ok();
+            convert(&parse_each::<Decimal128Type>(texts, &wide, to, read)?, to)
+        }
+        DataType::Float64 => {
+            parse_each::<Float64Type>(texts, to, to, |text| text.parse().ok().map(plain))
+        }
+        &DataType::Decimal128(_, scale) => {
+            let wide = DataType::Decimal128(types::MOST_DIGITS, scale);
+            let read = |text: &str| {
+                let (value, exponent) = decimal::parse(text)?;
+                fit(value, exponent + i32::from(scale), types::MOST_DIGITS)
+            };
+            convert(&parse_each::<Decimal128Type>(texts, &wide, to, read)?, to)
+        }
+        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
+            Date32Type::parse(text.split([' ', 'T']).next()?)
+        }),
+        _ if *to == TIMESTAMP => {
+            parse_each::<TimestampMicrosecondType>(texts, to, to, calendar::parse_timestamp)
+        }
+        _ if *to == INTERVAL => {
+            parse_each::<IntervalMonthDayNanoType>(texts, to, to, calendar::parse_interval)
+        }
+        _ => by_arrow(texts, to),
+    }
+}
+
+/// Reads every text into `held_as`, blaming a failure on `wanted`.
+fn parse_each<R: ArrowPrimitiveType>(
+    texts: &StringArray,
+    held_as: &DataType,
+    wanted: &DataType,
+    read: impl Fn(&str) -> Option<R::Native>,
+) -> Evaluated {
+    let read = |text: &str| {
+        let refuse = || bad_value(format!("\"{text}\" is not a valid {}", type_name(wanted)));
+        read(text.trim()).ok_or_else(refuse)
+    };
+    let values = texts.iter().map(|text| text.map(read).transpose());
+    let values: PrimitiveArray<R> = values.collect::<Evaluated<_>>()?;
+    Ok(Arc::new(values.with_data_type(held_as.clone())))
+}

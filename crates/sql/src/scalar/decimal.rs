@@ -1,0 +1,86 @@
+//! Decimals as scaled integers. Digits that do not fit after the point round half away from zero,
+//! and digits that do not fit before it are an error.
+
+use arrow::datatypes::i256;
+
+/// 10 to this power, if an `i128` holds it.
+pub(crate) fn power_of_ten(exponent: i32) -> Option<i128> {
+    const POWERS: [i128; 39] = {
+        let (mut powers, mut at) = ([1; 39], 1);
+        while at < powers.len() {
+            powers[at] = powers[at - 1] * 10;
+            at += 1;
+        }
+        powers
+    };
+    POWERS.get(usize::try_from(exponent).ok()?).copied()
+}
+
+/// `value` × 10^`shift`, rounded.
+pub(crate) fn rescale(value: i128, shift: i32) -> Option<i128> {
+    match power_of_ten(shift.saturating_abs()) {
+        _ if shift == 0 || value == 0 => Some(value),
+        Some(power) if shift > 0 => value.checked_mul(power),
+        Some(power) => Some(rounded_quotient(value, power)),
+        None => (shift < 0).then_some(0),
+    }
+}
+
+/// `left` × `right` ÷ 10^`dropped_digits`, rounded.
+pub(super) fn product(left: i128, right: i128, dropped_digits: i32) -> Option<i128> {
+    match left.checked_mul(right) {
+        Some(product) => rescale(product, -dropped_digits),
+        None => {
+            wide_quotient(wide(left, 0)?.checked_mul(wide(right, 0)?)?, wide(1, dropped_digits)?)
+        }
+    }
+}
+
+/// `dividend` × 10^`shift` ÷ `divisor`, rounded. The divisor is not zero.
+pub(super) fn quotient(dividend: i128, shift: i32, divisor: i128) -> Option<i128> {
+    match rescale(dividend, shift) {
+        Some(dividend) => Some(rounded_quotient(dividend, divisor)),
+        None => wide_quotient(wide(dividend, shift)?, wide(divisor, 0)?),
+    }
+}
+
+/// The value as a double, rounded once.
+pub(super) fn to_double(value: i128, scale: i32) -> f64 {
+    match power_of_ten(scale) {
+        // Both are exact as doubles, and a division rounds once.
+        Some(power) if scale <= 22 && value.unsigned_abs() < 1 << 53 => {
+            value as i64 as f64 / power as f64
+        }
+        _ => format!("{value}e-{scale}").parse().unwrap_or(f64::NAN),
+    }
+}
+
+/// Reads `-12.5e3` as digits and the power of ten to multiply them by.
+pub(super) fn parse(text: &str) -> Option<(i128, i32)> {
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    // Digits beyond those that an `i128` holds lie far below any scale's last place.
+    let whole_digits = whole.trim_start_matches(['-', '+', '0']).len();
+    let fraction = &fraction[..fraction.len().min(38usize.saturating_sub(whole_digits))];
+    let exponent = exponent.parse::<i16>().ok()?;
+    Some((format!("{whole}{fraction}").parse().ok()?, i32::from(exponent) - fraction.len() as i32))
+}
+
+fn rounded_quotient(dividend: i128, divisor: i128) -> i128 {
+    let quotient = dividend.wrapping_div(divisor);
+    let remainder = dividend.wrapping_sub(quotient.wrapping_mul(divisor)).unsigned_abs();
+    let rounds_away = remainder >= divisor.unsigned_abs() - remainder;
+    quotient + i128::from(rounds_away) * dividend.signum() * divisor.signum()
+}
+
+fn wide(value: i128, shift: i32) -> Option<i256> {
+    i256::from_i128(value).checked_mul(i256::from_i128(10).checked_pow(shift.try_into().ok()?)?)
+}
+
+fn wide_quotient(dividend: i256, divisor: i256) -> Option<i128> {
+    let half = divisor.checked_abs()? / i256::from_i128(2);
+    dividend.checked_add(half * dividend.signum())?.checked_div(divisor)?.to_i128()
+}

@@ -1,0 +1,135 @@
+//! How DataFusion is set up to run what follows the fragments.
+//!
+//! It runs in one partition, under one memory budget for all queries, and with only the optimizer
+//! rules without which a plan would not run or would be needlessly slow. None of them rewrites an
+//! expression or an aggregate.
+
+use std::{fmt, path::PathBuf, sync::Arc};
+
+use arrow::datatypes::SchemaRef;
+use datafusion::{
+    catalog::streaming::StreamingTable,
+    common::tree_node::{Transformed, TransformedResult},
+    datasource::provider_as_source,
+    error::Result,
+    execution::{
+        SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
+        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        memory_pool::GreedyMemoryPool,
+        runtime_env::RuntimeEnvBuilder,
+    },
+    functions_aggregate::first_last::first_value_udaf,
+    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource},
+    optimizer as logical, physical_optimizer as physical,
+    physical_plan::{execute_stream, stream::RecordBatchStreamAdapter, streaming::PartitionStream},
+    prelude::SessionConfig,
+};
+use parking_lot::Mutex;
+
+use crate::error::{bad_sql, unsupported};
+
+pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<SessionState> {
+    let spills =
+        spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(GreedyMemoryPool::new(memory_bytes)))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spills));
+    let mut config = SessionConfig::new()
+        .with_target_partitions(1)
+        .with_create_default_catalog_and_schema(false);
+    let options = config.options_mut();
+    options.optimizer.max_passes = 1;
+    options.execution.skip_physical_aggregate_schema_check = true;
+    // Every sort sets this aside, and most of ours have a few hundred rows.
+    options.execution.sort_spill_reservation_bytes = 256 << 10;
+    let builder = SessionStateBuilder::new()
+        .with_session_id(String::new())
+        .with_config(config)
+        .with_runtime_env(runtime.build_arc()?)
+        .with_aggregate_functions(vec![first_value_udaf()])
+        .with_analyzer_rules(Vec::new())
+        .with_optimizer_rules(vec![
+            Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
+            Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
+            Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
+            Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
+            Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
+            Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
+            Arc::new(logical::push_down_limit::PushDownLimit::new()),
+        ])
+        .with_physical_optimizer_rules(vec![
+            Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
+            Arc::new(physical::join_selection::JoinSelection::new()),
+            Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
+            Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
+            Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
+            Arc::new(physical::ensure_coop::EnsureCooperative::new()),
+        ]);
+    Ok(builder.build())
+}
+
+/// A leaf of a plan that stands for the result of the fragment at this position.
+pub(crate) fn slot(fragment: usize, schema: SchemaRef) -> Result<LogicalPlan> {
+    let source = Arc::new(Slot { fragment, schema });
+    LogicalPlanBuilder::scan(format!("fragment_{fragment}"), source, None)?.build()
+}
+
+struct Slot {
+    fragment: usize,
+    schema: SchemaRef,
+}
+
+impl TableSource for Slot {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+/// Runs a plan with one input in each slot.
+pub(crate) async fn run(
+    session: &SessionState,
+    plan: LogicalPlan,
+    inputs: Vec<SendableRecordBatchStream>,
+) -> Result<SendableRecordBatchStream> {
+    let mut inputs: Vec<_> = inputs.into_iter().map(Some).collect();
+    let filled = plan.transform_up_with_subqueries(|step| {
+        let LogicalPlan::TableScan(mut scan) = step else { return Ok(Transformed::no(step)) };
+        if let Some(Slot { fragment, schema }) = scan.source.downcast_ref() {
+            let rows = inputs.get_mut(*fragment).and_then(Option::take);
+            let rows = rows.ok_or_else(|| bad_sql(format!("fragment {fragment} has no input")))?;
+            let input = Arc::new(Input { schema: schema.clone(), rows: Mutex::new(Some(rows)) });
+            scan.source =
+                provider_as_source(Arc::new(StreamingTable::try_new(schema.clone(), vec![input])?));
+        }
+        Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+    });
+    execute_stream(session.create_physical_plan(&filled.data()?).await?, session.task_ctx())
+}
+
+/// A fragment's result, which can be read once.
+struct Input {
+    schema: SchemaRef,
+    rows: Mutex<Option<SendableRecordBatchStream>>,
+}
+
+impl fmt::Debug for Input {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Input")
+    }
+}
+
+impl PartitionStream for Input {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        self.rows.lock().take().unwrap_or_else(|| {
+            let refusal = Err(unsupported("this form of subquery is not supported; use a join"));
+            Box::pin(RecordBatchStreamAdapter::new(
+                self.schema.clone(),
+                futures::stream::iter([refusal]),
+            ))
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! How large a statement may be.
+//!
+//! Trees are walked, copied and dropped by recursion, and a short text can stand for a huge plan
+//! by naming one `WITH` query twice in the next. Each check makes the following step safe.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::{
+        ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor},
+        tokenizer::{Token, TokenWithSpan},
+    },
+};
+use tallyfold_model::{Code, Error};
+
+use super::{name_of, parts_of};
+use crate::error::carry;
+
+const MOST_BYTES: usize = 1 << 20;
+/// Constants and commas are not counted: a long `IN` list is flat.
+const MOST_WORDS: usize = 8000;
+const DEEPEST_EXPRESSION: usize = 200;
+/// DataFusion finds the type of a `CASE` by walking it twice, so each level doubles the work.
+const DEEPEST_CASE: usize = 8;
+/// `SELECT`s and tables, counting a `WITH` query each time that it is named.
+const MOST_PARTS: usize = 200;
+
+fn too_large(message: String) -> DataFusionError {
+    carry(Error::new(Code::TooLarge, message))
+}
+
+pub(super) fn too_deep() -> DataFusionError {
+    too_large("the statement is nested too deeply".into())
+}
+
+pub(super) fn check_text(sql: &str) -> Result<()> {
+    if sql.len() > MOST_BYTES {
+        return Err(too_large(format!("a statement may have {MOST_BYTES} bytes at most")));
+    }
+    Ok(())
+}
+
+pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    use Token::{Comma, Number, SingleQuotedString, Whitespace};
+    let is_flat =
+        |token: &Token| matches!(token, Whitespace(_) | Comma | Number(..) | SingleQuotedString(_));
+    if tokens.iter().filter(|token| !is_flat(&token.token)).count() > MOST_WORDS {
+        return Err(too_large(format!(
+            "a statement may have {MOST_WORDS} words and signs at most"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn check_tree(statement: &Statement) -> Result<()> {
+    statement.visit(&mut Size::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Size {
+    depth: usize,
+    case_depth: usize,
+    parts: usize,
+    /// The name of each `WITH` query, by its address.
+    names: BTreeMap<*const Query, String>,
+    /// The parts counted before each query that is being visited.
+    starts: Vec<usize>,
+    named_parts: BTreeMap<String, usize>,
+}
+
+impl Size {
+    fn add(&mut self, parts: usize) -> ControlFlow<DataFusionError> {
+        self.parts += parts;
+        if self.parts > MOST_PARTS {
+            let message = format!("a statement may have {MOST_PARTS} SELECTs and tables at most");
+            return ControlFlow::Break(too_large(message));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for Size {
+    type Break = DataFusionError;
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        self.case_depth += usize::from(matches!(expr, Expr::Case { .. }));
+        if self.depth > DEEPEST_EXPRESSION || self.case_depth > DEEPEST_CASE {
+            return ControlFlow::Break(too_deep());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        self.case_depth -= usize::from(matches!(expr, Expr::Case { .. }));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        for named in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.names.insert(&raw const *named.query, name_of(&named.alias.name));
+        }
+        self.starts.push(self.parts);
+        self.add(1)
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let start = self.starts.pop().unwrap_or_default();
+        if let Some(name) = self.names.remove(&&raw const *query) {
+            let parts = self.named_parts.entry(name).or_default();
+            *parts = (*parts).max(self.parts - start);
+            self.parts = start + 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, _: &Select) -> ControlFlow<Self::Break> {
+        self.add(1)
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Self::Break> {
+        self.add(self.named_parts.get(&parts_of(name).join(".")).copied().unwrap_or(1))
+    }
+}

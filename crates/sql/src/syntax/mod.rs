@@ -1,0 +1,90 @@
+//! From text to a syntax tree, and from an error back to a place in the text.
+
+mod dialect;
+mod limits;
+
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::{
+        ast,
+        dialect::PostgreSqlDialect,
+        parser::{Parser, ParserError},
+        tokenizer::{Location, Token, Tokenizer},
+    },
+};
+pub(crate) use dialect::{shown_name, spell_out};
+use tallyfold_model::Error;
+
+use crate::error::{bad_sql, unsupported};
+
+/// The one statement in `sql`.
+pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
+    limits::check_text(sql)?;
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
+    let tokens = tokens.map_err(|error| syntax_error(error.into()))?;
+    limits::check_tokens(&tokens)?;
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    let mut statements = parser.parse_statements().map_err(syntax_error)?;
+    let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
+    if !statements.is_empty() {
+        return Err(unsupported("send one statement at a time"));
+    }
+    limits::check_tree(&statement)?;
+    Ok(statement)
+}
+
+pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    match parse(sql)? {
+        ast::Statement::Query(query) => Ok(query),
+        _ => Err(bad_sql("a SELECT is needed")),
+    }
+}
+
+/// A name as SQL resolves it: in lower case unless it is quoted.
+pub(crate) fn name_of(identifier: &ast::Ident) -> String {
+    match identifier.quote_style {
+        Some(_) => identifier.value.clone(),
+        None => identifier.value.to_ascii_lowercase(),
+    }
+}
+
+/// The parts of a name such as `public.readings`.
+pub(crate) fn parts_of(name: &ast::ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(name_of).collect()
+}
+
+fn syntax_error(error: ParserError) -> DataFusionError {
+    let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
+        return limits::too_deep();
+    };
+    let plain = |text: &str| text.replace("Expected:", "expected").replace("found:", "found");
+    bad_sql(match message.rsplit_once(" at Line: ") {
+        Some((what, place)) => {
+            format!("line {}: {}", place.replace("Column:", "column"), plain(what))
+        }
+        None => plain(&message).replace("found EOF", "found the end"),
+    })
+}
+
+/// Says where in `sql` the first word stands that the message puts in double quotes.
+pub(crate) fn place(error: Error, sql: &str) -> Error {
+    let find = |word: &str| {
+        let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+        let found = tokens.into_iter().find(|token| match &token.token {
+            Token::Word(other) => other.value.eq_ignore_ascii_case(word),
+            Token::SingleQuotedString(text) => text.eq_ignore_ascii_case(word),
+            other => other.to_string() == word,
+        });
+        Some(found?.span.start)
+    };
+    match error
+        .message
+        .split('"')
+        .nth(1)
+        .filter(|_| !error.message.starts_with("line "))
+        .and_then(find)
+    {
+        Some(Location { line, column }) => error.at(format_args!("line {line}, column {column}")),
+        None => error,
+    }
+}

@@ -1,0 +1,125 @@
+//! The types that expressions have, what SQL calls them, and which one two of them share.
+//!
+//! Arrow has many types for each of SQL's. We use one: the eight of a table's columns, and
+//! `INTERVAL`, `TIME`, `BYTEA`, arrays and records.
+
+use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use datafusion::{error::Result, sql::sqlparser::ast};
+use tallyfold_model::ColumnType;
+
+use crate::error::{bad_sql, unsupported};
+
+pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub(crate) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
+pub(crate) const MOST_DIGITS: u8 = 38;
+
+/// What SQL calls a type that a query can return.
+pub fn type_name(data_type: &DataType) -> String {
+    if let Some(column_type) = ColumnType::from_arrow(data_type) {
+        return column_type.to_string();
+    }
+    match data_type {
+        DataType::Null => "NULL".into(),
+        DataType::Interval(_) => "INTERVAL".into(),
+        DataType::Time64(_) => "TIME".into(),
+        DataType::Binary => "BYTEA".into(),
+        DataType::List(item) => format!("{}[]", type_name(item.data_type())),
+        DataType::Struct(fields) => {
+            let describe = |f: &Field| format!("{} {}", f.name(), type_name(f.data_type()));
+            let fields: Vec<_> = fields.iter().map(|field| describe(field)).collect();
+            format!("RECORD({})", fields.join(", "))
+        }
+        other => other.to_string(),
+    }
+}
+
+/// The type that a name in a `CAST` or a column definition stands for.
+pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
+    use ast::{DataType::*, ExactNumberInfo::*};
+    Ok(match name {
+        Bool | Boolean => DataType::Boolean,
+        TinyInt(_) | SmallInt(_) | Int2(_) | Int(_) | Int4(_) | Integer(_) => DataType::Int32,
+        BigInt(_) | Int8(_) => DataType::Int64,
+        Real | Float(_) | Float4 | Float8 | Double(_) | DoublePrecision => DataType::Float64,
+        Text | String(_) | Varchar(_) | CharacterVarying(_) | CharVarying(_) | Char(_)
+        | Character(_) => DataType::Utf8,
+        Date => DataType::Date32,
+        Timestamp(..) | Datetime(_) => TIMESTAMP,
+        Time(..) => TIME,
+        Interval { .. } => INTERVAL,
+        Bytea => DataType::Binary,
+        Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
+            Precision(precision @ 1..=38) => DataType::Decimal128(precision as u8, 0),
+            PrecisionAndScale(precision @ 1..=38, scale @ 0..) if scale as u64 <= precision => {
+                DataType::Decimal128(precision as u8, scale as i8)
+            }
+            _ => {
+                let rule = "DECIMAL(p,s) needs p from 1 to 38 and s from 0 to p";
+                return Err(bad_sql(format!("{name} is not a type here: {rule}")));
+            }
+        },
+        other => return Err(unsupported(format!("there is no type \"{other}\""))),
+    })
+}
+
+/// The one of our types that holds the values of any of Arrow's.
+pub(crate) fn canonical(data_type: &DataType) -> DataType {
+    use DataType::*;
+    match data_type {
+        Int8 | Int16 | UInt8 | UInt16 => Int32,
+        UInt32 | UInt64 => Int64,
+        Float16 | Float32 => Float64,
+        Decimal32(precision, scale)
+        | Decimal64(precision, scale)
+        | Decimal128(precision, scale)
+        | Decimal256(precision, scale) => {
+            decimal(i32::from(*precision) - i32::from(*scale), i32::from(*scale).max(0))
+        }
+        Utf8View | LargeUtf8 => Utf8,
+        BinaryView | LargeBinary | FixedSizeBinary(_) => Binary,
+        Date64 => Date32,
+        Timestamp(..) => TIMESTAMP,
+        Time32(_) | Time64(_) => TIME,
+        Duration(_) | Interval(_) => INTERVAL,
+        Dictionary(_, values) => canonical(values),
+        List(item) | LargeList(item) | FixedSizeList(item, _) => {
+            DataType::new_list(canonical(item.data_type()), true)
+        }
+        other => other.clone(),
+    }
+}
+
+/// A decimal with this many digits before and after the point, as far as 38 go.
+pub(crate) fn decimal(before: i32, after: i32) -> DataType {
+    let most = i32::from(MOST_DIGITS);
+    DataType::Decimal128((before + after).clamp(1, most) as u8, after.min(most) as i8)
+}
+
+/// The digits before and after the point of an integer or decimal type.
+pub(crate) fn digits(data_type: &DataType) -> Option<(i32, i32)> {
+    match *data_type {
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(precision, scale @ 0..) => {
+            Some((i32::from(precision) - i32::from(scale), scale.into()))
+        }
+        _ => None,
+    }
+}
+
+/// The type to which values of both can be raised.
+pub(crate) fn common(left: &DataType, right: &DataType) -> Option<DataType> {
+    use DataType::*;
+    match (left, right) {
+        _ if left == right => Some(left.clone()),
+        (Null, other) | (other, Null) => Some(other.clone()),
+        (Int32, Int64) | (Int64, Int32) => Some(Int64),
+        (Float64, other) | (other, Float64) => digits(other).map(|_| Float64),
+        (Date32, Timestamp(..)) | (Timestamp(..), Date32) => Some(TIMESTAMP),
+        _ => {
+            let (left, right) = (digits(left)?, digits(right)?);
+            Some(decimal(left.0.max(right.0), left.1.max(right.1)))
+        }
+    }
+}

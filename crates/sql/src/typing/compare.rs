@@ -1,0 +1,140 @@
+//! Comparisons.
+//!
+//! A column compared with a constant stays bare and on the left, and the constant takes the
+//! column's type. Skipping batches and choosing a rollup look for just that form.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::{ScalarValue, tree_node::TreeNode},
+    error::Result,
+    logical_expr::{
+        Between, Expr, LogicalPlan, Operator, Projection, binary_expr,
+        expr::{InList, InSubquery},
+        lit,
+    },
+};
+use tallyfold_model::TimeSpan;
+
+use super::{Typer, check_size, expr::is_quoted, fold};
+use crate::{
+    scalar,
+    types::{INTERVAL, MOST_DIGITS, digits},
+};
+
+pub(super) fn compares(op: Operator) -> bool {
+    use Operator::*;
+    matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+/// The greatest value of a type that is not above the constant, and whether the two are equal.
+fn at_or_below(constant: &Expr, to: &DataType) -> Option<(Expr, bool)> {
+    let (value, scale) = match *constant.as_literal()? {
+        ScalarValue::TimestampMicrosecond(Some(micros), _) if *to == DataType::Date32 => {
+            let day = ScalarValue::Date32(Some(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32));
+            return Some((lit(day), micros % TimeSpan::MICROS_PER_DAY == 0));
+        }
+        ScalarValue::Int32(Some(value)) => (value.into(), 0),
+        ScalarValue::Int64(Some(value)) => (value.into(), 0),
+        ScalarValue::Decimal128(Some(value), _, scale) => (value, i32::from(scale)),
+        _ => return None,
+    };
+    let shift = digits(to)?.1 - scale;
+    let (below, is_equal) = match scalar::power_of_ten(-shift) {
+        Some(unit) => (value.div_euclid(unit), value % unit == 0),
+        None => (scalar::rescale(value, shift)?, true),
+    };
+    let below = match *to {
+        DataType::Int32 => ScalarValue::Int32(Some(below.try_into().ok()?)),
+        DataType::Decimal128(precision, scale) => {
+            let fits = below.abs() < scalar::power_of_ten(precision.into())?;
+            ScalarValue::Decimal128(Some(fits.then_some(below)?), precision, scale)
+        }
+        _ => ScalarValue::Int64(Some(below.try_into().ok()?)),
+    };
+    Some((lit(below), is_equal))
+}
+
+impl Typer<'_> {
+    pub(super) fn compare(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        let reads_rows = |side: &Expr| side.exists(|node| Ok(matches!(node, Expr::Column(_))));
+        if !reads_rows(&left)? && reads_rows(&right)? {
+            return self.compare(right, op.swap().unwrap_or(op), left);
+        }
+        let own = self.type_of(&left)?;
+        let right = match digits(&own) {
+            // Read into the column's own type, '2.5' would be rounded before it is compared.
+            Some((_, 1..)) if is_quoted(&right) => fold(scalar::call("numeric", vec![right])),
+            _ => right,
+        };
+        Ok(match (at_or_below(&right, &own), op) {
+            (Some((same, true)), _) => binary_expr(left, op, same),
+            (Some((below, false)), Gt | GtEq) => left.gt(below),
+            (Some((below, false)), Lt | LtEq) => left.lt_eq(below),
+            _ => {
+                let both = self.measured(vec![left, right])?;
+                binary_expr(both[0].clone(), op, both[1].clone())
+            }
+        })
+    }
+
+    /// The values in one type that holds them all, and that Arrow orders as PostgreSQL does.
+    fn measured(&self, values: Vec<Expr>) -> Result<Vec<Expr>> {
+        let mut shared = self.shared_type(&values)?;
+        if let DataType::Decimal128(MOST_DIGITS, scale) = shared {
+            let room = i32::from(MOST_DIGITS) - i32::from(scale);
+            let is_wider = |value| {
+                self.type_of(value).is_ok_and(|own| digits(&own).is_some_and(|own| own.0 > room))
+            };
+            if values.iter().any(is_wider) {
+                shared = DataType::Decimal256(2 * MOST_DIGITS, scale);
+            }
+        }
+        let measure = |value| {
+            let value = self.convert(value, &shared)?;
+            Ok(if shared == INTERVAL {
+                fold(scalar::call("interval_length", vec![value]))
+            } else {
+                value
+            })
+        };
+        values.into_iter().map(measure).collect()
+    }
+
+    pub(super) fn between(&self, between: Between) -> Result<Expr> {
+        let Between { expr, negated, low, high } = between;
+        let above = fold(self.compare(*expr.clone(), Operator::GtEq, *low)?);
+        let within = fold(above.and(fold(self.compare(*expr, Operator::LtEq, *high)?)));
+        check_size(&within)?;
+        Ok(if negated { !within } else { within })
+    }
+
+    pub(super) fn in_list(&self, InList { expr, list, negated }: InList) -> Result<Expr> {
+        let own = self.type_of(&expr)?;
+        let narrowed = |value: Expr| match at_or_below(&value, &own) {
+            Some((same, true)) => same,
+            _ => value,
+        };
+        let values = [*expr].into_iter().chain(list.into_iter().map(narrowed));
+        let mut list = self.measured(values.collect())?;
+        Ok(self.comparable(list.remove(0))?.in_list(list, negated))
+    }
+
+    pub(super) fn in_subquery(&self, mut among: InSubquery) -> Result<Expr> {
+        let rows = among.subquery.subquery.clone();
+        let listed = Expr::from(rows.schema().qualified_field(0));
+        let theirs = Typer::of(rows.schema());
+        let sample = Expr::Literal(ScalarValue::Null, None);
+        let sample = scalar::cast(sample, &crate::types::canonical(&theirs.type_of(&listed)?))?;
+        let shared = self.shared_type(&[*among.expr.clone(), sample])?;
+        if theirs.type_of(&listed)? != shared {
+            let converted = vec![theirs.convert(listed, &shared)?];
+            among.subquery.subquery =
+                Arc::new(LogicalPlan::Projection(Projection::try_new(converted, rows)?));
+        }
+        among.expr = Box::new(self.comparable(self.convert(*among.expr, &shared)?)?);
+        Ok(Expr::InSubquery(among))
+    }
+}

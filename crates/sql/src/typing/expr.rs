@@ -1,0 +1,398 @@
+//! The rule for each kind of expression.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions},
+    datatypes::{DataType, Schema},
+};
+use datafusion::{
+    common::{
+        DFSchema, ScalarValue,
+        tree_node::{
+            Transformed, TransformedResult, TreeNode, TreeNodeRecursion, TreeNodeRewriter,
+        },
+    },
+    error::Result,
+    execution::context::ExecutionProps,
+    logical_expr::{
+        BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, WindowFunctionDefinition,
+        binary_expr,
+        expr::{AggregateFunction, ScalarFunction, WindowFunction},
+        expr_rewriter::NamePreserver,
+        lit, when,
+    },
+    optimizer::analyzer::type_coercion::TypeCoercionRewriter,
+    physical_expr::{PhysicalExpr, create_physical_expr},
+};
+use tallyfold_model::{Code, Error, TimeSpan};
+
+use crate::{
+    aggregate,
+    error::{bad_sql, carry, unsupported},
+    scalar,
+    types::{canonical, common, type_name},
+};
+
+/// Rules that repeat an operand could make a short text into a huge tree.
+const MOST_NODES: usize = 50_000;
+const DEEPEST: usize = 250;
+/// How long `repeat`, `lpad` and `rpad` may make a text.
+const MOST_REPEATS: i32 = 1000;
+
+/// Types the expressions that read one schema.
+pub(crate) struct Typer<'a> {
+    pub(super) schema: &'a DFSchema,
+    pub(super) now_micros: Option<i64>,
+}
+
+pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
+    static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
+        let mut properties = ExecutionProps::new();
+        properties.config_options = Some(Arc::default());
+        properties
+    });
+    create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
+}
+
+fn evaluate(constant: &Expr) -> Result<Expr> {
+    let one_row = RecordBatchOptions::new().with_row_count(Some(1));
+    let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &one_row)?;
+    let value = compile(constant, &DFSchema::empty())?.evaluate(&row)?.into_array(1)?;
+    Ok(lit(ScalarValue::try_from_array(&value, 0)?))
+}
+
+/// The node's value if its operands are constants. One that fails is left to fail when it is
+/// reached, which in a `CASE` may be never.
+pub(crate) fn fold(expr: Expr) -> Expr {
+    use Expr::*;
+    let is_computed = matches!(
+        expr,
+        BinaryExpr(_)
+            | ScalarFunction(_)
+            | Case(_)
+            | InList(_)
+            | Like(_)
+            | SimilarTo(_)
+            | Not(_)
+            | IsNull(_)
+            | IsNotNull(_)
+    );
+    let next = |operand: &Expr| match operand {
+        Literal(..) => Ok(TreeNodeRecursion::Continue),
+        _ => Ok(TreeNodeRecursion::Stop),
+    };
+    match is_computed && matches!(expr.apply_children(next), Ok(TreeNodeRecursion::Continue)) {
+        true => evaluate(&expr).unwrap_or(expr),
+        false => expr,
+    }
+}
+
+pub(crate) fn check_size(expr: &Expr) -> Result<()> {
+    let (mut waiting, mut nodes) = (vec![(expr, 1)], 0);
+    while let Some((node, depth)) = waiting.pop() {
+        nodes += 1;
+        if nodes > MOST_NODES || depth > DEEPEST {
+            return Err(carry(Error::new(Code::TooLarge, "an expression is too large")));
+        }
+        node.apply_children(|child| {
+            waiting.push((child, depth + 1));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(())
+}
+
+/// A quoted constant has no type until it meets one.
+pub(super) fn is_quoted(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(ScalarValue::Utf8(_), _))
+}
+
+impl<'a> Typer<'a> {
+    pub(crate) fn of(schema: &'a DFSchema) -> Self {
+        Self { schema, now_micros: None }
+    }
+
+    pub(crate) fn type_of(&self, expr: &Expr) -> Result<DataType> {
+        expr.get_type(self.schema)
+    }
+
+    pub(crate) fn convert(&self, expr: Expr, to: &DataType) -> Result<Expr> {
+        match expr {
+            _ if self.type_of(&expr)? == *to => Ok(expr),
+            Expr::Literal(value, _) => {
+                let converted = scalar::convert(&value.to_array()?, to)?;
+                Ok(lit(ScalarValue::try_from_array(&converted, 0)?))
+            }
+            _ => scalar::cast(expr, to),
+        }
+    }
+
+    pub(crate) fn condition(&self, expr: Expr) -> Result<Expr> {
+        match self.type_of(&expr)? {
+            given if given == DataType::Boolean || given.is_null() || is_quoted(&expr) => {
+                self.convert(expr, &DataType::Boolean)
+            }
+            other => {
+                Err(bad_sql(format!("a condition must be BOOLEAN, not {}", type_name(&other))))
+            }
+        }
+    }
+
+    /// The value in a form whose bits are equal whenever the values are: no negative zero.
+    pub(crate) fn comparable(&self, expr: Expr) -> Result<Expr> {
+        match self.type_of(&expr)? {
+            DataType::Float64 if !matches!(expr, Expr::ScalarFunction(_) | Expr::Literal(..)) => {
+                scalar::cast(expr, &DataType::Float64)
+            }
+            _ => Ok(expr),
+        }
+    }
+
+    pub(super) fn shared_type(&self, values: &[Expr]) -> Result<DataType> {
+        let mut shared = DataType::Null;
+        for value in values.iter().filter(|value| !is_quoted(value)) {
+            let own = self.type_of(value)?;
+            shared = common(&shared, &own).ok_or_else(|| {
+                let (one, other) = (type_name(&shared), type_name(&own));
+                let column = values.iter().find_map(Expr::try_as_col);
+                let at = column.map(|column| format!("\"{}\": ", column.name)).unwrap_or_default();
+                bad_sql(format!("{at}{one} and {other} do not go together; cast one of them"))
+            })?;
+        }
+        Ok(if shared.is_null() { DataType::Utf8 } else { shared })
+    }
+
+    pub(super) fn unified(&self, values: Vec<Expr>) -> Result<Vec<Expr>> {
+        let shared = self.shared_type(&values)?;
+        values.into_iter().map(|value| self.convert(value, &shared)).collect()
+    }
+
+    pub(super) fn typed(&self, expr: Expr) -> Result<Expr> {
+        let typed =
+            expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()?;
+        check_size(&typed)?;
+        Ok(typed)
+    }
+
+    /// Types each key of grouping sets under its old name, by which the plan above knows it.
+    pub(super) fn grouping_sets(&self, sets: Expr) -> Result<Expr> {
+        let Expr::GroupingSet(GroupingSet::GroupingSets(sets)) = sets else {
+            return self.typed(sets);
+        };
+        let names = NamePreserver::new_for_projection();
+        let key = |key: Expr| Ok(names.save(&key).restore(self.typed(key)?));
+        let sets = sets.into_iter().map(|set| set.into_iter().map(key).collect());
+        Ok(Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect::<Result<_>>()?)))
+    }
+
+    fn node(&self, expr: Expr) -> Result<Expr> {
+        use Operator::{IsDistinctFrom, IsNotDistinctFrom};
+        let is = |value: Box<Expr>, op, truth: bool| {
+            Ok(binary_expr(self.condition(*value)?, op, lit(truth)))
+        };
+        match expr {
+            Expr::Literal(ScalarValue::Int64(Some(value)), _) => {
+                Ok(i32::try_from(value).map_or(lit(value), lit))
+            }
+            Expr::Literal(ScalarValue::UInt64(Some(value)), _) => {
+                Ok(lit(ScalarValue::Decimal128(Some(value.into()), 20, 0)))
+            }
+            Expr::Literal(ref value, _)
+                if matches!(value.data_type(), DataType::Decimal256(..)) =>
+            {
+                self.convert(expr, &DataType::Float64)
+            }
+            Expr::Literal(ScalarValue::Decimal128(Some(digits), precision, scale @ ..0), _) => {
+                let shift = -i32::from(scale);
+                Ok(
+                    match scalar::rescale(digits, shift)
+                        .filter(|_| i32::from(precision) + shift <= 38)
+                    {
+                        Some(whole) => {
+                            lit(ScalarValue::Decimal128(Some(whole), precision + shift as u8, 0))
+                        }
+                        None => {
+                            self.convert(lit(format!("{digits}e{shift}")), &DataType::Float64)?
+                        }
+                    },
+                )
+            }
+            Expr::Column(_) | Expr::Literal(..) | Expr::ScalarSubquery(_) => self.canonical(expr),
+            Expr::Alias(alias) => Ok(*alias.expr),
+            Expr::Cast(cast) => self.convert(*cast.expr, cast.field.data_type()),
+            Expr::Negative(value) => self.call(scalar::call("*", vec![*value, lit(-1)])),
+            Expr::Not(value) => Ok(!self.condition(*value)?),
+            Expr::IsTrue(value) => is(value, IsNotDistinctFrom, true),
+            Expr::IsFalse(value) => is(value, IsNotDistinctFrom, false),
+            Expr::IsNotTrue(value) => is(value, IsDistinctFrom, true),
+            Expr::IsNotFalse(value) => is(value, IsDistinctFrom, false),
+            Expr::IsUnknown(value) => Ok(value.is_null()),
+            Expr::IsNotUnknown(value) => Ok(value.is_not_null()),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+                self.logic(*left, op, *right)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if super::compare::compares(op) => {
+                self.compare(*left, op, *right)
+            }
+            Expr::Between(between) => self.between(between),
+            Expr::InList(list) => self.in_list(list),
+            Expr::InSubquery(among) => self.in_subquery(among),
+            Expr::Case(case) => self.case(case),
+            Expr::ScalarFunction(_) => self.call(expr),
+            Expr::AggregateFunction(call) if aggregate::statistic_of(&call.func).is_some() => {
+                Ok(Expr::AggregateFunction(aggregate::resolve(call, self)?))
+            }
+            Expr::WindowFunction(window) => self.window(*window),
+            Expr::Exists(_) | Expr::OuterReferenceColumn(..) => Ok(expr),
+            other => self.by_datafusion(other),
+        }
+    }
+
+    fn canonical(&self, expr: Expr) -> Result<Expr> {
+        let to = canonical(&self.type_of(&expr)?);
+        self.convert(expr, &to)
+    }
+
+    /// Lets DataFusion say which conversions one node needs, and makes them ours.
+    fn by_datafusion(&self, expr: Expr) -> Result<Expr> {
+        let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
+        let ours = coerced.map_children(|child| match child {
+            Expr::Cast(cast) => {
+                self.convert(*cast.expr, cast.field.data_type()).map(Transformed::yes)
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        ours.data()
+    }
+
+    /// `x <> 0 AND 1 / x > 2` must not divide by zero, though whole columns are worked out at once.
+    fn logic(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
+        let (left, mut right) = (self.condition(left)?, self.condition(right)?);
+        let may_fail = |node: &Expr| {
+            Ok(matches!(node, Expr::ScalarFunction(call) if match call.name() {
+                "/" | "%" => !matches!(call.args[1], Expr::Literal(..)),
+                name => ["sqrt", "ln", "log", "log2", "log10"].contains(&name),
+            }))
+        };
+        if right.exists(may_fail)? {
+            let decides = lit(op == Operator::Or);
+            let undecided = binary_expr(left.clone(), Operator::IsDistinctFrom, decides);
+            right = when(undecided, right).end()?;
+            check_size(&right)?;
+        }
+        Ok(binary_expr(left, op, right))
+    }
+
+    fn case(&self, case: Case) -> Result<Expr> {
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for (when, then) in case.when_then_expr {
+            conditions.push(Box::new(match &case.expr {
+                Some(value) => fold(self.compare(*value.clone(), Operator::Eq, *when)?),
+                None => self.condition(*when)?,
+            }));
+            results.push(*then);
+        }
+        results.extend(case.else_expr.map(|otherwise| *otherwise));
+        let mut results = self.unified(results)?.into_iter().map(Box::new);
+        let branches = conditions.into_iter().zip(&mut results).collect();
+        let case = Expr::Case(Case::new(None, branches, results.next()));
+        check_size(&case)?;
+        Ok(case)
+    }
+
+    fn call(&self, call: Expr) -> Result<Expr> {
+        let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
+        let name = func.name();
+        let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
+        let wanted = scalar::operand_types(&func, &given)?;
+        match (name, &args[..]) {
+            ("now" | "current_date", _) => return self.clock(name),
+            ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
+            ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
+                let branch =
+                    |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
+                let otherwise = Some(last.clone().into());
+                return self.case(Case::new(None, firsts.iter().map(branch).collect(), otherwise));
+            }
+            ("coalesce", [only]) => return Ok(only.clone()),
+            ("nullif", [value, other]) => {
+                let branch = (other.clone().into(), lit(ScalarValue::Null).into());
+                let value = Some(Box::new(value.clone()));
+                return self.case(Case::new(value.clone(), vec![branch], value));
+            }
+            ("greatest" | "least", _) => args = self.unified(args)?,
+            ("concat" | "concat_ws", _) => {
+                let text = |value| self.convert(value, &DataType::Utf8);
+                args = args.into_iter().map(text).collect::<Result<_>>()?;
+            }
+            ("repeat" | "lpad" | "rpad", [_, times, ..])
+                if !matches!(
+                    times,
+                    Expr::Literal(ScalarValue::Int32(Some(..=MOST_REPEATS)), _)
+                ) =>
+            {
+                let rule = format!("a constant of at most {MOST_REPEATS}");
+                return Err(unsupported(format!("the count given to \"{name}\" must be {rule}")));
+            }
+            _ => {}
+        }
+        if !scalar::is_builtin(&func) {
+            let call = self.by_datafusion(Expr::ScalarFunction(ScalarFunction { func, args }))?;
+            return match self.type_of(&call)? {
+                DataType::Float64 => scalar::cast(fold(call), &DataType::Float64),
+                _ => self.canonical(fold(call)),
+            };
+        }
+        for ((value, given), wanted) in args.iter_mut().zip(&given).zip(&wanted) {
+            if is_quoted(value) {
+                *value = self.convert(value.clone(), wanted)?;
+            } else if *given == DataType::Utf8 && given != wanted && name != "numeric" {
+                return Err(bad_sql(format!("\"{name}\" needs {}, not TEXT", type_name(wanted))));
+            }
+        }
+        // With NULL for what is not constant, a wrong unit or format shows before any row is read.
+        if let ("date_trunc" | "date_part" | "timezone" | "to_char", [_, _]) = (name, &args[..]) {
+            let at = usize::from(name != "to_char");
+            let mut trial = args.clone();
+            trial[at] = lit(ScalarValue::try_from(&wanted[at])?);
+            let Expr::Literal(ScalarValue::Utf8(Some(setting)), _) = &mut args[1 - at] else {
+                return Err(unsupported(format!(
+                    "the text given to \"{name}\" must be a constant"
+                )));
+            };
+            if name.starts_with("date_") {
+                *setting = setting.trim_matches('\'').trim_end_matches(['s', 'S']).to_lowercase();
+            }
+            evaluate(&func.call(trial))?;
+        }
+        Ok(Expr::ScalarFunction(ScalarFunction { func, args }))
+    }
+
+    fn clock(&self, name: &str) -> Result<Expr> {
+        let Some(micros) = self.now_micros else {
+            return Err(unsupported(format!("a view cannot use \"{name}\": it would go stale")));
+        };
+        Ok(lit(match name {
+            "now" => ScalarValue::TimestampMicrosecond(Some(micros), None),
+            _ => ScalarValue::Date32(Some(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32)),
+        }))
+    }
+
+    fn window(&self, mut window: WindowFunction) -> Result<Expr> {
+        let params = &mut window.params;
+        if params.distinct {
+            return Err(unsupported("\"DISTINCT\" is not supported in a window function"));
+        }
+        if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun
+            && aggregate::statistic_of(function).is_some()
+        {
+            let (args, filter) = (std::mem::take(&mut params.args), params.filter.take());
+            let call =
+                AggregateFunction::new_udf(function.clone(), args, false, filter, Vec::new(), None);
+            let call = aggregate::resolve(call, self)?;
+            (*function, params.args) = (call.func, call.params.args);
+        }
+        self.by_datafusion(Expr::WindowFunction(Box::new(window)))
+    }
+}

@@ -1,0 +1,324 @@
+//! A fragment as bytes: what every worker is sent, and what its caches are keyed by.
+//!
+//! Columns and our own functions go by number, so a dashboard's fragment takes tens of bytes.
+//! Equal fragments have equal bytes.
+
+use arrow::{compute::SortOptions, datatypes::DataType};
+use bytes::Bytes;
+use datafusion::{
+    common::ScalarValue,
+    logical_expr::{Case, Expr, Like, Operator, binary_expr, lit},
+    prelude::ident,
+};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
+
+use crate::{
+    Fragment, Measure, Shape, error_of,
+    names::FUNCTIONS,
+    scalar,
+    types::{INTERVAL, TIMESTAMP},
+};
+
+const VERSION: u8 = 1;
+const DEEPEST: usize = 256;
+
+const GROUPS: u8 = 0;
+const ROWS: u8 = 1;
+
+// The first byte of an expression. The last four have a position added to them.
+const NOT: u8 = 0;
+const IS_NULL: u8 = 1;
+const IS_NOT_NULL: u8 = 2;
+const CASE: u8 = 3;
+const IN_LIST: u8 = 4;
+const LIKE: u8 = 5;
+const FUNCTION: u8 = 6;
+const DECIMAL: u8 = 7;
+const OTHER_LITERAL: u8 = 8;
+const FAR_COLUMN: u8 = 9;
+const LITERAL: u8 = 16;
+const OPERATOR: u8 = 32;
+const BUILTIN: u8 = 64;
+const COLUMN: u8 = 128;
+
+const TYPES: [DataType; 8] = {
+    use DataType::*;
+    [Boolean, Int32, Int64, Float64, Utf8, Date32, TIMESTAMP, INTERVAL]
+};
+
+const OPERATORS: [Operator; 24] = {
+    use Operator::*;
+    [
+        Eq,
+        NotEq,
+        Lt,
+        LtEq,
+        Gt,
+        GtEq,
+        And,
+        Or,
+        IsDistinctFrom,
+        IsNotDistinctFrom,
+        StringConcat,
+        RegexMatch,
+        RegexIMatch,
+        RegexNotMatch,
+        RegexNotIMatch,
+        LikeMatch,
+        ILikeMatch,
+        NotLikeMatch,
+        NotILikeMatch,
+        BitwiseAnd,
+        BitwiseOr,
+        BitwiseXor,
+        BitwiseShiftLeft,
+        BitwiseShiftRight,
+    ]
+};
+
+impl Fragment {
+    /// The bytes that [`crate::Planner::decode`] reads.
+    pub fn encode(&self, table: &Table) -> Result<Bytes> {
+        let mut to = Encoder { out: Writer::new(), table };
+        to.out.u8(VERSION);
+        to.out.varint(self.table.0.into());
+        to.list(&self.filter)?;
+        match &self.shape {
+            Shape::Groups { keys, measures } => {
+                to.out.u8(GROUPS);
+                to.list(keys)?;
+                to.out.varint(measures.len() as u64);
+                for Measure { statistic, argument } in measures {
+                    to.out
+                        .bytes(&postcard::to_stdvec(statistic).expect("a statistic is plain data"));
+                    to.expr(argument)?;
+                }
+            }
+            Shape::Rows { columns, order, limit } => {
+                to.out.u8(ROWS);
+                to.list(columns)?;
+                to.out.varint(order.len() as u64);
+                for &(at, SortOptions { descending, nulls_first }) in order {
+                    to.out.varint(
+                        (at as u64) << 2 | u64::from(descending) << 1 | u64::from(nulls_first),
+                    );
+                }
+                to.out.varint(*limit as u64);
+            }
+        }
+        Ok(to.out.into_bytes().into())
+    }
+}
+
+struct Encoder<'a> {
+    out: Writer,
+    table: &'a Table,
+}
+
+impl Encoder<'_> {
+    fn list<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>) -> Result<()> {
+        let exprs: Vec<_> = exprs.into_iter().collect();
+        self.out.varint(exprs.len() as u64);
+        exprs.into_iter().try_for_each(|expr| self.expr(expr))
+    }
+
+    fn node(&mut self, header: &[u8], operands: &[&Expr]) -> Result<()> {
+        self.out.raw(header);
+        operands.iter().try_for_each(|operand| self.expr(operand))
+    }
+
+    #[recursive::recursive]
+    fn expr(&mut self, expr: &Expr) -> Result<()> {
+        let refuse =
+            || Error::new(Code::Unsupported, format!("{expr} cannot be sent to a table's rows"));
+        match expr {
+            Expr::Column(column) => {
+                let at = self.table.spec.columns.iter().position(|c| c.name == column.name);
+                match at.ok_or_else(refuse)? {
+                    at @ ..128 => self.out.u8(COLUMN + at as u8),
+                    at => {
+                        self.out.u8(FAR_COLUMN);
+                        self.out.varint(at as u64);
+                    }
+                }
+                Ok(())
+            }
+            Expr::Literal(value, _) => self.literal(value),
+            Expr::Not(value) => self.node(&[NOT], &[value]),
+            Expr::IsNull(value) => self.node(&[IS_NULL], &[value]),
+            Expr::IsNotNull(value) => self.node(&[IS_NOT_NULL], &[value]),
+            Expr::BinaryExpr(binary) => {
+                let at = OPERATORS.iter().position(|&op| op == binary.op).ok_or_else(refuse)?;
+                self.node(&[OPERATOR + at as u8], &[&binary.left, &binary.right])
+            }
+            Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {
+                self.out.u8(CASE);
+                let branches = when_then_expr.iter().flat_map(|(when, then)| [&**when, &**then]);
+                self.list(branches.chain(else_expr.as_deref()))
+            }
+            Expr::InList(among) => {
+                self.node(&[IN_LIST, among.negated.into()], &[&among.expr])?;
+                self.list(&among.list)
+            }
+            Expr::Like(like) | Expr::SimilarTo(like) => {
+                let is_similar = matches!(expr, Expr::SimilarTo(_));
+                let flags = u8::from(is_similar) << 2
+                    | u8::from(like.case_insensitive) << 1
+                    | u8::from(like.negated);
+                let escape = like.escape_char.map_or(Ok(0), u8::try_from).map_err(|_| refuse())?;
+                self.node(&[LIKE, flags, escape], &[&like.expr, &like.pattern])
+            }
+            Expr::ScalarFunction(call) => {
+                match scalar::builtins().iter().position(|builtin| *builtin == call.func) {
+                    Some(at) => self.out.u8(BUILTIN + at as u8),
+                    None if FUNCTIONS.scalars.get(call.name()) == Some(&call.func) => {
+                        self.out.u8(FUNCTION);
+                        self.out.bytes(call.name().as_bytes());
+                    }
+                    None => return Err(refuse()),
+                }
+                self.list(&call.args)
+            }
+            _ => Err(refuse()),
+        }
+    }
+
+    fn literal(&mut self, value: &ScalarValue) -> Result<()> {
+        let data_type = value.data_type();
+        match (TYPES.iter().position(|common| *common == data_type), &data_type) {
+            (Some(at), _) => self.out.u8(LITERAL + at as u8),
+            (_, &DataType::Decimal128(precision, scale)) => {
+                self.out.raw(&[DECIMAL, precision, scale as u8])
+            }
+            _ => {
+                self.out.u8(OTHER_LITERAL);
+                self.out.bytes(data_type.to_string().as_bytes());
+            }
+        }
+        self.out.column(&value.to_array().map_err(error_of)?)
+    }
+}
+
+pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
+    let mut input = Reader::new(bytes);
+    let version = input.u8()?;
+    if version != VERSION {
+        return Err(Error::corrupt(format!("a fragment has version {version}, not {VERSION}")));
+    }
+    let id = TableId(input.varint()?.try_into().map_err(|_| malformed())?);
+    let table = catalog.tables.get(&id);
+    let table =
+        table.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {id}")))?;
+    let mut from = Decoder { input, table };
+    let filter = from.list(0)?;
+    let shape = match (from.input.u8()?, from.list(0)?, from.input.count()?) {
+        (GROUPS, keys, count) => {
+            let measures = (0..count).map(|_| {
+                let statistic =
+                    postcard::from_bytes(from.input.bytes()?).map_err(|_| malformed())?;
+                Ok(Measure { statistic, argument: from.expr(0)? })
+            });
+            Shape::Groups { keys, measures: measures.collect::<Result<_>>()? }
+        }
+        (ROWS, columns, count) => {
+            let order = (0..count).map(|_| match from.input.varint()? {
+                key if key >> 2 < columns.len() as u64 => {
+                    Ok((key as usize >> 2, SortOptions::new(key & 2 != 0, key & 1 != 0)))
+                }
+                _ => Err(malformed()),
+            });
+            let order = order.collect::<Result<_>>()?;
+            Shape::Rows { columns, order, limit: from.input.varint()? as usize }
+        }
+        _ => return Err(malformed()),
+    };
+    from.input.finish()?;
+    Ok(Fragment { table: id, filter, shape })
+}
+
+fn malformed() -> Error {
+    Error::corrupt("a fragment is malformed")
+}
+
+struct Decoder<'a> {
+    input: Reader<'a>,
+    table: &'a Table,
+}
+
+impl<'a> Decoder<'a> {
+    fn list(&mut self, depth: usize) -> Result<Vec<Expr>> {
+        (0..self.input.count()?).map(|_| self.expr(depth)).collect()
+    }
+
+    fn name(&mut self) -> Result<&'a str> {
+        let name = self.input.bytes()?;
+        std::str::from_utf8(name).ok().filter(|name| name.len() <= 256).ok_or_else(malformed)
+    }
+
+    #[recursive::recursive]
+    fn expr(&mut self, depth: usize) -> Result<Expr> {
+        let depth = Some(depth + 1).filter(|&depth| depth <= DEEPEST).ok_or_else(malformed)?;
+        Ok(match self.input.u8()? {
+            NOT => Expr::Not(self.expr(depth)?.into()),
+            IS_NULL => self.expr(depth)?.is_null(),
+            IS_NOT_NULL => self.expr(depth)?.is_not_null(),
+            CASE => {
+                let mut parts = self.list(depth)?.into_iter().map(Box::new);
+                let otherwise = (parts.len() % 2 == 1).then(|| parts.next_back()).flatten();
+                let branches: Vec<_> =
+                    std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
+                branches.first().ok_or_else(malformed)?;
+                Expr::Case(Case::new(None, branches, otherwise))
+            }
+            IN_LIST => {
+                let negated = self.input.u8()? != 0;
+                self.expr(depth)?.in_list(self.list(depth)?, negated)
+            }
+            LIKE => {
+                let (flags, escape) = (self.input.u8()?, self.input.u8()?);
+                let (text, pattern) = (self.expr(depth)?.into(), self.expr(depth)?.into());
+                let escape = (escape != 0).then_some(escape.into());
+                let like = Like::new(flags & 1 != 0, text, pattern, escape, flags & 2 != 0);
+                if flags & 4 != 0 { Expr::SimilarTo(like) } else { Expr::Like(like) }
+            }
+            FUNCTION => {
+                FUNCTIONS.scalars.get(self.name()?).ok_or_else(malformed)?.call(self.list(depth)?)
+            }
+            DECIMAL => match (self.input.u8()?, self.input.u8()?) {
+                (precision @ 1..=38, scale) if scale <= precision => {
+                    self.literal(&DataType::Decimal128(precision, scale as i8))?
+                }
+                _ => return Err(malformed()),
+            },
+            OTHER_LITERAL => {
+                let data_type = self.name()?.parse().map_err(|_| malformed())?;
+                self.literal(&data_type)?
+            }
+            FAR_COLUMN => {
+                let at = self.input.varint()?;
+                self.column(at as usize)?
+            }
+            tag @ COLUMN.. => self.column((tag - COLUMN).into())?,
+            tag @ BUILTIN.. => nth(scalar::builtins(), tag - BUILTIN)?.call(self.list(depth)?),
+            tag @ OPERATOR.. => {
+                binary_expr(self.expr(depth)?, *nth(&OPERATORS, tag - OPERATOR)?, self.expr(depth)?)
+            }
+            tag @ LITERAL.. => self.literal(nth(&TYPES, tag - LITERAL)?)?,
+            _ => return Err(malformed()),
+        })
+    }
+
+    fn column(&self, at: usize) -> Result<Expr> {
+        Ok(ident(&self.table.spec.columns.get(at).ok_or_else(malformed)?.name))
+    }
+
+    fn literal(&mut self, data_type: &DataType) -> Result<Expr> {
+        let value = ScalarValue::try_from_array(&self.input.column(data_type, 1)?, 0);
+        Ok(lit(value.map_err(|_| malformed())?))
+    }
+}
+
+fn nth<T>(list: &[T], at: u8) -> Result<&T> {
+    list.get(usize::from(at)).ok_or_else(malformed)
+}
