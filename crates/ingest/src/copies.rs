@@ -54,14 +54,21 @@ pub struct Fetch {
 impl Fetch {
     /// A reply ends with the copy that takes it past this size.
     pub const PAGE_BYTES: usize = 4 << 20;
-    /// Long enough for the largest batch on a slow link.
-    const TIMEOUT: Duration = Duration::from_secs(60);
+    /// A lost call should cost little, and the largest batch on a slow link must get through. So
+    /// the first timeout is short, and each one that passes makes the next longer.
+    pub const TIMEOUTS: [Duration; 3] =
+        [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(60)];
 
     /// Gives up early on a holder that has fallen silent.
-    pub async fn ask(&self, net: &Net, holder: NodeId) -> Result<Vec<Option<Bytes>>> {
+    pub async fn ask(
+        &self,
+        net: &Net,
+        holder: NodeId,
+        timeout: Duration,
+    ) -> Result<Vec<Option<Bytes>>> {
         tokio::select! {
             biased;
-            reply = net.call(holder, self, Self::TIMEOUT) => match reply? {
+            reply = net.call(holder, self, timeout) => match reply? {
                 page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
                 page => Ok(page),
             },

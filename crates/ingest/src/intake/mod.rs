@@ -153,8 +153,10 @@ impl Intake {
         })?;
         let shard = Shard { table: table.id, partition };
         let fetch = Fetch { shard, wanted: vec![(&entry).into()] };
-        for holder in copies::holders(net, &ledger.layout(), shard) {
-            let reply = fetch.ask(net, holder).await;
+        let holders = copies::holders(net, &ledger.layout(), shard);
+        let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
+        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
+            let reply = fetch.ask(net, holder, timeout).await;
             let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
             let table = table.clone();
             let decode = move || copies::decode(&table.spec, &copy, entry.digest);

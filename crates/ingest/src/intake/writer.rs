@@ -8,17 +8,18 @@ use std::{collections::BTreeSet, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Attempt, Result, WriterId};
-use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 /// Garbage is in no hurry, and every worker has to hear of each new floor.
-const FENCE_EVERY: Duration = Duration::from_secs(10);
+const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
+/// Committed attempts can leave garbage too: a copy that arrives after its batch has been fetched.
+const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
 
 pub struct Writer {
     ledger: Ledger,
     /// Opening a writer fences the one before, so only one task may be doing it.
     id: tokio::sync::Mutex<Option<WriterId>>,
     serials: Mutex<Serials>,
-    abandoned: Notify,
 }
 
 #[derive(Default)]
@@ -37,7 +38,7 @@ pub struct OpenAttempt<'a> {
 
 impl Writer {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, id: None.into(), serials: Mutex::default(), abandoned: Notify::new() }
+        Self { ledger, id: None.into(), serials: Mutex::default() }
     }
 
     pub async fn begin(&self) -> Result<OpenAttempt<'_>> {
@@ -57,14 +58,18 @@ impl Writer {
     pub async fn keep_fencing(&self) {
         // Opening a writer is what fences the attempts of this gateway's last life.
         while self.id().await.is_err() {
-            tokio::time::sleep(FENCE_EVERY).await;
+            sleep(FENCE_ABANDONED_EVERY).await;
         }
-        let mut floor = 0;
+        let (mut floor, mut raised) = (0, Instant::now());
         loop {
-            self.abandoned.notified().await;
-            while self.serials.lock().highest_abandoned >= Some(floor) {
-                tokio::time::sleep(FENCE_EVERY).await;
-                floor = self.raise_floor().await.unwrap_or(floor);
+            sleep(FENCE_ABANDONED_EVERY).await;
+            let is_due = {
+                let serials = self.serials.lock();
+                serials.highest_abandoned >= Some(floor)
+                    || (serials.next > floor && raised.elapsed() >= FENCE_ALL_EVERY)
+            };
+            if is_due && let Ok(higher) = self.raise_floor().await {
+                (floor, raised) = (higher, Instant::now());
             }
         }
     }
@@ -99,7 +104,6 @@ impl Drop for OpenAttempt<'_> {
         serials.open.remove(&self.name.serial);
         if !self.is_committed {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
-            self.writer.abandoned.notify_one();
         }
     }
 }

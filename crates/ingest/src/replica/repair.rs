@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tallyfold_model::{NodeId, Result, Shard, Snapshot, Table};
+use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
 use tallyfold_store::Wanted;
 use tokio::time::sleep;
 
@@ -45,58 +45,70 @@ impl Replica {
     }
 
     async fn repair(self: Arc<Self>, shard: Shard) {
-        let mut pause = GRACE;
+        let (mut pause, mut slowness) = (GRACE, 0);
         while let Some(table) = self.needs_repair(shard) {
             let through = self.store.cursor(shard);
             sleep(pause).await;
-            let is_done = self.sweep(&table, shard, through).await;
-            pause = if is_done { GRACE } else { LONGEST_PAUSE.min(pause * 2) };
+            let timeout = Fetch::TIMEOUTS[slowness.min(Fetch::TIMEOUTS.len() - 1)];
+            let outcome = Sweep { replica: &self, table, shard, timeout }.run(through).await;
+            pause = if outcome.is_ok() { GRACE } else { LONGEST_PAUSE.min(pause * 2) };
+            slowness = match outcome {
+                Err(error) if error.code == Code::Timeout => slowness + 1,
+                _ => 0,
+            };
         }
         self.repairing.lock().remove(&shard);
     }
+}
 
-    /// Tries once for each lacking batch through a snapshot, and says whether it got them all.
-    async fn sweep(&self, table: &Arc<Table>, shard: Shard, through: Snapshot) -> bool {
-        let (mut after, mut got_all) = (None, true);
+/// One try for each batch that a shard lacks.
+struct Sweep<'a> {
+    replica: &'a Replica,
+    table: Arc<Table>,
+    shard: Shard,
+    timeout: Duration,
+}
+
+impl Sweep<'_> {
+    async fn run(&self, through: Snapshot) -> Result<()> {
+        let Replica { net, store, view, arriving, .. } = self.replica;
+        let (mut after, mut outcome) = (None, Ok(()));
         loop {
-            let mut wanted = self.store.lacking(shard, after, PAGE_BATCHES);
+            let mut wanted = store.lacking(self.shard, after, PAGE_BATCHES);
             wanted.retain(|batch| batch.snapshot <= through);
-            let Some(&last) = wanted.last() else { return got_all };
+            let Some(&last) = wanted.last() else { return outcome };
             after = Some(last);
-            wanted.retain(|batch| !self.arriving.lock().contains(&batch.attempt));
+            wanted.retain(|batch| !arriving.lock().contains(&batch.attempt));
 
-            let layout = self.view.borrow().layout.clone();
-            let mut is_worth_going_on = false;
-            for holder in copies::holders(&self.net, &layout, shard) {
-                if holder != self.net.me() {
-                    let fetched = self.fetch_from(holder, table, shard, &mut wanted).await;
-                    is_worth_going_on |= fetched.is_ok();
+            let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
+            holders.retain(|&holder| holder != net.me());
+            let mut failures = Vec::new();
+            for &holder in &holders {
+                failures.extend(self.fetch_from(holder, &mut wanted).await.err());
+            }
+            if !wanted.is_empty() {
+                let have_all_failed = failures.len() == holders.len();
+                let timeout = failures.into_iter().find(|error| error.code == Code::Timeout);
+                outcome = Err(timeout.unwrap_or_else(|| Error::unavailable("no holder has it")));
+                if have_all_failed {
+                    return outcome;
                 }
             }
-            if !is_worth_going_on {
-                return false;
-            }
-            got_all &= wanted.is_empty();
         }
     }
 
     /// Leaves in `wanted` what this holder did not supply.
-    async fn fetch_from(
-        &self,
-        holder: NodeId,
-        table: &Arc<Table>,
-        shard: Shard,
-        wanted: &mut Vec<Wanted>,
-    ) -> Result<()> {
+    async fn fetch_from(&self, holder: NodeId, wanted: &mut Vec<Wanted>) -> Result<()> {
+        let Self { replica, shard, timeout, .. } = *self;
         let mut asked = 0;
         while asked < wanted.len() {
-            let _page = self.repair_pages.acquire().await;
+            let _page = replica.repair_pages.acquire().await;
             let fetch = Fetch { shard, wanted: wanted[asked..].to_vec() };
-            let reply = fetch.ask(&self.net, holder).await?;
-            let (page, table) = (fetch.wanted.into_iter().zip(reply), table.clone());
+            let reply = fetch.ask(&replica.net, holder, timeout).await?;
+            let (page, table) = (fetch.wanted.into_iter().zip(reply), self.table.clone());
             let answered = page.len();
-            let (good, missing) = self.host.compute(move || sort_out(&table, page)).await;
-            let put = |(it, copy): (Wanted, _)| self.put(shard, it.attempt, it.digest, copy);
+            let (good, missing) = replica.host.compute(move || sort_out(&table, page)).await;
+            let put = |(it, copy): (Wanted, _)| replica.put(shard, it.attempt, it.digest, copy);
             join_all(good.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
             wanted.splice(asked..asked + answered, missing.iter().copied());
             asked += missing.len();
