@@ -115,6 +115,11 @@ impl TimeSpan {
         self.first.max(other.first) <= self.last.min(other.last)
     }
 
+    /// The times that lie in both. If there are none, `first` is after `last`.
+    pub fn intersection(self, other: Self) -> Self {
+        Self { first: self.first.max(other.first), last: self.last.min(other.last) }
+    }
+
     /// The smallest span that holds both.
     pub fn hull(self, other: Self) -> Self {
         Self { first: self.first.min(other.first), last: self.last.max(other.last) }

@@ -1,0 +1,68 @@
+//! Plain rows under a `LIMIT`, as a mergeable state: the first so many, in some order.
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch},
+    datatypes::SchemaRef,
+};
+use tallyfold_model::Result;
+
+use super::batch_of;
+use crate::error::OrModelError;
+
+/// An `ORDER BY … LIMIT`. With no order, any rows will do.
+#[derive(Clone)]
+pub struct RowLimit {
+    pub schema: SchemaRef,
+    pub order: Vec<(usize, SortOptions)>,
+    pub limit: usize,
+}
+
+/// The best rows so far, and some candidates that have not been sorted out yet.
+pub struct FirstRows {
+    wanted: RowLimit,
+    batches: Vec<RecordBatch>,
+    rows: usize,
+}
+
+impl FirstRows {
+    pub fn new(wanted: &RowLimit) -> Self {
+        Self { wanted: wanted.clone(), batches: Vec::new(), rows: 0 }
+    }
+
+    /// Whether no further row could be better than those it has.
+    pub fn is_full(&self) -> bool {
+        self.wanted.order.is_empty() && self.rows >= self.wanted.limit
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.batches.iter().map(RecordBatch::get_array_memory_size).sum()
+    }
+
+    pub fn add(&mut self, columns: Vec<ArrayRef>, rows: usize) -> Result<()> {
+        self.batches.push(batch_of(&self.wanted.schema, columns, rows)?);
+        self.rows += rows;
+        if self.rows > self.wanted.limit.saturating_mul(2) {
+            let best = self.best()?;
+            self.rows = best.num_rows();
+            self.batches = vec![best];
+        }
+        Ok(())
+    }
+
+    /// At most `limit` rows. The other columns break ties, so every tree picks the same ones.
+    pub fn best(&self) -> Result<RecordBatch> {
+        let RowLimit { schema, order, limit } = &self.wanted;
+        let all = concat_batches(schema, &self.batches).or_model()?;
+        if order.is_empty() {
+            return Ok(all.slice(0, all.num_rows().min(*limit)));
+        }
+        let ties = (0..all.num_columns()).map(|column| (column, SortOptions::default()));
+        let by = order.iter().copied().chain(ties).map(|(column, options)| SortColumn {
+            values: all.column(column).clone(),
+            options: Some(options),
+        });
+        let best = lexsort_to_indices(&by.collect::<Vec<_>>(), Some(*limit)).or_model()?;
+        take_record_batch(&all, &best).or_model()
+    }
+}

@@ -1,0 +1,26 @@
+//! Folding rows into states. Plain functions of their input: no disk, no network, no clock.
+
+mod cells;
+mod first_rows;
+mod grouping;
+mod keys;
+mod selection;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, RecordBatchOptions},
+    datatypes::SchemaRef,
+};
+use tallyfold_model::Result;
+
+pub use cells::{CellTypes, Cells};
+pub use first_rows::{FirstRows, RowLimit};
+pub use grouping::Grouping;
+pub use selection::{Selected, Selection};
+
+use crate::error::OrModelError;
+
+/// A batch that keeps its length even if it has no columns.
+pub fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).or_model()
+}

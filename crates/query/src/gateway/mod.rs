@@ -1,0 +1,161 @@
+//! A gateway's side of a question: from SQL text to an answer that names its snapshot.
+
+mod question;
+mod run;
+mod session;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_host::Host;
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
+use tallyfold_net::Net;
+use tallyfold_sql::{Planner, Query, Statement, error_of};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
+use self::{run::Run, session::Session};
+use crate::{QueryConfig, hedge::Hedger, tree::Tree};
+
+/// Answers clients' questions. Cheap to clone.
+#[derive(Clone)]
+pub struct Gateway {
+    ledger: Ledger,
+    tree: Tree,
+    planner: Arc<Planner>,
+    running: Arc<Semaphore>,
+}
+
+impl Gateway {
+    /// A gateway on a node that has a copy of the ledger.
+    pub fn new(
+        host: Host,
+        net: Net,
+        ledger: Ledger,
+        planner: Arc<Planner>,
+        config: QueryConfig,
+    ) -> Self {
+        let running = Arc::new(Semaphore::new(config.most_running));
+        Self { ledger, tree: Tree { host, hedger: Hedger::new(net), config }, planner, running }
+    }
+
+    /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        let full = |_| Error::new(Code::Overloaded, "this gateway is running too many queries");
+        let running = self.running.clone().try_acquire_owned().map_err(full)?;
+        let deadline = Instant::now() + question.timeout.min(LONGEST_TIMEOUT);
+        let session: Session =
+            question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
+
+        // Read only now, after the question has arrived: the answer must hold all that was
+        // acknowledged before then, and see every table that was made before then.
+        let no_ledger =
+            |_| Error::unavailable("this gateway cannot reach a majority of the ledger");
+        timeout_at(deadline, self.ledger.newest()).await.map_err(no_ledger)??;
+        let catalog = self.ledger.catalog();
+        let newest = self.ledger.applied().max(catalog.version);
+        if newest < session.snapshot {
+            return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
+        }
+
+        let (planner, sql, tables) = (self.planner.clone(), question.sql.clone(), catalog.clone());
+        let now_micros = self.tree.host.wall_clock_micros();
+        let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
+        let mut answer = match statement.await? {
+            Statement::Query(query) => {
+                self.answer(&query, &question, catalog, newest, session, deadline).await?
+            }
+            change => {
+                let snapshot = timeout_at(deadline, self.change_catalog(change)).await;
+                Answer {
+                    columns: Vec::new(),
+                    rows: stream::empty().boxed(),
+                    snapshot: snapshot.map_err(|_| too_late(&question))??,
+                    missing: Vec::new(),
+                    session: session.to_string(),
+                    stats: Stats::default(),
+                }
+            }
+        };
+        // The question keeps its place, and its deadline, until the last row has been taken.
+        let late = too_late(&question);
+        let rows = stream::try_unfold((answer.rows, running, late), move |mut state| async move {
+            let next = timeout_at(deadline, state.0.try_next()).await;
+            Ok(next.map_err(|_| state.2.clone())??.map(|batch| (batch, state)))
+        });
+        answer.rows = rows.boxed();
+        Ok(answer)
+    }
+
+    async fn answer(
+        &self,
+        query: &Query,
+        question: &Question,
+        catalog: Arc<Catalog>,
+        newest: Snapshot,
+        session: Session,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let snapshot = question.as_of.unwrap_or(newest);
+        if newest < snapshot {
+            let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        let mut run = Run {
+            gateway: self,
+            catalog,
+            snapshot,
+            on_unreachable: question.on_unreachable,
+            stats: Stats::default(),
+            left_out: BTreeSet::new(),
+            counted: BTreeSet::new(),
+            tables: BTreeSet::new(),
+            waiting_for: None,
+        };
+        let rows = timeout_at(deadline, run.query(query)).await;
+        let rows =
+            rows.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
+        // A look back is held to nothing that the session has seen, and adds nothing to it.
+        let (missing, session) = if question.as_of.is_some() || run.tables.is_empty() {
+            (run.missing(&Session::default())?, session)
+        } else {
+            (run.missing(&session)?, session.after(snapshot, run.left_out.iter().copied()))
+        };
+        Ok(Answer {
+            columns: query.columns.clone(),
+            rows: rows.map_err(error_of).boxed(),
+            snapshot,
+            missing,
+            session: session.to_string(),
+            stats: run.stats,
+        })
+    }
+
+    async fn change_catalog(&self, change: Statement) -> Result<Snapshot> {
+        let ledger = &self.ledger;
+        match change {
+            Statement::CreateTable { spec, if_not_exists } => {
+                ledger.create_table(spec, if_not_exists).await
+            }
+            Statement::DropTable { name, if_exists } => ledger.drop_table(&name, if_exists).await,
+            Statement::CreateView { name, table, select, if_not_exists } => {
+                ledger.create_view(name, table, select, if_not_exists).await
+            }
+            Statement::DropView { name, if_exists } => ledger.drop_view(&name, if_exists).await,
+            Statement::Query(_) | Statement::Explain { .. } => {
+                Err(Error::new(Code::Unsupported, "EXPLAIN is not supported"))
+            }
+        }
+    }
+}
+
+/// Longer than anyone waits, and short enough to add to the clock.
+const LONGEST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+
+fn too_late(question: &Question) -> Error {
+    Error::new(Code::Timeout, format!("no answer within {} ms", question.timeout.as_millis()))
+}

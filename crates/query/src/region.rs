@@ -1,0 +1,107 @@
+//! What a filter says about the two things that the ledger knows of every batch: its times and
+//! its `cluster_by` values. Partitions and batches that lie outside are never asked or read.
+
+use std::collections::BTreeSet;
+
+use datafusion::{
+    logical_expr::{BinaryExpr, Expr, Operator},
+    scalar::ScalarValue,
+};
+use tallyfold_model::{ClusterKey, Column, Extent, KeySet, TableSpec, TimeSpan};
+
+use crate::grain::Grain;
+
+/// An outline of the rows that may pass a filter.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Region {
+    /// `None` if any time may pass, NULL included.
+    pub times: Option<TimeSpan>,
+    pub keys: KeySet,
+}
+
+impl Region {
+    pub fn of(conjuncts: &[Expr], table: &TableSpec) -> Self {
+        let times = table.time_column.and_then(|at| window(conjuncts, &table.columns[at].name).0);
+        let keys = table.cluster_by.and_then(|at| {
+            let allowed =
+                conjuncts.iter().filter_map(|test| keys_passing(test, &table.columns[at]));
+            allowed.reduce(|some, others| &some & &others)
+        });
+        Self { times, keys: keys.map_or(KeySet::Any, KeySet::Only) }
+    }
+
+    /// Whether any row within `extent` may pass.
+    pub fn meets(&self, extent: &Extent) -> bool {
+        let in_time = |times: TimeSpan| extent.times.is_some_and(|theirs| theirs.overlaps(times));
+        self.times.is_none_or(in_time) && self.keys.overlaps(&extent.keys)
+    }
+}
+
+/// Splits a filter into a span of one time column and the other conjuncts. A row passes the
+/// filter exactly if it is in the span, where there is one, and passes the others.
+pub fn window(conjuncts: &[Expr], column: &str) -> (Option<TimeSpan>, Vec<Expr>) {
+    let (mut window, mut others) = (None, Vec::new());
+    for test in conjuncts {
+        match times_passing(test, column) {
+            Some(times) => window = Some(times.intersection(window.unwrap_or(TimeSpan::ALL))),
+            None => others.push(test.clone()),
+        }
+    }
+    (window, others)
+}
+
+/// The times that pass `time <op> literal`, where the time may be rounded down to a bucket.
+fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
+    let (time, op, literal) = comparison(test)?;
+    let grain = Grain::rounding(time, column)?;
+    let at = match literal {
+        ScalarValue::TimestampMicrosecond(Some(micros), _) => *micros,
+        ScalarValue::Date32(Some(days)) => {
+            i64::from(*days).checked_mul(TimeSpan::MICROS_PER_DAY)?
+        }
+        _ => return None,
+    };
+    // The first times whose bucket starts at or after the literal, and after it.
+    let (from, beyond) = (grain.round_up(at)?, grain.round_up(at.checked_add(1)?)?);
+    let (first, last) = match op {
+        Operator::GtEq => (from, i64::MAX),
+        Operator::Gt => (beyond, i64::MAX),
+        Operator::Lt => (i64::MIN, from.checked_sub(1)?),
+        Operator::LtEq => (i64::MIN, beyond - 1),
+        Operator::Eq => (from, beyond - 1),
+        _ => return None,
+    };
+    Some(TimeSpan { first, last })
+}
+
+/// The values of `column` that pass a test, if it names exactly those and looks at nothing else.
+pub fn keys_passing(test: &Expr, column: &Column) -> Option<BTreeSet<ClusterKey>> {
+    let is_column = |expr: &Expr| expr.try_as_col().is_some_and(|c| c.name == column.name);
+    let key = |literal: &ScalarValue| {
+        let usable = !literal.is_null() && literal.data_type() == column.column_type.arrow();
+        ClusterKey::at(&literal.to_array().ok().filter(|_| usable)?, 0)
+    };
+    match test {
+        Expr::IsNull(value) if is_column(value) => Some([ClusterKey::Null].into()),
+        Expr::InList(list) if is_column(&list.expr) && !list.negated => {
+            list.list.iter().map(|item| key(item.as_literal()?)).collect()
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some(&keys_passing(left, column)? | &keys_passing(right, column)?)
+        }
+        _ => match comparison(test)? {
+            (value, Operator::Eq, literal) if is_column(value) => Some([key(literal)?].into()),
+            _ => None,
+        },
+    }
+}
+
+/// A comparison with a literal, turned so that the literal comes last.
+fn comparison(test: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
+    match (left.as_literal(), right.as_literal()) {
+        (None, Some(literal)) => Some((left, *op, literal)),
+        (Some(literal), None) => Some((right, op.swap()?, literal)),
+        _ => None,
+    }
+}

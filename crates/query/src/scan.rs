@@ -1,0 +1,78 @@
+//! Runs a scan in short steps, so that it can be cancelled and others get their turn at a core.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU16, Ordering},
+};
+
+use arrow::array::RecordBatch;
+use tallyfold_host::Host;
+use tallyfold_model::Result;
+
+/// A few milliseconds of work.
+const ROWS_PER_STEP: usize = 200_000;
+
+/// Whether a fold wants more rows.
+pub enum Appetite {
+    More,
+    Enough,
+}
+
+/// Feeds rows to folds, and counts the steps for those who wonder if this node is stuck.
+#[derive(Clone)]
+pub struct Scanner {
+    host: Host,
+    steps: Arc<AtomicU16>,
+}
+
+impl Scanner {
+    pub fn new(host: Host) -> Self {
+        Self { host, steps: Arc::default() }
+    }
+
+    pub fn progress(&self) -> u16 {
+        self.steps.load(Ordering::Relaxed)
+    }
+
+    pub async fn fold<State, Rows, Add>(
+        &self,
+        mut state: State,
+        mut rows: Rows,
+        mut add: Add,
+    ) -> Result<State>
+    where
+        State: Send + 'static,
+        Rows: Iterator<Item = Result<RecordBatch>> + Send + 'static,
+        Add: FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
+    {
+        loop {
+            let step = self.host.compute(move || {
+                let appetite = step(&mut state, &mut rows, &mut add);
+                (state, rows, add, appetite)
+            });
+            let appetite;
+            (state, rows, add, appetite) = step.await;
+            self.steps.fetch_add(1, Ordering::Relaxed);
+            if let Appetite::Enough = appetite? {
+                return Ok(state);
+            }
+        }
+    }
+}
+
+fn step<State>(
+    state: &mut State,
+    rows: impl Iterator<Item = Result<RecordBatch>>,
+    mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite>,
+) -> Result<Appetite> {
+    let mut seen = 0;
+    for batch in rows {
+        let batch = batch?;
+        seen += batch.num_rows();
+        match add(state, batch)? {
+            Appetite::More if seen < ROWS_PER_STEP => {}
+            appetite => return Ok(appetite),
+        }
+    }
+    Ok(Appetite::Enough)
+}
