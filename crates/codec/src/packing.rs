@@ -2,6 +2,9 @@
 //!
 //! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
 
+/// Eight values of any width, and room to load a whole word at the last of them.
+const WINDOW_BYTES: usize = 72;
+
 /// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
 /// it starts, so one load gets it; wider ones take whole words for the same reason.
 pub fn width(range: u64) -> u8 {
@@ -34,17 +37,18 @@ pub fn unpack(packed: &[u8], count: usize, base: i64, width: u8) -> Vec<i64> {
     if width == 0 {
         return vec![base; count];
     }
-    let mask = u64::MAX >> (64 - width);
-    let value_at = |index: usize| {
-        let bit = index * usize::from(width);
-        let rest = &packed[bit / 8..];
-        let word = rest.first_chunk().map_or_else(|| last_word(rest), |w| u64::from_le_bytes(*w));
-        base.wrapping_add((word >> (bit % 8) & mask) as i64)
-    };
-    (0..count).map(value_at).collect()
-}
-
-#[cold]
-fn last_word(bytes: &[u8]) -> u64 {
-    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    // Eight values take `width` whole bytes, so every eight lie alike. Within a window of fixed size
+    // the compiler then needs no bounds checks.
+    let (mask, width) = (u64::MAX >> (64 - width), usize::from(width));
+    let lanes: [_; 8] = std::array::from_fn(|lane| (lane * width / 8 % 64, lane * width % 8));
+    let padded = [packed, &[0; WINDOW_BYTES]].concat();
+    let mut values = Vec::with_capacity(count.next_multiple_of(8));
+    for window in padded.array_windows::<WINDOW_BYTES>().step_by(width).take(count.div_ceil(8)) {
+        values.extend(lanes.map(|(byte, bit)| {
+            let word = u64::from_le_bytes(std::array::from_fn(|at| window[byte + at]));
+            base.wrapping_add((word >> bit & mask) as i64)
+        }));
+    }
+    values.truncate(count);
+    values
 }

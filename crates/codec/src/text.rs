@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::HashMap};
 
 use arrow::{
-    array::{Array, StringArray},
+    array::StringArray,
     buffer::{Buffer, OffsetBuffer},
 };
 use tallyfold_model::Result;
@@ -81,8 +81,7 @@ impl<'a> Reader<'a> {
             }
         };
         let offsets = OffsetBuffer::new(offsets.into());
-        let column = StringArray::try_new(offsets, Buffer::from_vec(bytes), None);
-        column.map_err(corrupt).inspect(|column| debug_assert_eq!(column.len(), count))
+        StringArray::try_new(offsets, Buffer::from_vec(bytes), None).map_err(corrupt)
     }
 
     fn words(&mut self, count: usize) -> Result<(Vec<i32>, Cow<'a, [u8]>)> {
@@ -109,29 +108,33 @@ impl<'a> Reader<'a> {
     fn spell_out(
         &self,
         starts: &[i32],
-        words: &[u8],
+        bytes: &[u8],
         codes: &[i64],
     ) -> Result<(Vec<i32>, Vec<u8>)> {
-        let word = |code: &i64| {
-            let bounds = starts.get(*code as usize..)?.first_chunk::<2>()?;
-            Some(bounds[0] as usize..bounds[1] as usize)
-        };
+        let words =
+            starts.array_windows().map(|&[start, end]| &bytes[start as usize..end as usize]);
+        let words: Vec<_> = words.collect();
         // A code with no word counts as endless, which no limit allows.
-        let offsets =
-            self.offsets(codes.iter().map(|c| word(c).map_or(usize::MAX, |w| w.len())))?;
+        let length = |code: &i64| words.get(*code as usize).map_or(usize::MAX, |word| word.len());
+        let offsets = self.offsets(codes.iter().map(length))?;
         let total = offsets[codes.len()] as usize;
-        let words = [words, &[0; SHORT_WORD_BYTES]].concat();
-        let mut bytes = vec![0; total + SHORT_WORD_BYTES];
-        for (word, &at) in codes.iter().filter_map(word).zip(&offsets) {
-            let (from, to) = (&words[word.start..], &mut bytes[at as usize..]);
-            if word.len() <= SHORT_WORD_BYTES {
-                to[..SHORT_WORD_BYTES].copy_from_slice(&from[..SHORT_WORD_BYTES]);
-            } else {
-                to[..word.len()].copy_from_slice(&from[..word.len()]);
+        let text = if let [word] = words[..] {
+            word.repeat(codes.len())
+        } else if words.iter().all(|word| word.len() <= SHORT_WORD_BYTES) {
+            let pad = |word: &&[u8]| std::array::from_fn(|at| *word.get(at).unwrap_or(&0));
+            let padded: Vec<[u8; SHORT_WORD_BYTES]> = words.iter().map(pad).collect();
+            let mut text = vec![0; total + SHORT_WORD_BYTES];
+            for (&code, &at) in codes.iter().zip(&offsets) {
+                text[at as usize..][..SHORT_WORD_BYTES].copy_from_slice(&padded[code as usize]);
             }
-        }
-        bytes.truncate(total);
-        Ok((offsets, bytes))
+            text.truncate(total);
+            text
+        } else {
+            let mut text = Vec::with_capacity(total);
+            codes.iter().for_each(|&code| text.extend_from_slice(words[code as usize]));
+            text
+        };
+        Ok((offsets, text))
     }
 
     pub(crate) fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {

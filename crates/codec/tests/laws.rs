@@ -54,6 +54,7 @@ fn rows_from(ints: &[i64], null_each: usize) -> RecordBatch {
         column!(TimestampMicrosecondArray, |v| v),
         column!(StringArray, |v| format!("meter {v}")),
         text.clone(),
+        column!(StringArray, |v| "é".repeat(v as usize % 4)),
         column!(UInt8Array, |v| v as u8),
         column!(Int16Array, |v| v as i16),
         column!(UInt64Array, |v| v as u64),

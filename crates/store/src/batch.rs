@@ -42,7 +42,7 @@ impl Wanted {
 }
 
 /// An [`Entry`], in which what many batches have in common is shared.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub id: Wanted,
     pub producer: Arc<str>,
@@ -71,7 +71,7 @@ impl Batch {
 }
 
 /// Every batch of a span, in order.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Listing {
     pub span: Span,
     pub batches: Vec<Batch>,
@@ -148,4 +148,45 @@ fn read_shared<T: DeserializeOwned + Clone>(input: &mut Reader, count: usize) ->
     let distinct: Vec<T> = postcard::from_bytes(input.bytes()?).map_err(|_| malformed())?;
     let codes = input.ints(count)?.into_iter();
     codes.map(|code| distinct.get(code as usize).cloned().ok_or_else(malformed)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::{BatchId, ClusterKey};
+
+    use super::*;
+
+    fn entry(serial: u64) -> Entry {
+        let keys = KeySet::Only([ClusterKey::Text("north".into()), ClusterKey::Null].into());
+        let timed = Extent { times: Some(TimeSpan::ALL), keys };
+        Entry {
+            batch: BatchId { producer: format!("c{}", serial % 3), seq: serial },
+            snapshot: Snapshot(serial),
+            attempt: Attempt { writer: WriterId(u64::MAX), serial },
+            digest: Digest([serial as u8; 16]),
+            rows: u32::MAX,
+            extent: if serial < 4 { timed } else { Extent { times: None, keys: KeySet::Any } },
+        }
+    }
+
+    #[test]
+    fn a_listing_comes_back_and_no_change_to_a_byte_makes_it_panic() {
+        let batches = Batch::from_entries(Vec::from_iter((1..9).map(entry)).iter());
+        let (listing, mut out) =
+            (Listing { span: Span::through(Snapshot(9)), batches }, Writer::new());
+        listing.write(&mut out);
+        let sound = out.into_bytes();
+        assert_eq!(Listing::read(&mut Reader::new(&sound)), Ok(listing));
+        for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)))
+        {
+            let mut bytes = sound.clone();
+            bytes[at] = byte;
+            let _ = Listing::read(&mut Reader::new(&bytes));
+        }
+    }
+
+    #[test]
+    fn a_batch_takes_under_a_hundred_bytes_of_memory() {
+        assert!(size_of::<Batch>() < 100);
+    }
 }
