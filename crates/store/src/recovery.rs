@@ -56,6 +56,10 @@ impl Folder {
         for path in logs {
             self.log.lock().recover(host, path, &mut salvage)?;
         }
+        // What this life says that it holds must outlast a power loss, as far as the disk allows.
+        if let Err(error) = host.sync_folder(&self.path) {
+            tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
+        }
         let mut holdings = self.holdings.lock();
         salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
         // Each life begins a file, and they must not pile up.

@@ -41,6 +41,7 @@ struct State {
     capacity_bytes: Option<u64>,
     syncs_fail: bool,
     steps_left: Option<u64>,
+    steps_before_error: Option<u64>,
 }
 
 impl MemoryMachine {
@@ -55,6 +56,7 @@ impl MemoryMachine {
             capacity_bytes: None,
             syncs_fail: false,
             steps_left: None,
+            steps_before_error: None,
         };
         Self { state: Arc::new(Mutex::new(state)), life: 0 }
     }
@@ -92,6 +94,11 @@ impl MemoryMachine {
     /// whatever it does. Follow it with [`Self::power_loss`] or [`Self::restart`].
     pub fn halt_after(&self, steps: u64) {
         self.state.lock().steps_left = Some(steps);
+    }
+
+    /// Lets so many more changes and syncs reach the disk, and makes just the next one fail.
+    pub fn fail_once_after(&self, steps: u64) {
+        self.state.lock().steps_before_error = Some(steps);
     }
 
     /// Whether this life has ended.
@@ -148,8 +155,10 @@ impl MemoryMachine {
             Some(steps) => *steps -= 1,
             None => {}
         }
+        let fails = state.steps_before_error == Some(0);
+        state.steps_before_error = state.steps_before_error.and_then(|steps| steps.checked_sub(1));
         drop(state);
-        self.alive()
+        self.alive().and_then(|state| if fails { Err(io_failure()) } else { Ok(state) })
     }
 
     fn handle(&self, inode: Inode) -> Arc<dyn File> {
@@ -200,12 +209,12 @@ impl Disk for MemoryMachine {
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
         let mut state = self.step()?;
-        if state.syncs_fail { Err(sync_failure()) } else { state.volume.sync_folder(folder) }
+        if state.syncs_fail { Err(io_failure()) } else { state.volume.sync_folder(folder) }
     }
 }
 
-fn sync_failure() -> Error {
-    Error::other("input/output error in fsync")
+fn io_failure() -> Error {
+    Error::other("input/output error")
 }
 
 struct MemoryFile {
@@ -242,11 +251,12 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> Result<()> {
-        let state = self.machine.step()?;
+        let works = self.machine.step().is_ok_and(|state| !state.syncs_fail);
+        let _state = self.machine.alive()?;
         let mut file = self.inode.lock();
-        if state.syncs_fail {
+        if !works {
             file.unsynced.retain(|change| matches!(change, Change::Resize(_)));
-            return Err(sync_failure());
+            return Err(io_failure());
         }
         file.sync();
         Ok(())

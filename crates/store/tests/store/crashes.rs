@@ -1,5 +1,7 @@
 //! Crashes, full disks and failed syncs may cost time, but never an acknowledged copy.
 
+use std::time::Duration;
+
 use crate::world::*;
 
 const NONE: [u64; 0] = [];
@@ -77,4 +79,69 @@ fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
         world.machine.set_capacity(None);
         world.check_recovers().await;
     });
+}
+
+#[test]
+fn what_a_new_life_says_that_it_holds_outlasts_a_power_loss() {
+    for steps in 0..12 {
+        for_seeds(12, async |mut world| {
+            world.machine.halt_after(steps);
+            world.save(4).await;
+            world.begin_life(world.machine.restart()).await;
+            world.feed();
+            let followed = world.store.followed(SHARD);
+            world.begin_life(world.machine.power_loss()).await;
+            world.feed();
+            assert_eq!(world.store.followed(SHARD), followed);
+        });
+    }
+}
+
+#[test]
+fn the_log_outlives_a_segment_whose_name_is_not_durable() {
+    for steps in 0..8 {
+        for_seeds(24, async |mut world| {
+            world.save(4).await;
+            world.machine.halt_after(steps);
+            rest().await;
+            world.machine.fail_syncs(true);
+            world.begin_life(world.machine.restart()).await;
+            world.machine.fail_syncs(false);
+            rest().await;
+            world.begin_life(world.machine.power_loss()).await;
+            assert_eq!(world.lost().await, NONE);
+        });
+    }
+}
+
+#[test]
+fn a_segment_that_failed_at_any_step_does_not_shadow_a_later_one() {
+    for steps in 0..6 {
+        for_seeds(1, async |mut world| {
+            world.save(4).await;
+            world.machine.fail_once_after(steps);
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            // The next try begins after the first batch, and so has another span.
+            world.spoil(&world.committed[0], ".log");
+            world.scrub().await;
+            world.save(1).await;
+            rest().await;
+            world.begin_life(world.machine.power_loss()).await;
+            assert!(world.lost().await.iter().all(|&serial| serial == 0));
+        });
+    }
+}
+
+#[test]
+fn an_error_at_any_one_step_loses_nothing() {
+    for steps in 0..40 {
+        for_seeds(4, async |mut world| {
+            world.machine.fail_once_after(steps);
+            busy_spell(&mut world).await;
+            world.machine.fail_once_after(u64::MAX);
+            world.begin_life(world.machine.power_loss()).await;
+            assert_eq!(world.lost().await, NONE);
+            world.check_recovers().await;
+        });
+    }
 }

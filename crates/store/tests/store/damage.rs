@@ -1,5 +1,6 @@
 //! A damaged disk gives no wrong row, keeps what is still good, and is mended from a peer.
 
+use futures::FutureExt;
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::{Code, Span};
 
@@ -63,16 +64,14 @@ fn a_cut_file_keeps_the_batches_before_the_cut() {
 #[test]
 fn a_scan_that_meets_damage_fails_and_sets_off_the_repair() {
     for_seeds(1, async |mut world| {
-        let sound = fill(&mut world).await;
-        let (path, victim) = (&world.files(".segment")[0], world.committed[2].clone());
-        let mut places = sound.files[path].windows(victim.bytes.len());
-        let at = places.position(|bytes| bytes == victim.bytes).unwrap();
-        world.machine.open(path).unwrap().write_at(at as u64, &[0xff]).unwrap();
+        fill(&mut world).await;
+        let victim = world.committed[2].clone();
+        world.spoil(&victim, ".segment");
 
         let reader = world.store.local_reader(SHARD).unwrap();
         let all = || scanned(&reader, everything(Span::through(reader.through())));
         assert_eq!(all().unwrap_err().code, Code::Corrupt);
-        world.store.damage_found().await;
+        assert!(world.store.damage_found().now_or_never().is_some());
         assert_eq!(world.store.lacking(SHARD, None, 9), [(&victim.entry).into()]);
         assert!(world.store.followed(SHARD) < victim.entry.snapshot);
         assert_eq!(all().unwrap_err().code, Code::Corrupt);

@@ -9,7 +9,7 @@ use arrow::{
 use bytes::Bytes;
 use futures::future::join_all;
 use tallyfold_codec::{Writer, digest};
-use tallyfold_host::{Host, Machine, MemoryMachine};
+use tallyfold_host::{Disk, Host, Machine, MemoryMachine};
 use tallyfold_model::*;
 use tallyfold_store::{Scan, ShardReader, Status, Store, StoreConfig, Wanted};
 
@@ -144,6 +144,18 @@ impl World {
 
     pub fn files(&self, suffix: &str) -> Vec<String> {
         self.machine.image().files.into_keys().filter(|path| path.ends_with(suffix)).collect()
+    }
+
+    /// Damages a copy wherever it lies in the files of one kind.
+    pub fn spoil(&self, copy: &Copy, suffix: &str) {
+        for path in self.files(suffix) {
+            let bytes = self.machine.read(&path).unwrap();
+            if let Some(at) = bytes.windows(copy.bytes.len()).position(|bytes| bytes == copy.bytes)
+            {
+                let file = self.machine.open(&path).unwrap();
+                file.write_at(at as u64, &[0xff]).and_then(|()| file.sync()).unwrap();
+            }
+        }
     }
 
     /// Sends so many new copies at once. They are pending whether or not this store took them.
