@@ -117,7 +117,7 @@ fn the_log_outlives_a_segment_whose_name_is_not_durable() {
 #[test]
 fn a_segment_that_failed_at_any_step_does_not_shadow_a_later_one() {
     for steps in 0..6 {
-        for_seeds(1, async |mut world| {
+        for_seeds(12, async |mut world| {
             world.save(4).await;
             world.machine.fail_once_after(steps);
             tokio::time::sleep(Duration::from_millis(1500)).await;
