@@ -56,7 +56,8 @@ make 140M. At 200 rows nearly half of a one-column scan passes before any value 
 denser segments rather than in faster decoders.
 
 A wrong guess: that copying each dictionary word with one 16-byte move was all that text needed. It ran at 56M rows/s on
-large batches, since each row looked up its word's bounds twice. A table of padded words made it 163M.
+large batches, since each row looked up its word's bounds twice. A table of padded words made it 128M, and
+unpacking the codes eight at a time 163M.
 
 ## How it is tested
 
