@@ -109,6 +109,11 @@ impl Follower {
         self.0.changed.notified()
     }
 
+    /// Returns only if this node can never take part, with the reason.
+    pub async fn refused(&self) -> Error {
+        self.0.cluster.refusal.wait().await.clone()
+    }
+
     /// Says that someone is waiting for a snapshot. If it does not come soon, the replica that is
     /// being polled is taken for dead.
     pub fn expect(&self, snapshot: Snapshot) {

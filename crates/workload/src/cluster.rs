@@ -1,9 +1,8 @@
 //! A cluster on this machine, started the way an operator would: by running `tallyfold cluster`.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -161,17 +160,24 @@ impl Drop for LocalCluster {
 }
 
 /// The start of a range of free ports, below those that the kernel hands to outgoing connections.
+///
+/// A port that is free now may be about to be used, or belong to a node that is down. So ranges are
+/// also claimed, in blocks, until this process ends: by holding the UDP port that begins each block.
 pub fn free_ports(nodes: usize) -> Result<u16> {
     const FIRST: usize = 10_000;
     const END: usize = 32_000;
+    const BLOCK: usize = 40;
     let count = nodes * PORTS_PER_NODE;
-    ensure!(count < END - FIRST, "{nodes} nodes need more ports than there are");
-    // Clusters that start at the same moment must not all try the same range.
-    let scatter = SystemTime::now().duration_since(UNIX_EPOCH)?.subsec_nanos() as usize;
-    let is_free = |port: usize| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok();
-    (0..100)
-        .map(|attempt| FIRST + (scatter + attempt * 7_919) % (END - FIRST - count))
-        .find(|&base| (base..base + count).all(is_free))
-        .map(|base| base as u16)
-        .with_context(|| format!("found no {count} free ports in a row"))
+    let at = |port: usize| (Ipv4Addr::LOCALHOST, port as u16);
+    let claim = |&base: &usize| {
+        let blocks = (base..base + count).step_by(BLOCK).map(|port| UdpSocket::bind(at(port)));
+        let Ok(claims) = blocks.collect::<Result<Vec<_>, _>>() else { return false };
+        let is_free = (base..base + count).all(|port| TcpListener::bind(at(port)).is_ok());
+        if is_free {
+            std::mem::forget(claims);
+        }
+        is_free
+    };
+    let base = (FIRST..END.saturating_sub(count)).step_by(BLOCK).rev().find(claim);
+    base.map(|base| base as u16).with_context(|| format!("found no {count} free ports in a row"))
 }

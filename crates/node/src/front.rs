@@ -1,0 +1,105 @@
+//! What a gateway offers to clients, whatever protocol they speak.
+
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tallyfold_host::Host;
+use tallyfold_ingest::{Intake, Steward};
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
+use tallyfold_query::Gateway;
+
+/// Batches that a listing reads from the ledger at once.
+const PAGE: usize = 2048;
+
+/// A gateway's services. They wait for as long as the ledger is out of reach, so callers set timeouts.
+#[derive(Clone)]
+pub struct Front {
+    /// Saves batches, and fetches them again.
+    pub intake: Intake,
+    /// Answers questions.
+    pub gateway: Gateway,
+    /// Reports the cluster's health.
+    pub steward: Steward,
+    pub(crate) ledger: Ledger,
+    pub(crate) host: Host,
+}
+
+/// One batch of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Listed {
+    /// Who sent it.
+    pub producer: String,
+    /// Its number among that producer's.
+    pub seq: u64,
+    /// How many rows it has.
+    pub rows: u32,
+    /// The first snapshot that holds it.
+    pub snapshot: Snapshot,
+    /// Where it lives.
+    pub partition: PartitionId,
+}
+
+impl Front {
+    /// The tables and views, with every change that was acknowledged before the call.
+    pub async fn catalog(&self) -> Result<Arc<Catalog>> {
+        self.ledger.newest().await?;
+        Ok(self.ledger.catalog())
+    }
+
+    /// A table's batches in `(after, snapshot]`, in pages, partition by partition; and that
+    /// snapshot, which by default is the newest. The list is whole only if no page is an error.
+    pub async fn list(
+        &self,
+        table: &str,
+        after: Snapshot,
+        snapshot: Option<Snapshot>,
+    ) -> Result<(Snapshot, impl Stream<Item = Result<Vec<Listed>>> + Send + use<>)> {
+        let table = self.catalog().await?.table(table)?.id;
+        let newest = self.ledger.applied();
+        let through = snapshot.unwrap_or(newest);
+        if newest < through {
+            let message = format!("snapshot: the newest is {newest}, not {through}");
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        let (front, shards) = (self.clone(), self.ledger.shards(table, newest)?);
+        let pages = stream::iter(shards).flat_map(move |status| {
+            let (front, shard) = (front.clone(), Shard { table, partition: status.partition });
+            let page = move |after| front.clone().page(shard, Span { after, through });
+            stream::try_unfold(after, page).into_stream()
+        });
+        Ok((through, pages))
+    }
+
+    /// The first batches of a span, if it has any, and the snapshot that they end with.
+    async fn page(self, shard: Shard, span: Span) -> Result<Option<(Vec<Listed>, Snapshot)>> {
+        if span.is_empty() {
+            return Ok(None);
+        }
+        let ledger = self.ledger.clone();
+        let entries = self.host.io(move || ledger.entries(shard, span, PAGE)).await?;
+        if !self.ledger.catalog().tables.contains_key(&shard.table) {
+            return Err(Error::new(Code::UnknownTable, "the table was dropped meanwhile"));
+        }
+        let end = entries.last().map(|entry| entry.snapshot);
+        let listed = entries.into_iter().map(|entry| Listed {
+            producer: entry.batch.producer,
+            seq: entry.batch.seq,
+            rows: entry.rows,
+            snapshot: entry.snapshot,
+            partition: shard.partition,
+        });
+        Ok(end.map(|end| (listed.collect(), end)))
+    }
+
+    /// Has a node hand over its partitions and leave, and says whether it is still a member.
+    pub async fn retire(&self, node: NodeId) -> Result<bool> {
+        self.ledger.newest().await?;
+        let retiring = self.ledger.layout().members.get(&node).map(|member| member.retiring);
+        if retiring == Some(false) {
+            self.ledger.retire(node).await?;
+        }
+        Ok(retiring.is_some())
+    }
+}

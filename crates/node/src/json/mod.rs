@@ -1,0 +1,89 @@
+//! An answer as JSON, written piece by piece.
+//!
+//! The rows come before the closing fields, and those are written only once the rows have ended
+//! well. An answer that breaks off is therefore never valid JSON.
+
+mod value;
+
+use arrow::array::RecordBatch;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result};
+use tallyfold_query::{Answer, Missing};
+use tallyfold_sql::{Accuracy, OutputColumn};
+use tallyfold_summary::Bound;
+use tokio::time::Instant;
+
+/// Few enough that writing one piece does not hold up other tasks.
+const ROWS_A_PIECE: usize = 1024;
+
+/// The pieces of an answer's JSON. `asked` is when its question arrived.
+pub fn answer(answer: Answer, asked: Instant) -> impl Stream<Item = Result<Vec<u8>>> + Send {
+    let Answer { columns, rows, snapshot, missing, session, stats } = answer;
+    let columns = Value::from_iter(columns.iter().map(column));
+    let opening = format!(r#"{{"columns":{columns},"rows":["#);
+    let pieces = rows.map_ok(|batch| stream::iter(slices(batch).map(Ok))).try_flatten();
+    let rows = pieces.enumerate().map(|(nth, rows): (_, Result<_>)| value::rows(&rows?, nth == 0));
+    let closing = async move {
+        let elapsed_ms = asked.elapsed().as_micros() as f64 / 1000.0;
+        let rest = json!({
+            "snapshot": snapshot,
+            "complete": missing.is_empty(),
+            "missing": Value::from_iter(missing.iter().map(gap)),
+            "session": session,
+            "stats": {"bytes_moved": stats.bytes_moved(), "elapsed_ms": elapsed_ms},
+        });
+        Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())
+    };
+    let all = stream::iter([Ok(opening.into_bytes())]).chain(rows).chain(stream::once(closing));
+    all.scan(true, |going_well, piece| {
+        let was_going_well = std::mem::replace(going_well, piece.is_ok());
+        std::future::ready(was_going_well.then_some(piece))
+    })
+}
+
+fn slices(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let starts = (0..batch.num_rows()).step_by(ROWS_A_PIECE);
+    starts.map(move |start| batch.slice(start, ROWS_A_PIECE.min(batch.num_rows() - start)))
+}
+
+fn column(column: &OutputColumn) -> Value {
+    let mut described = json!({"name": column.name, "type": column.type_name(), "exact": false});
+    match column.bound {
+        Accuracy::Exact => described["exact"] = true.into(),
+        Accuracy::Derived => described["bound"] = json!({"kind": "derived"}),
+        Accuracy::Within(bound) => {
+            let (kind, epsilon, confidence) = match bound {
+                Bound::Relative { epsilon, confidence } => ("relative", epsilon, confidence),
+                Bound::Rank { epsilon, confidence } => ("rank", epsilon, confidence),
+                Bound::Frequency { epsilon, confidence } => ("frequency", epsilon, confidence),
+            };
+            described["bound"] =
+                json!({"kind": kind, "epsilon": epsilon, "confidence": confidence});
+        }
+    }
+    described
+}
+
+/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
+fn gap(missing: &Missing) -> Value {
+    let spec = &missing.table.spec;
+    let keys = match (&missing.extent.keys, spec.cluster_by) {
+        (KeySet::Only(keys), Some(at)) => {
+            keys.iter().map(|key| value::key(key, spec.columns[at].column_type)).collect()
+        }
+        _ => Value::Null,
+    };
+    let time = |micros: i64| value::key(&ClusterKey::Number(micros.into()), ColumnType::Timestamp);
+    let times =
+        missing.extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
+    json!({
+        "table": spec.name,
+        "partition": missing.partition,
+        "after": missing.after,
+        "batches": missing.batches,
+        "rows": missing.rows,
+        "cluster_by": keys,
+        "times": times,
+    })
+}

@@ -1,0 +1,148 @@
+//! A node: its roles wired together on a [`Host`] and a [`Net`].
+//!
+//! | role | runs |
+//! | --- | --- |
+//! | ledger | a voting replica of the ledger, and the steward |
+//! | gateway | a replica of the ledger that need not vote, the steward, and the [`Front`] |
+//! | worker | the store, a follower of the ledger, the keeper of copies, and the query worker |
+//!
+//! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
+//! node that production does.
+
+mod front;
+pub mod json;
+
+use std::sync::Arc;
+
+use tallyfold_host::Host;
+use tallyfold_ingest::{Intake, Replica, Steward};
+use tallyfold_ledger::{Follower, Ledger, Storage};
+use tallyfold_model::{Code, Error, Member, Result};
+use tallyfold_net::Net;
+use tallyfold_query::{Gateway, QueryConfig, Worker};
+use tallyfold_sql::Planner;
+use tallyfold_store::{Store, StoreConfig};
+
+pub use front::{Front, Listed};
+
+/// All that a node needs to be told.
+pub struct Config {
+    /// Who this node is, and how it finds the others.
+    pub ledger: tallyfold_ledger::Config,
+    /// Where its replica of the ledger is kept, if it has one.
+    pub storage: Storage,
+    /// How a worker lays out its disk.
+    pub store: StoreConfig,
+    /// Limits on batches, and on the upkeep of their copies.
+    pub ingest: tallyfold_ingest::Config,
+    /// Limits on queries.
+    pub query: QueryConfig,
+}
+
+impl Config {
+    /// The defaults. `seeds` are the peer addresses of the ledger's voters.
+    pub fn new(me: Member, seeds: Vec<String>, storage: Storage) -> Self {
+        let ledger = tallyfold_ledger::Config::new(me, seeds);
+        let (store, ingest, query) = Default::default();
+        Self { ledger, storage, store, ingest, query }
+    }
+}
+
+/// A running node. It runs until its host is stopped. Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    me: Member,
+    host: Host,
+    ledger: Option<Ledger>,
+    front: Option<Front>,
+    worker: Option<(Store, Follower)>,
+}
+
+impl Node {
+    /// Opens the disk and starts every role, without waiting for any other node.
+    pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
+        let Config { ledger: ledger_config, storage, store, ingest, query } = config;
+        let me = ledger_config.me.clone();
+        let planner = Arc::new(Planner::default());
+        let mut node =
+            Self { me: me.clone(), host: host.clone(), ledger: None, front: None, worker: None };
+
+        if me.roles.keeps_ledger() {
+            let ledger =
+                Ledger::start(ledger_config.clone(), host.clone(), net.clone(), storage).await?;
+            let steward = Steward::start(&ingest, host.clone(), net.clone(), ledger.clone());
+            node.front = me.roles.gateway.then(|| {
+                let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
+                Front {
+                    intake: Intake::start(&ingest, host.clone(), net.clone(), ledger.clone()),
+                    gateway: Gateway::new(host.clone(), net, ledger.clone(), planner, query),
+                    steward,
+                    ledger: ledger.clone(),
+                    host: host.clone(),
+                }
+            });
+            node.ledger = Some(ledger);
+        }
+        if me.roles.worker {
+            let store = Store::open(host.clone(), store).await?;
+            let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
+            Replica::start(&ingest, host.clone(), net.clone(), store.clone(), follower.clone());
+            Worker::start(host, net, store.clone(), follower.clone(), planner, query);
+            node.worker = Some((store, follower));
+        }
+        Ok(node)
+    }
+
+    /// Who this node is.
+    pub fn me(&self) -> &Member {
+        &self.me
+    }
+
+    /// The machine that it runs on.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// What it offers to clients, if it is a gateway.
+    pub fn front(&self) -> Result<&Front> {
+        self.front.as_ref().ok_or_else(|| self.lacks("gateway"))
+    }
+
+    /// Its replica of the ledger, if it has one.
+    pub fn ledger(&self) -> Result<&Ledger> {
+        self.ledger.as_ref().ok_or_else(|| self.lacks("ledger"))
+    }
+
+    /// Its copies of batches, if it is a worker.
+    pub fn store(&self) -> Result<&Store> {
+        self.worker.as_ref().map(|(store, _)| store).ok_or_else(|| self.lacks("worker"))
+    }
+
+    /// Returns once the node is a member and has heard from the ledger. The caller sets a timeout.
+    pub async fn ready(&self) -> Result<()> {
+        if let Some(ledger) = &self.ledger {
+            ledger.newest().await?;
+        }
+        while let Some((_, follower)) = &self.worker {
+            let changed = follower.changed();
+            if follower.layout().members.contains_key(&self.me.id) {
+                break;
+            }
+            changed.await;
+        }
+        Ok(())
+    }
+
+    /// Returns only if the node cannot go on, and says why.
+    pub async fn refused(&self) -> Error {
+        match (&self.ledger, &self.worker) {
+            (Some(ledger), _) => ledger.refused().await,
+            (_, Some((_, follower))) => follower.refused().await,
+            (None, None) => Error::new(Code::BadRequest, "a node needs at least one role"),
+        }
+    }
+
+    fn lacks(&self, role: &str) -> Error {
+        Error::new(Code::BadRequest, format!("{} does not have the role {role}", self.me.id))
+    }
+}

@@ -1,0 +1,77 @@
+//! The commands that need only HTTP, and so work on a cluster of any machines.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::Value;
+use tallyfold_model::{Code, Member, NodeId};
+use tallyfold_workload::client::{Client, Failure};
+use tokio::time::{Instant, sleep};
+
+use crate::http::Identity;
+
+const PAUSE: Duration = Duration::from_millis(200);
+/// How long the cluster may be out of reach before a command gives up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Asks `/healthz` or `/readyz`.
+pub async fn identity(client: &Client, path: &str) -> Result<Identity> {
+    Ok(serde_json::from_slice(&client.get(path).await?)?)
+}
+
+pub async fn init(addresses: &[String]) -> Result<()> {
+    ensure!(found(addresses).await?, "some of these nodes belong to a cluster already");
+    for address in addresses {
+        persist(std::slice::from_ref(address), async |node| node.get("/readyz").await).await?;
+    }
+    println!("a cluster of {} is ready", super::count(addresses.len()));
+    Ok(())
+}
+
+/// Creates a cluster of the nodes at these addresses. False if they have one already.
+pub async fn found(addresses: &[String]) -> Result<bool> {
+    let ask = async |address: &String| {
+        let identity = identity(&Client::new(address), "/healthz").await;
+        anyhow::Ok(identity.with_context(|| format!("asking {address} who it is"))?.member)
+    };
+    let founders: Vec<Member> = stream::iter(addresses).map(ask).buffered(64).try_collect().await?;
+    let voter = founders.iter().position(|founder| founder.roles.ledger);
+    let voter = voter.context("none of these nodes has the role ledger")?;
+    let init = async |voter: &Client| match voter.post("/v1/cluster/init", &founders).await {
+        Err(Failure::Refused(refusal)) if refusal.code == Code::AlreadyExists.name() => Ok(false),
+        outcome => outcome.map(|_| true),
+    };
+    persist(&addresses[voter..=voter], init).await.context("creating the cluster")
+}
+
+/// Returns once the node has handed over all that it held, and is no longer a member.
+pub async fn retire(gateways: &[String], id: NodeId) -> Result<()> {
+    ensure!(!gateways.is_empty(), "{id} is the only gateway");
+    let path = format!("/v1/nodes/{id}/retire");
+    loop {
+        let reply = persist(gateways, async |gateway| gateway.post(&path, &()).await).await?;
+        if serde_json::from_slice::<Value>(&reply)?["member"] == false {
+            println!("{id} has left the cluster");
+            return Ok(());
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Tries the addresses in turn, until one gives an outcome that another try would not change.
+async fn persist<T>(
+    addresses: &[String],
+    request: impl AsyncFn(&Client) -> Result<T, Failure>,
+) -> Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    for address in addresses.iter().cycle() {
+        match request(&Client::new(address)).await {
+            Err(failure) if failure.is_retryable() && Instant::now() < deadline => {
+                sleep(PAUSE).await
+            }
+            outcome => return outcome.context(address.clone()),
+        }
+    }
+    bail!("there is no node to ask")
+}

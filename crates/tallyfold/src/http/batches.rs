@@ -1,0 +1,121 @@
+//! Saving a batch, listing a snapshot's batches, and fetching one's rows again.
+
+use arrow::{array::RecordBatch, error::ArrowError, ipc::writer::StreamWriter};
+use axum::{
+    Json,
+    extract::{Path, Query, Request, State, rejection::PathRejection},
+    http::{HeaderMap, HeaderName, StatusCode, header},
+    response::IntoResponse,
+};
+use futures::TryStreamExt;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyfold_ingest::{Format, Receipt};
+use tallyfold_model::{BatchId, Code, Error, Snapshot};
+use tallyfold_node::Listed;
+
+use super::{Failure, Reply, Shared, TIMEOUT, body, within};
+
+const NO_LEDGER: &str = "this gateway cannot reach a majority of the ledger";
+
+#[derive(Deserialize)]
+pub struct Name {
+    table: String,
+    producer: String,
+    seq: u64,
+}
+
+pub async fn save(
+    State(app): Shared,
+    name: Result<Path<Name>, PathRejection>,
+    request: Request,
+) -> Reply<Json<Value>> {
+    let understood = || -> Reply<_> {
+        let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
+        Ok((app.node.front()?, name.0, format(request.headers())?))
+    };
+    let (front, Name { table, producer, seq }, format) = match understood() {
+        Ok(understood) => understood,
+        Err(why) => return Err(body::decline(request, why).await),
+    };
+    let upload = app.uploads.batch(request).await?;
+    let saving = front.intake.save(&table, BatchId { producer, seq }, format, upload.bytes.clone());
+    let Receipt { snapshot, rows, duplicate } =
+        within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
+    Ok(Json(json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate})))
+}
+
+fn format(headers: &HeaderMap) -> Reply<Format> {
+    let format = match text(headers, header::CONTENT_ENCODING) {
+        "" | "identity" => Format::of_content_type(text(headers, header::CONTENT_TYPE)),
+        other => {
+            Err(Error::new(Code::BadRequest, format!("a body cannot be encoded as {other:?}")))
+        }
+    };
+    format.map_err(|error| Failure::with_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, error))
+}
+
+fn text(headers: &HeaderMap, name: HeaderName) -> &str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Range {
+    snapshot: Option<Snapshot>,
+    #[serde(default)]
+    after: Snapshot,
+}
+
+pub async fn list(
+    State(app): Shared,
+    Path(table): Path<String>,
+    Query(range): Query<Range>,
+) -> Reply {
+    let listing = app.node.front()?.list(&table, range.after, range.snapshot);
+    let (snapshot, pages) = within(TIMEOUT, NO_LEDGER, listing).await?;
+    let line = |batch: &Listed| format!("{}\n", json!(batch));
+    let lines = pages.map_ok(move |page| page.iter().map(line).collect::<String>().into_bytes());
+    let response = body::respond("application/x-ndjson", lines).await?;
+    Ok(([("tallyfold-snapshot", snapshot.to_string())], response).into_response())
+}
+
+pub async fn fetch(State(app): Shared, Path(name): Path<Name>, headers: HeaderMap) -> Reply {
+    let batch = BatchId { producer: name.producer, seq: name.seq };
+    let fetching = app.node.front()?.intake.fetch(&name.table, &batch);
+    let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
+    let (content_type, write): (_, fn(&_) -> _) = match text(&headers, header::ACCEPT) {
+        accepted if accepted.contains("text/csv") => ("text/csv", csv),
+        _ => ("application/vnd.apache.arrow.stream", arrow_stream),
+    };
+    let bytes = app.node.host().compute(move || write(&rows)).await;
+    let bytes = bytes.map_err(|error| Failure::new(Code::Internal, error.to_string()))?;
+    Ok(([(header::CONTENT_TYPE, content_type)], bytes).into_response())
+}
+
+fn arrow_stream(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+    let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
+    writer.write(rows)?;
+    writer.into_inner()
+}
+
+/// Arrow's own CSV writer cannot tell NULL from empty text. Here text is always quoted, so the
+/// result can be saved again as the same rows.
+fn csv(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+    use arrow::{datatypes::DataType, util::display::ArrayFormatter};
+    let quoted = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
+    let options = Default::default();
+    let columns = rows.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
+    let columns = columns.collect::<Result<Vec<_>, _>>()?;
+    let names = rows.schema_ref().fields().iter().map(|field| quoted(field.name()));
+    let mut out = names.collect::<Vec<_>>().join(",") + "\n";
+    for row in 0..rows.num_rows() {
+        let fields = rows.columns().iter().zip(&columns).map(|(column, text)| {
+            let is_text = *column.data_type() == DataType::Utf8 && column.is_valid(row);
+            let field = text.value(row).to_string();
+            if is_text { quoted(&field) } else { field }
+        });
+        out += &(fields.collect::<Vec<_>>().join(",") + "\n");
+    }
+    Ok(out.into_bytes())
+}

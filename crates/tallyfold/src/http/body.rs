@@ -1,0 +1,131 @@
+//! Bodies in both directions, never held in memory without bound.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::{Body, BodyDataStream, HttpBody},
+    extract::Request,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use tallyfold_model::{Code, Error, Result};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use super::{TIMEOUT, within};
+
+/// What a request takes besides its body, so that the budget also bounds their number.
+const REQUEST_BYTES: u32 = 16 << 10;
+const LARGEST_JSON_BYTES: usize = 4 << 20;
+/// The longest that a body may take to arrive.
+const UPLOADING: Duration = Duration::from_secs(300);
+/// A response up to this size is sent whole, and so with a status that knows how it ended.
+const WHOLE_BYTES: usize = 1 << 20;
+
+/// The memory for request bodies. Each is charged as its bytes arrive, so that a slow client holds
+/// only what it has sent.
+pub struct Uploads {
+    largest_batch_bytes: usize,
+    batches: Arc<Semaphore>,
+    /// Apart, so that a flood of batches does not shut out queries.
+    questions: Arc<Semaphore>,
+}
+
+/// A whole body, which counts against the budget until this is dropped.
+pub struct Upload {
+    pub bytes: Bytes,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl Uploads {
+    pub fn new(largest_batch_bytes: usize, budget_bytes: usize) -> Self {
+        let batches = Arc::new(Semaphore::new(budget_bytes + REQUEST_BYTES as usize));
+        Self { largest_batch_bytes, batches, questions: Semaphore::new(64 << 20).into() }
+    }
+
+    pub async fn batch(&self, request: Request) -> Result<Upload> {
+        receive(request, self.largest_batch_bytes, &self.batches).await
+    }
+
+    /// Whatever the content type says, since `curl -d` calls it a form.
+    pub async fn json<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        let upload = receive(request, LARGEST_JSON_BYTES, &self.questions).await?;
+        serde_json::from_slice(&upload.bytes)
+            .map_err(|error| Error::new(Code::BadRequest, format!("the request's JSON: {error}")))
+    }
+}
+
+async fn receive(request: Request, limit_bytes: usize, budget: &Arc<Semaphore>) -> Result<Upload> {
+    let too_large = || Error::new(Code::TooLarge, format!("the body is over {limit_bytes} bytes"));
+    let full = || Error::new(Code::Overloaded, "this gateway holds too many requests already");
+    let claim = |bytes| budget.clone().try_acquire_many_owned(bytes).map_err(|_| full());
+    let announced_bytes = request.body().size_hint().lower() as usize;
+    let admitted = match announced_bytes {
+        bytes if bytes > limit_bytes => Err(too_large()),
+        bytes if bytes > budget.available_permits() => Err(full()),
+        _ => claim(REQUEST_BYTES),
+    };
+    let mut charge = match admitted {
+        Ok(charge) => charge,
+        Err(why) => return Err(decline(request, why).await),
+    };
+
+    let mut chunks = request.into_body().into_data_stream();
+    let gather = async {
+        let mut bytes = Vec::new();
+        let cut_off = |why| Error::new(Code::BadRequest, format!("the body is cut off: {why}"));
+        while let Some(chunk) =
+            within(TIMEOUT, "the body stalled", async { chunks.try_next().await.map_err(cut_off) })
+                .await?
+        {
+            if bytes.len() + chunk.len() > limit_bytes {
+                return Err(too_large());
+            }
+            charge.merge(claim(chunk.len() as u32)?);
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(Upload { bytes: bytes.into(), _charge: charge })
+    };
+    let upload = within(UPLOADING, "the body is too slow", gather).await;
+    if upload.as_ref().is_err_and(|error| matches!(error.code, Code::TooLarge | Code::Overloaded)) {
+        discard(chunks).await;
+    }
+    upload
+}
+
+/// Refuses a request whose body has not been read. Most clients listen only once they have sent it
+/// all, and would see a broken connection instead of the reason.
+pub async fn decline<Why>(request: Request, why: Why) -> Why {
+    if !request.headers().contains_key(header::EXPECT) {
+        discard(request.into_body().into_data_stream()).await;
+    }
+    why
+}
+
+async fn discard(chunks: BodyDataStream) {
+    timeout(TIMEOUT, chunks.try_for_each(async |_| Ok(()))).await.ok();
+}
+
+/// Sends the pieces whole if they are small. Otherwise it streams them, and an error on the way
+/// breaks the connection, which no HTTP client takes for the end.
+pub async fn respond(
+    content_type: &'static str,
+    pieces: impl Stream<Item = Result<Vec<u8>>> + Send + 'static,
+) -> Result<Response> {
+    let (mut pieces, mut opening) = (Box::pin(pieces), Vec::new());
+    let body = loop {
+        match pieces.try_next().await? {
+            Some(piece) => opening.extend(piece),
+            None => break Body::from(opening),
+        }
+        if opening.len() > WHOLE_BYTES {
+            break Body::from_stream(stream::iter([Ok(opening)]).chain(pieces));
+        }
+    };
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}

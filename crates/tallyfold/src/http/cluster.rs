@@ -1,0 +1,50 @@
+//! How this node and its cluster are, and the two changes that an operator asks for.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Path, Request, State},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tallyfold_ingest::ClusterStatus;
+use tallyfold_model::Member;
+
+use super::{Reply, Shared, TIMEOUT, within};
+
+/// Who is answering.
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub pid: u32,
+    pub member: Member,
+}
+
+/// Succeeds whenever the process is serving.
+pub async fn health(State(app): Shared) -> Json<Identity> {
+    Json(Identity { pid: std::process::id(), member: app.node.me().clone() })
+}
+
+/// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
+pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
+    let otherwise = "this node has not heard from a majority of the ledger";
+    within(Duration::from_secs(1), otherwise, app.node.ready()).await?;
+    Ok(health(app).await)
+}
+
+pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
+    Ok(Json(app.node.front()?.steward.status().await))
+}
+
+pub async fn init(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let founders: Vec<Member> = app.uploads.json(request).await?;
+    let nodes = founders.len();
+    within(TIMEOUT, "the founders did not all answer", app.node.ledger()?.init(founders)).await?;
+    Ok(Json(json!({"nodes": nodes})))
+}
+
+pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {
+    let retiring = app.node.front()?.retire(id.parse()?);
+    let is_member = within(TIMEOUT, "the ledger is out of reach", retiring).await?;
+    Ok(Json(json!({"id": id, "member": is_member})))
+}

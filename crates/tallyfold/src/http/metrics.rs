@@ -1,0 +1,110 @@
+//! `/metrics`. Apart from the requests' own times, all is read when the page is asked for.
+
+use std::{sync::atomic::AtomicU64, time::Duration};
+
+use axum::{
+    extract::State,
+    http::{StatusCode, header},
+    response::IntoResponse,
+};
+use nix::{
+    sys::{
+        resource::{UsageWho, getrusage},
+        time::TimeValLike,
+    },
+    unistd::{SysconfVar, sysconf},
+};
+use prometheus_client::{
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+use tallyfold_net::{Net, Traffic};
+use tallyfold_node::Node;
+
+use super::Shared;
+
+type Labels = Vec<(&'static str, String)>;
+
+pub struct Metrics {
+    net: Net,
+    request_seconds: Family<Labels, Histogram>,
+}
+
+impl Metrics {
+    pub fn new(net: Net) -> Self {
+        let buckets: fn() -> Histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
+        Self { net, request_seconds: Family::new_with_constructor(buckets) }
+    }
+
+    pub fn observe(&self, route: &str, status: StatusCode, time: Duration) {
+        let labels = vec![("route", route.to_owned()), ("status", status.as_str().to_owned())];
+        self.request_seconds.get_or_create(&labels).observe(time.as_secs_f64());
+    }
+}
+
+pub async fn page(State(app): Shared) -> impl IntoResponse {
+    let mut registry = Registry::default();
+    process(&mut registry);
+    let ours = registry.sub_registry_with_prefix("tallyfold");
+    node(ours, &app.node);
+    traffic(ours, &app.metrics.net.traffic());
+    let help = "Time from a request's headers to its response's";
+    ours.register("http_request_seconds", help, app.metrics.request_seconds.clone());
+
+    let mut page = String::new();
+    prometheus_client::encoding::text::encode(&mut page, &registry).expect("a String takes all");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+}
+
+fn node(registry: &mut Registry, node: &Node) {
+    let (info, me) = (Family::<Labels, Gauge>::default(), node.me());
+    info.get_or_create(&vec![("id", me.id.to_string()), ("site", me.site.clone())]).set(1);
+    registry.register("node_info", "Who this node is", info);
+    if let Ok(ledger) = node.ledger() {
+        let applied = ConstGauge::new(ledger.applied().0 as i64);
+        registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);
+        let leads = ConstGauge::new(i64::from(ledger.leader() == Some(me.id)));
+        registry.register("ledger_leader", "Whether this node leads the ledger", leads);
+    }
+}
+
+fn traffic(registry: &mut Registry, traffic: &Traffic) {
+    let mut counters = |name, help| {
+        let family = Family::<Labels, Counter<u64, AtomicU64>>::default();
+        registry.register(name, help, family.clone());
+        move |labels: Labels, count| family.get_or_create(&labels).inc_by(count)
+    };
+    let sent = counters("peer_sent_bytes", "Payload sent to other nodes, by the receiver's site");
+    for ((purpose, site), &bytes) in &traffic.sent_bytes {
+        sent(vec![("purpose", purpose.name().into()), ("site", site.to_string())], bytes);
+    }
+    let sent = counters("peer_kernel_sent_bytes", "Payload sent, as the kernel counts it");
+    let segments = counters("peer_kernel_sent_segments", "TCP segments sent, bare ACKs included");
+    let received = counters("peer_kernel_received_bytes", "Payload received, by the sender's site");
+    for (site, counts) in &traffic.kernel {
+        let labels = || vec![("site", site.to_string())];
+        sent(labels(), counts.sent_bytes);
+        segments(labels(), counts.sent_segments);
+        received(labels(), counts.received_bytes);
+    }
+}
+
+fn process(registry: &mut Registry) {
+    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        let seconds = (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
+        registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(seconds));
+    }
+    if let Some(bytes) = resident_bytes() {
+        registry.register("process_resident_memory_bytes", "Memory held", ConstGauge::new(bytes));
+    }
+}
+
+fn resident_bytes() -> Option<i64> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(pages.split(' ').nth(1)?.parse::<i64>().ok()? * sysconf(SysconfVar::PAGE_SIZE).ok()??)
+}

@@ -1,0 +1,90 @@
+//! The HTTP interface. Handlers translate, bound and time requests, and decide nothing else.
+
+mod batches;
+mod body;
+mod cluster;
+mod failure;
+mod metrics;
+mod query;
+mod server;
+
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::{MatchedPath, Request, State},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
+    routing::{get, post, put},
+};
+use futures::FutureExt;
+use tallyfold_model::{Code, Error, Result};
+use tallyfold_net::Net;
+use tallyfold_node::Node;
+use tokio::time::Instant;
+
+pub use cluster::Identity;
+pub use server::Server;
+
+use self::{body::Uploads, failure::Failure, metrics::Metrics};
+use crate::settings::Settings;
+
+/// The time allowed to a request that sets none of its own, once its body has arrived.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the handlers share.
+struct App {
+    node: Node,
+    uploads: Uploads,
+    metrics: Metrics,
+}
+
+type Shared = State<Arc<App>>;
+type Reply<T = Response> = Result<T, Failure>;
+
+pub fn router(settings: &Settings, node: Node, net: Net) -> Router {
+    let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes);
+    let app = Arc::new(App { node, uploads, metrics: Metrics::new(net) });
+    Router::new()
+        .route("/healthz", get(cluster::health))
+        .route("/readyz", get(cluster::readiness))
+        .route("/metrics", get(metrics::page))
+        .route("/v1/query", post(query::ask))
+        .route("/v1/tables", get(query::tables))
+        .route("/v1/tables/{table}/batches", get(batches::list))
+        .route(
+            "/v1/tables/{table}/batches/{producer}/{seq}",
+            put(batches::save).get(batches::fetch),
+        )
+        .route("/v1/cluster", get(cluster::status))
+        .route("/v1/cluster/init", post(cluster::init))
+        .route("/v1/nodes/{id}/retire", post(cluster::retire))
+        .layer(from_fn_with_state(app.clone(), attend))
+        .with_state(app)
+}
+
+/// Surrounds every request: gives each error the one form, and counts the outcome.
+async fn attend(State(app): Shared, request: Request, next: Next) -> Response {
+    let (began, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    // A library may panic on a client's SQL. That must cost one request, and not the gateway.
+    let response = match AssertUnwindSafe(next.run(request)).catch_unwind().await {
+        Ok(response) => failure::in_our_form(response, &method, uri.path()).await,
+        Err(_) => {
+            Failure::new(Code::Internal, "this request met a bug; see the log").into_response()
+        }
+    };
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    app.metrics.observe(route, response.status(), began.elapsed());
+    response
+}
+
+/// `otherwise` says what it means if the time runs out.
+async fn within<T>(
+    timeout: Duration,
+    otherwise: &str,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let late = |_| Error::new(Code::Timeout, format!("{otherwise} (waited {timeout:?})"));
+    tokio::time::timeout(timeout, work).await.map_err(late)?
+}

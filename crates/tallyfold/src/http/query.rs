@@ -1,0 +1,66 @@
+//! Questions, and the tables that they can be about.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Request, State},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyfold_model::{Catalog, Column, Snapshot, Table};
+use tallyfold_query::{OnUnreachable, Question};
+use tokio::time::Instant;
+
+use super::{Reply, Shared, TIMEOUT, body, within};
+
+/// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Asked {
+    sql: String,
+    session: Option<String>,
+    as_of: Option<Snapshot>,
+    on_unreachable: Option<OnUnreachable>,
+    timeout_ms: Option<u64>,
+    /// `false` forbids using what earlier queries left behind. As yet they leave nothing.
+    #[serde(rename = "cache")]
+    _cache: Option<bool>,
+}
+
+/// If the client hangs up, this future or its stream is dropped, which stops the query everywhere.
+pub async fn ask(State(app): Shared, request: Request) -> Reply {
+    let asked: Asked = app.uploads.json(request).await?;
+    let arrived = Instant::now();
+    let question = Question {
+        session: asked.session.filter(|session| !session.is_empty()),
+        as_of: asked.as_of,
+        on_unreachable: asked.on_unreachable.unwrap_or_default(),
+        timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
+        ..Question::new(asked.sql)
+    };
+    let answer = app.node.front()?.gateway.ask(question).await?;
+    Ok(body::respond("application/json", tallyfold_node::json::answer(answer, arrived)).await?)
+}
+
+pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {
+    let catalog =
+        within(TIMEOUT, "the ledger is out of reach", app.node.front()?.catalog()).await?;
+    let tables = catalog.tables.values().map(|table| describe(table, &catalog));
+    Ok(Json(json!({"tables": Value::from_iter(tables)})))
+}
+
+fn describe(table: &Table, catalog: &Catalog) -> Value {
+    let column = |Column { name, column_type, nullable }: &Column| json!({"name": name, "type": column_type.to_string(), "nullable": nullable});
+    let spec = &table.spec;
+    let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
+    let views =
+        catalog.views_of(table.id).map(|view| json!({"name": view.name, "select": view.select}));
+    json!({
+        "name": spec.name,
+        "columns": Value::from_iter(spec.columns.iter().map(column)),
+        "time_column": name_at(spec.time_column),
+        "cluster_by": name_at(spec.cluster_by),
+        "views": Value::from_iter(views),
+    })
+}

@@ -1,0 +1,94 @@
+//! The `tallyfold` binary: a node with its HTTP interface, and the commands that operators use.
+//!
+//! This is the outermost crate, and the only one that knows about processes, signals and HTTP. It
+//! must not decide anything about data: that belongs to the crates below.
+
+mod cluster;
+mod demo;
+mod http;
+mod serve;
+mod settings;
+mod sql;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tallyfold_workload::bench;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Statistics over data that stays where it is stored.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local cluster with live synthetic meters, until Ctrl-C
+    Demo(demo::Args),
+    /// Run one node; with no seeds it is a whole system that keeps one copy
+    Node(settings::Args),
+    /// Start, inspect, change and stop a cluster
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Ask a question
+    Sql(sql::Args),
+    /// Measure a cluster under a fixed load, or check its promises while nodes fail
+    Bench(Box<bench::Args>),
+}
+
+fn main() -> ExitCode {
+    // A gateway has a connection to every node, and the usual soft limit is 1,024 files.
+    if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        setrlimit(Resource::RLIMIT_NOFILE, most, most).ok();
+    }
+    let outcome = match Cli::parse().command {
+        Command::Demo(args) => on_all_cores(demo::run(args)),
+        Command::Node(args) => serve::run(args),
+        Command::Cluster(command) => on_all_cores(command.run()),
+        Command::Sql(args) => on_all_cores(sql::run(args)),
+        Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn on_all_cores(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(command)
+}
+
+/// Drops the command at Ctrl-C, which lets it clean up as it would not if the process just ended.
+async fn until_told_to_stop(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        () = told_to_stop()? => anyhow::bail!("interrupted"),
+        outcome = command => outcome,
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Catches Ctrl-C and SIGTERM from now on. The future ends at the first of them.
+fn told_to_stop() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,127 @@
+//! The life of a node's process: take the folder and the ports, serve, and stop.
+
+use std::{
+    fs::{File, TryLockError},
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use tallyfold_host::{Host, LocalMachine};
+use tallyfold_ledger::Storage;
+use tallyfold_model::Member;
+use tallyfold_net::Net;
+use tallyfold_node::{Config, Node};
+use tokio::time::{Instant, sleep};
+use tracing_subscriber::EnvFilter;
+
+use crate::{
+    http,
+    settings::{Args, Settings},
+};
+
+/// Threads that may wait for the disk at once. They exist only while there is such work.
+const DISK_THREADS: usize = 16;
+/// How long the requests in hand may take to finish once the node is told to stop.
+const GRACE: Duration = Duration::from_secs(5);
+
+pub fn run(args: Args) -> Result<()> {
+    if args.detach {
+        nix::unistd::setsid().context("leaving the terminal's session")?;
+    }
+    let settings = args.settings()?;
+    let filter = EnvFilter::try_from_env("TALLYFOLD_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| "warn,openraft=error,tallyfold=info".into()))
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(settings.threads)
+        .max_blocking_threads(settings.cores + DISK_THREADS)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(&settings));
+    // All that was acknowledged is durable already, so nothing is worth waiting for.
+    std::mem::forget(runtime);
+    outcome
+}
+
+async fn serve(settings: &Settings) -> Result<()> {
+    let told_to_stop = crate::told_to_stop()?;
+    let (me, folder) = (settings.member()?, &settings.data_dir);
+    let machine = LocalMachine::new(folder, settings.cores);
+    let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
+    lock(folder).await?;
+    let (peers, clients) = (listen(&settings.peer).await?, listen(&settings.http).await?);
+    let net = Net::over_tcp(&settings.cluster, &me, peers, host.clone());
+
+    let node = Node::start(config(settings, me.clone()), host.clone(), net.clone()).await?;
+    if settings.seeds.is_empty() {
+        if !node.ledger()?.is_founded() {
+            node.ledger()?.init(vec![me.clone()]).await?;
+        }
+        tracing::warn!("no seeds were given: on its own, this node keeps one copy of the data");
+    }
+    let server = http::Server::start(clients, http::router(settings, node.clone(), net));
+    tracing::info!("{} serves http://{} and peers at {}", me.id, settings.http, settings.peer);
+
+    tokio::select! {
+        () = told_to_stop => tracing::info!("told to stop"),
+        () = untethered(settings.tether.clone()) => return Ok(()),
+        why = node.refused() => return Err(anyhow!(why).context("this node cannot go on")),
+        () = host.stopped() => bail!("a task has panicked, so the node stops"),
+    }
+    if tokio::time::timeout(GRACE, server.finish()).await.is_err() {
+        tracing::warn!("some requests were still running after {GRACE:?}");
+    }
+    Ok(())
+}
+
+fn config(settings: &Settings, me: Member) -> Config {
+    let storage = Storage::Fjall(settings.data_dir.clone());
+    let mut config = Config::new(me, settings.seeds.clone(), storage);
+    config.ingest.largest_batch_bytes = settings.max_batch_bytes;
+    config.ingest.budget_bytes = settings.upload_budget_bytes;
+    config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
+    config.query.fan_in = settings.fan_in;
+    config.query.groups_budget_bytes = settings.groups_budget_bytes;
+    config.query.rollups_budget_bytes = settings.rollups_budget_bytes;
+    config
+}
+
+/// Keeps other processes out of the data folder until this one ends.
+async fn lock(folder: &Path) -> Result<()> {
+    let lock = File::open(folder)?;
+    match patiently(async || lock.try_lock()).await {
+        Err(TryLockError::WouldBlock) => bail!("another node is using {}", folder.display()),
+        outcome => outcome.with_context(|| format!("locking {}", folder.display()))?,
+    }
+    std::mem::forget(lock);
+    Ok(())
+}
+
+async fn listen(address: &str) -> Result<tokio::net::TcpListener> {
+    let listener = patiently(async || tallyfold_net::listen(address).await).await;
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Tries for a moment, since a process that was just killed may not have let go yet.
+async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + Duration::from_secs(1);
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(20)).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns once nobody holds the file's lock. The kernel releases it however its holder dies.
+async fn untethered(tether: Option<PathBuf>) {
+    let Some(path) = tether else { return std::future::pending().await };
+    tokio::task::spawn_blocking(move || File::open(path)?.lock_shared()).await.ok();
+    tracing::info!("the process that this node was tethered to has ended");
+}

@@ -1,0 +1,183 @@
+//! A node's settings: defaults, overridden by a TOML file, overridden by flags.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Member, Roles};
+use tallyfold_query::QueryConfig;
+
+/// The flags of `tallyfold node`.
+#[derive(clap::Args, Serialize)]
+pub struct Args {
+    /// A TOML file with any of these settings, named as the flags are but with underscores
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+    /// This node's name, unique in its cluster [default: n0]
+    #[arg(long)]
+    id: Option<String>,
+    /// The zone or rack that it stands in; copies are kept in different sites [default: s0]
+    #[arg(long)]
+    site: Option<String>,
+    /// The cluster's name; nodes that have another are refused [default: tallyfold]
+    #[arg(long, value_name = "NAME")]
+    cluster: Option<String>,
+    /// Where it keeps its data [default: tallyfold-data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// What it does [default: ledger,gateway,worker]
+    #[arg(long, value_delimiter = ',')]
+    roles: Option<Vec<Role>>,
+    /// Where it listens for other nodes [default: 127.0.0.1:7000]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: Option<String>,
+    /// Where other nodes reach it, if that is not where it listens
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Where it listens for clients [default: 127.0.0.1:7001]
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+    /// The peer addresses of the ledger's voters; give them to every node, the voters too
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Option<Vec<String>>,
+    #[command(flatten)]
+    #[serde(skip)]
+    tuning: Tuning,
+    /// Leave the terminal's session, so as to outlive it
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    pub detach: bool,
+}
+
+/// Settings that have no flag of their own.
+#[derive(clap::Args, Default)]
+pub struct Tuning {
+    /// Any other node setting: threads, cores, max_batch_bytes, upload_budget_bytes,
+    /// replace_after_ms, fan_in, groups_budget_bytes, rollups_budget_bytes, tether
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
+    pub assignments: Vec<(String, toml::Value)>,
+}
+
+fn assignment(text: &str) -> Result<(String, toml::Value)> {
+    let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
+    Ok((name.trim().into(), value.trim().parse().unwrap_or_else(|_| value.into())))
+}
+
+/// One of a node's jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Votes in the ledger
+    Ledger,
+    /// Takes batches and queries from clients
+    Gateway,
+    /// Stores, scans and merges
+    Worker,
+}
+
+/// Everything that a node can be told. Those without a comment are explained in [`Args`].
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub id: String,
+    pub site: String,
+    pub cluster: String,
+    pub data_dir: PathBuf,
+    pub roles: Vec<Role>,
+    pub peer: String,
+    pub advertise: Option<String>,
+    pub http: String,
+    pub seeds: Vec<String>,
+    /// Threads for sockets and protocols.
+    pub threads: usize,
+    /// Scans, merges and checks of batches that may run at once.
+    pub cores: usize,
+    /// The largest body that a batch may have.
+    pub max_batch_bytes: usize,
+    /// Bodies of batches that may be in memory at once. Past it, clients are told to try again.
+    pub upload_budget_bytes: usize,
+    /// How long a worker may be silent before its partitions are given to others.
+    pub replace_after_ms: u64,
+    /// The most partials that this node merges for one question.
+    pub fan_in: usize,
+    /// The memory that one question's groups may take here.
+    pub groups_budget_bytes: usize,
+    /// The memory that this worker's rollups may take.
+    pub rollups_budget_bytes: usize,
+    /// A file. The node stops as soon as no other process holds a lock on it.
+    pub tether: Option<PathBuf>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (ingest, query) = (tallyfold_ingest::Config::default(), QueryConfig::default());
+        Self {
+            id: "n0".into(),
+            site: "s0".into(),
+            cluster: "tallyfold".into(),
+            data_dir: "tallyfold-data".into(),
+            roles: vec![Role::Ledger, Role::Gateway, Role::Worker],
+            peer: "127.0.0.1:7000".into(),
+            advertise: None,
+            http: "127.0.0.1:7001".into(),
+            seeds: Vec::new(),
+            threads: crate::cores().div_ceil(4).clamp(2, 8),
+            cores: crate::cores(),
+            max_batch_bytes: ingest.largest_batch_bytes,
+            upload_budget_bytes: ingest.budget_bytes,
+            replace_after_ms: ingest.replace_after.as_millis() as u64,
+            fan_in: query.fan_in,
+            groups_budget_bytes: query.groups_budget_bytes,
+            rollups_budget_bytes: query.rollups_budget_bytes,
+            tether: None,
+        }
+    }
+}
+
+impl Args {
+    pub fn settings(&self) -> Result<Settings> {
+        let mut table = toml::Table::new();
+        if let Some(path) = &self.config {
+            let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+            table = read().with_context(|| format!("reading {}", path.display()))?;
+        }
+        table.extend(toml::Table::try_from(self)?);
+        table.extend(self.tuning.assignments.iter().cloned());
+        Settings::from_table(table)
+    }
+}
+
+impl Settings {
+    pub fn from_table(table: toml::Table) -> Result<Self> {
+        let settings: Self = table.try_into().context("bad settings")?;
+        let roles = settings.member()?.roles;
+        ensure!(!settings.roles.is_empty(), "a node needs at least one role");
+        ensure!(
+            !settings.seeds.is_empty() || (roles.ledger && roles.gateway && roles.worker),
+            "a node without seeds is a whole system, and needs all three roles"
+        );
+        let is_plain = |c: char| c.is_alphanumeric() || "-_.".contains(c);
+        ensure!(settings.site.chars().all(is_plain), "a site's name has letters, digits and -_.");
+        ensure!(settings.fan_in >= 2, "fan_in must be at least 2");
+        ensure!(settings.threads > 0 && settings.cores > 0, "threads and cores must be at least 1");
+        ensure!(
+            settings.max_batch_bytes <= settings.upload_budget_bytes,
+            "max_batch_bytes must not be more than upload_budget_bytes"
+        );
+        Ok(settings)
+    }
+
+    /// This node as the others should know it.
+    pub fn member(&self) -> Result<Member> {
+        let peer = self.advertise.as_ref().unwrap_or(&self.peer).clone();
+        ensure!(
+            !peer.parse::<std::net::SocketAddr>().is_ok_and(|at| at.ip().is_unspecified()),
+            "other nodes cannot reach this one at {peer}; give its address with --advertise"
+        );
+        let is = |role| self.roles.contains(&role);
+        let (ledger, gateway, worker) = (is(Role::Ledger), is(Role::Gateway), is(Role::Worker));
+        let roles = Roles { ledger, gateway, worker };
+        Ok(Member { id: self.id.parse()?, site: self.site.clone(), peer, roles, retiring: false })
+    }
+}

@@ -1,0 +1,77 @@
+//! How answers are written.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tallyfold_workload::client::{Failure, Question};
+
+use crate::harness::{BINARY, Cluster, text};
+
+#[tokio::test]
+async fn every_type_comes_back_as_it_went_in() {
+    let cluster = Cluster::start(1);
+    let columns = "b BOOLEAN, i INT, l BIGINT, d DECIMAL(20,4), f DOUBLE PRECISION, s TEXT, \
+                   day DATE, ts TIMESTAMP";
+    cluster.ask(&format!("CREATE TABLE t ({columns})")).await;
+    let (day, time) = ("1969-12-31", "2026-01-02T03:04:05.000006Z");
+    let csv = format!(
+        "b,i,l,d,f,s,day,ts\n\
+         true,1,-9223372036854775808,-0.05,0.30000000000000004,\"a \"\"é\"\"\",{day},{time}\n\
+         ,2,,,NaN,,,\n\
+         ,3,,,-Infinity,,,\n"
+    );
+    cluster.put(0, 0, &csv).await.unwrap();
+    let expected = json!([
+        [true, 1, i64::MIN, "-0.0500", 0.1 + 0.2, "a \"é\"", day, time],
+        [null, 2, null, null, "NaN", null, null, null],
+        [null, 3, null, null, "-Infinity", null, null, null],
+    ]);
+    assert_eq!(cluster.rows("SELECT * FROM t ORDER BY i LIMIT 9").await, expected);
+
+    let tables = cluster.client(0).get("/v1/tables").await.unwrap();
+    let tables: Value = serde_json::from_slice(&tables).unwrap();
+    let decimal = json!({"name": "d", "type": "DECIMAL(20,4)", "nullable": true});
+    assert_eq!(tables["tables"][0]["columns"][3], decimal);
+}
+
+#[tokio::test]
+async fn estimates_state_their_bounds_and_bytes_are_metered() {
+    let cluster = Cluster::start(3);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    cluster.put(0, 0, "n\n5\n5\n7\n").await.unwrap();
+    let sql = "SELECT count(*), approx_count_distinct(n) AS kinds, approx_top_k(n, 1), \
+               approx_quantile(n, 0.5) + 1 AS derived FROM t";
+    let answer = cluster.ask(sql).await;
+    assert_eq!(json!(answer.rows), json!([[3, 2, [{"value": 5, "count": 2}], 6]]));
+    let kinds: Vec<_> = answer.columns.iter().map(|c| c.bound.as_ref().map(|b| &*b.kind)).collect();
+    assert_eq!(kinds, [None, Some("relative"), Some("frequency"), Some("derived")]);
+    assert!(answer.columns.iter().all(|column| column.exact == column.bound.is_none()));
+
+    let url = cluster.node(1).http.to_string();
+    let shown = Command::new(BINARY).args(["sql", "--url", &url, "-c", sql]).output().unwrap();
+    let shown = text(&shown.stdout);
+    assert!(shown.contains("1 row · snapshot") && shown.contains("kinds is within 2%"), "{shown}");
+
+    let metrics = cluster.client(0).metrics().await.unwrap();
+    assert!(metrics.by("tallyfold_peer_sent_bytes_total", "purpose")["copy"] > 0.0);
+    assert!(metrics.total("process_cpu_seconds_total") > 0.0);
+}
+
+#[tokio::test]
+async fn a_large_answer_streams_and_one_that_breaks_off_is_never_whole() {
+    const ROWS: usize = 30_000;
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let csv: String = (0..ROWS).map(|n| format!("{n}\n")).collect();
+    cluster.put(0, 0, &format!("n\n{csv}")).await.unwrap();
+    let wide = |last_column: &str| {
+        let sorted = format!("SELECT n FROM t GROUP BY n ORDER BY n LIMIT {ROWS}");
+        format!("SELECT repeat('x', 200), {last_column} FROM ({sorted}) AS sorted")
+    };
+    assert_eq!(cluster.ask(&wide("n")).await.rows.len(), ROWS);
+
+    // Only the very last row divides by zero.
+    let poisoned = wide(&format!("1 / (n - {})", ROWS - 1));
+    let broken = cluster.client(0).ask_unparsed(&Question::new(poisoned)).await;
+    assert!(matches!(broken, Err(Failure::Unanswered(_))), "{:?}", broken.map(|body| body.len()));
+}

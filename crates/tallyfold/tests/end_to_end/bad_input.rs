@@ -1,0 +1,118 @@
+//! Bad input gets an error that names the place. Nothing of it is saved, and no node falls.
+
+use std::io::Write;
+
+use serde_json::json;
+use tallyfold_workload::client::{Format, Question};
+
+use crate::harness::{Cluster, raw, refusal};
+
+async fn with_table() -> Cluster {
+    let cluster = Cluster::with_settings(1, &["max_batch_bytes=1000"]);
+    cluster.ask("CREATE TABLE t (id INT NOT NULL, amount BIGINT)").await;
+    cluster
+}
+
+#[tokio::test]
+async fn bad_batches_save_nothing() {
+    let cluster = with_table().await;
+    let oversize = format!("id\n{}", "1\n".repeat(5_000_000));
+    for (csv, status, place) in [
+        ("id,amount\n1,2\n2,many\n", 400, "amount"),
+        ("id,amount\n1,2\n3000000000,2\n", 400, "id"),
+        ("id,amount\n,2\n", 400, "id"),
+        ("amount\n2\n", 400, "id"),
+        ("id,colour\n1,red\n", 400, "colour"),
+        (&oversize, 413, "1000"),
+    ] {
+        let refused = refusal(cluster.put(0, 0, csv).await);
+        assert!(refused.status == status && refused.message.contains(place), "{refused:?}");
+        assert!(!refused.retryable);
+    }
+    let gateway = cluster.client(0);
+    for format in [Format::Ndjson, Format::Arrow, Format::Parquet] {
+        assert_eq!(refusal(gateway.put("t", "p", 0, format, "PAR1 no".into()).await).status, 400);
+    }
+    let unknown = refusal(gateway.put("u", "p", 0, Format::Csv, "id\n1\n".into()).await);
+    assert_eq!((unknown.status, &*unknown.code), (404, "unknown_table"));
+
+    // What arrives of each of these is a good batch by itself.
+    let put = "PUT /v1/tables/t/batches/p/0 HTTP/1.1\r\ncontent-type: text/csv\r\n";
+    let chunked = format!("{put}transfer-encoding: chunked\r\n\r\n5\r\nid\n1\n\r\n");
+    let http = cluster.node(0).http;
+    assert_eq!(raw(http, &format!("{put}content-length: 9\r\n\r\nid\n1\n"), true).0, 400);
+    assert_eq!(raw(http, &chunked, true).0, 400);
+    let unannounced = format!("{chunked}{}0\r\n\r\n", "2\r\n1\n\r\n".repeat(600));
+    assert_eq!(raw(http, &unannounced, false).0, 413);
+
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[0]]));
+    assert!(!cluster.put(0, 0, "id\n1\n").await.unwrap().duplicate);
+}
+
+#[tokio::test]
+async fn bad_questions_are_refused_by_name() {
+    let cluster = with_table().await;
+    cluster.put(0, 0, "id,amount\n0,9223372036854775807\n").await.unwrap();
+    let deep = format!("SELECT {}1{}", "(".repeat(3000), ")".repeat(3000));
+    for (sql, status, code) in [
+        ("SELEC 1", 400, "bad_sql"),
+        (&deep, 400, "bad_sql"),
+        ("SELECT sum(colour) FROM t", 400, "bad_sql"),
+        ("SELECT count(*) FROM u", 404, "unknown_table"),
+        ("SELECT sum(amount + 1) FROM t", 400, "overflow"),
+        ("SELECT sum(1 / id) FROM t", 400, "bad_value"),
+        ("SELECT count(*) FROM t a JOIN t b ON a.id = b.id", 400, "unsupported"),
+        ("CREATE TABLE t (id INT)", 409, "already_exists"),
+    ] {
+        let refused = refusal(cluster.client(0).ask(&Question::new(sql)).await);
+        assert_eq!((refused.status, &*refused.code), (status, code), "{}", refused.message);
+    }
+    // The parser does not count a chain as depth, but all that follows it recurses.
+    for terms in [3_000, 50_000] {
+        let chain = format!("SELECT sum(id{}) FROM t", " + id".repeat(terms));
+        if let failed @ Err(_) = cluster.client(0).ask(&Question::new(chain)).await {
+            assert_eq!(refusal(failed).status / 100, 4);
+        }
+    }
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn every_error_has_the_one_form() {
+    let cluster = with_table().await;
+    for (line, body, status, place) in [
+        ("GET /v2/query", "", 404, "/v2/query"),
+        ("DELETE /v1/query", "", 405, "DELETE"),
+        ("POST /v1/query", "SELECT 1", 400, "JSON"),
+        ("POST /v1/query", r#"{"sql": "SELECT 1", "as_off": 3}"#, 400, "as_off"),
+        ("POST /v1/query", r#"{"sql": "SELECT 1", "session": "?"}"#, 400, "session"),
+        ("PUT /v1/tables/t/batches/p/-1", "id\n1\n", 400, "seq"),
+        ("PUT /v1/tables/t/batches/p/1", "id\n1\n", 415, "text/csv"),
+        ("GET /v1/tables/t/batches?snapshot=soon", "", 400, "snapshot"),
+        ("GET /v1/tables/u/batches", "", 404, "\"u\""),
+    ] {
+        let request = format!("{line} HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let (given, reply) = raw(cluster.node(0).http, &request, false);
+        let error = &reply["error"];
+        assert_eq!((given, &error["retryable"]), (status, &json!(false)), "{line}: {reply}");
+        assert!(error["message"].as_str().unwrap().contains(place), "{line}: {reply}");
+        assert!(error["code"].is_string());
+    }
+}
+
+#[tokio::test]
+async fn a_full_gateway_says_429_and_recovers() {
+    let cluster = Cluster::with_settings(1, &["max_batch_bytes=9000", "upload_budget_bytes=9000"]);
+    cluster.ask("CREATE TABLE t (id INT)").await;
+    let mut slow = std::net::TcpStream::connect(cluster.node(0).http).unwrap();
+    let put = "PUT /v1/tables/t/batches/p/9 HTTP/1.1\r\ncontent-type: text/csv\r\n";
+    write!(slow, "{put}expect: 100-continue\r\ncontent-length: 900\r\n\r\n").unwrap();
+    // "Continue" means that it has been let in.
+    slow.peek(&mut [0]).unwrap();
+    let refused = refusal(cluster.put(0, 0, "id\n1\n").await);
+    assert_eq!((refused.status, refused.retryable), (429, true));
+
+    slow.shutdown(std::net::Shutdown::Write).unwrap();
+    std::io::read_to_string(slow).unwrap();
+    cluster.put(0, 0, "id\n1\n").await.unwrap();
+}

@@ -1,0 +1,143 @@
+//! Starting and stopping nodes, clusters and the demo.
+
+use std::{
+    io::{BufRead, BufReader},
+    net::{SocketAddr, TcpListener},
+    process::{Child, Command, Stdio},
+};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tallyfold_workload::{
+    client::{Client, Question},
+    cluster::{free_ports, nodes_in},
+};
+use tempfile::TempDir;
+
+use crate::harness::{BINARY, Cluster, eventually, is_listening, signal, text};
+
+/// A child that does not outlive a failing test.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+fn node(folder: &TempDir, name: &str, port: u16) -> Command {
+    let mut command = Command::new(BINARY);
+    command.arg("node").arg("--data-dir").arg(folder.path().join(name));
+    command.args([format!("--peer=127.0.0.1:{port}"), format!("--http=127.0.0.1:{}", port + 1)]);
+    command.stderr(Stdio::piped());
+    command
+}
+
+fn http(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port + 1).into()
+}
+
+#[tokio::test]
+async fn a_node_by_itself_is_a_whole_system_that_guards_its_folder() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(2).unwrap());
+    for sql in ["CREATE TABLE t (n INT)", "SELECT count(*) FROM t"] {
+        let mut alone = Running(node(&folder, "data", port).spawn().unwrap());
+        eventually("it listens", || is_listening(http(port)));
+        Client::new(&http(port).to_string()).ask(&Question::new(sql)).await.unwrap();
+        let second = node(&folder, "data", port + 3).output().unwrap();
+        assert!(text(&second.stderr).contains("another node is using"));
+
+        signal(alone.0.id(), Signal::SIGTERM);
+        let log = std::io::read_to_string(alone.0.stderr.take().unwrap()).unwrap();
+        assert!(alone.0.wait().unwrap().success() && log.contains("one copy"), "{log}");
+    }
+}
+
+#[tokio::test]
+async fn nodes_started_one_by_one_become_a_cluster_only_once() {
+    let (folder, base) = (TempDir::new().unwrap(), free_ports(3).unwrap());
+    let ports = [base, base + 3, base + 6];
+    let seeds = ports.map(|port| format!("127.0.0.1:{port}")).join(",");
+    let _nodes = [0, 1, 2].map(|nth| {
+        let (id, site) = (format!("n{nth}"), format!("s{nth}"));
+        let mut command = node(&folder, &id, ports[nth]);
+        Running(command.args(["--id", &id, "--site", &site, "--seeds", &seeds]).spawn().unwrap())
+    });
+    eventually("they listen", || ports.map(http).into_iter().all(is_listening));
+    let addresses = ports.map(|port| http(port).to_string());
+    let init = || Command::new(BINARY).args(["cluster", "init"]).args(&addresses).output().unwrap();
+    assert_eq!(text(&init().stderr), "");
+    let status = Client::new(&addresses[2]).status().await.unwrap();
+    assert_eq!(status.partitions[0].replicas.len(), 3);
+    assert!(text(&init().stderr).contains("already"));
+}
+
+#[tokio::test]
+async fn a_cluster_keeps_its_data_through_a_wipe_growth_retirement_and_a_stop() {
+    let cluster = Cluster::start(4);
+    let worker = cluster.node(3);
+    assert_eq!((&*worker.id, &*worker.site, worker.roles.len()), ("n3", "s0", 1));
+    assert_eq!(worker.peer.port(), cluster.node(0).peer.port() + 9);
+    cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')").await;
+    for seq in 0..10 {
+        cluster.put(0, seq, "n\n1\n").await.unwrap();
+    }
+
+    let wiped = cluster.node(1);
+    signal(wiped.pid, Signal::SIGKILL);
+    eventually("it is seen to be dead", || cluster.printed_by("status").contains("stopped"));
+    std::fs::remove_dir_all(&wiped.data_dir).unwrap();
+    cluster.local.start_node("n1").unwrap();
+    assert_ne!(cluster.node(1).pid, wiped.pid);
+    assert!(cluster.put(1, 0, "n\n1\n").await.unwrap().duplicate);
+
+    cluster.local.command(&["up", "--nodes", "5"]).unwrap();
+    assert_eq!(cluster.node(3).pid, worker.pid);
+    cluster.local.command(&["retire", "--node", "n3"]).unwrap();
+    assert!(cluster.node(3).id == "n4" && !is_listening(worker.http));
+
+    assert_eq!(cluster.printed_by("down"), "4 nodes stopped\n");
+    assert!(cluster.local.nodes().unwrap().iter().all(|node| !is_listening(node.peer)));
+    cluster.local.up().unwrap();
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[10]]));
+}
+
+#[test]
+fn a_stale_pid_is_never_signalled_and_a_taken_port_is_named() {
+    let cluster = Cluster::start(1);
+    let node = cluster.node(0);
+    cluster.local.command(&["down"]).unwrap();
+    let mut bystander = Running(Command::new("sleep").arg("600").spawn().unwrap());
+    std::fs::write(node.data_dir.with_file_name("node.pid"), bystander.0.id().to_string()).unwrap();
+    assert_eq!(cluster.printed_by("down"), "0 nodes stopped\n");
+    assert!(bystander.0.try_wait().unwrap().is_none());
+
+    let _squatter = TcpListener::bind(node.peer).unwrap();
+    let complaint = format!("{:#}", cluster.local.up().unwrap_err());
+    assert!(complaint.contains(&format!("cannot listen on {}", node.peer)), "{complaint}");
+}
+
+#[test]
+fn the_demo_leaves_no_process_behind_however_it_ends() {
+    for ending in [Signal::SIGINT, Signal::SIGKILL] {
+        let (folder, port) = (TempDir::new().unwrap(), free_ports(3).unwrap());
+        let mut demo = Command::new(BINARY);
+        demo.args(["demo", "--nodes=3", "--history-hours=1", &format!("--base-port={port}")]);
+        demo.env("TMPDIR", folder.path()).stdout(Stdio::piped());
+        let mut demo = Running(demo.spawn().unwrap());
+        let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
+        let dir = folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        let nodes = nodes_in(&dir).unwrap();
+        assert!(nodes.iter().all(|node| is_listening(node.http)));
+
+        signal(demo.0.id(), ending);
+        if demo.0.wait().unwrap().success() {
+            assert!(!dir.exists() && nodes.iter().all(|node| !is_listening(node.http)));
+        } else {
+            assert_eq!(ending, Signal::SIGKILL);
+            eventually("its nodes stop", || nodes.iter().all(|node| !is_listening(node.http)));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! A real cluster on free ports, which is gone when the test is, however the test ends.
+
+use std::{
+    fs::File,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    process::{Command, Output},
+    time::{Duration, Instant},
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use tallyfold_workload::{
+    client::{Answer, Client, Failure, Format, Question, Receipt, Refusal},
+    cluster::{LocalCluster, Node, Spec},
+};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyfold");
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    /// The nodes stop when this is unlocked, even if the test is killed.
+    _tether: File,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start(nodes: usize) -> Self {
+        Self::with_settings(nodes, &[])
+    }
+
+    pub fn with_settings(nodes: usize, settings: &[&str]) -> Self {
+        let folder = TempDir::new().unwrap();
+        let tether_path = folder.path().join("tether");
+        let tether = File::create(&tether_path).unwrap();
+        tether.lock().unwrap();
+        let mut options = vec![format!("--set=tether={}", tether_path.display())];
+        options.extend(settings.iter().map(|setting| format!("--set={setting}")));
+        let (binary, dir) = (BINARY.into(), folder.path().join("cluster"));
+        let spec = Spec { binary, dir, nodes, sites: 3, base_port: None, options };
+        Self { local: LocalCluster::start(spec).unwrap(), _tether: tether, _folder: folder }
+    }
+
+    pub fn node(&self, position: usize) -> Node {
+        self.local.nodes().unwrap().swap_remove(position)
+    }
+
+    pub fn client(&self, position: usize) -> Client {
+        self.node(position).client()
+    }
+
+    pub async fn ask(&self, sql: &str) -> Answer {
+        self.client(0).ask(&Question::new(sql)).await.expect(sql)
+    }
+
+    pub async fn rows(&self, sql: &str) -> Value {
+        self.ask(sql).await.rows.into()
+    }
+
+    /// Sends batch `p/seq` of the table `t`.
+    pub async fn put(&self, gateway: usize, seq: u64, csv: &str) -> Result<Receipt, Failure> {
+        self.client(gateway).put("t", "p", seq, Format::Csv, csv.to_owned().into()).await
+    }
+
+    /// What `tallyfold cluster COMMAND --dir DIR` prints.
+    pub fn printed_by(&self, command: &str) -> String {
+        let mut run = Command::new(BINARY);
+        let Output { stdout, .. } =
+            run.args(["cluster", command, "--dir"]).arg(self.local.dir()).output().unwrap();
+        text(&stdout)
+    }
+}
+
+#[track_caller]
+pub fn refusal<T: std::fmt::Debug>(outcome: Result<T, Failure>) -> Refusal {
+    match outcome {
+        Err(Failure::Refused(refusal)) => refusal,
+        other => panic!("expected a refusal, not {other:?}"),
+    }
+}
+
+/// Sends bytes that no HTTP client would, and gives the reply's status and JSON.
+pub fn raw(to: SocketAddr, request: &str, then_hang_up: bool) -> (u16, Value) {
+    let mut stream = TcpStream::connect(to).unwrap();
+    let request = request.replacen("\r\n", "\r\nconnection: close\r\n", 1);
+    stream.write_all(request.as_bytes()).unwrap();
+    if then_hang_up {
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+    }
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).unwrap();
+    let (head, body) = reply.split_once("\r\n\r\n").expect("a reply");
+    (head[9..12].parse().unwrap(), serde_json::from_str(body).expect(body))
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid as i32), signal).unwrap();
+}
+
+pub fn is_listening(address: SocketAddr) -> bool {
+    TcpStream::connect(address).is_ok()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn text(output: &[u8]) -> String {
+    String::from_utf8_lossy(output).into_owned()
+}

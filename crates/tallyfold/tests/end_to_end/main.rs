@@ -1,0 +1,7 @@
+//! The binary as its users meet it: real processes, sockets and disks.
+
+mod answers;
+mod bad_input;
+mod batches;
+mod commands;
+mod harness;
