@@ -12,6 +12,7 @@ use parquet::{
         ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
     },
     basic::Type,
+    file::metadata::ParquetMetaDataReader,
     schema::types::ColumnDescPtr,
 };
 use tallyfold_model::{Result, TableSpec};
@@ -20,8 +21,7 @@ use super::{Budget, arrays::Gatherer, bad, parquet_claims};
 
 pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Vec<ArrayRef>> {
     const MOST_ROWS_AT_ONCE: usize = 8192;
-    parquet_claims::check_footer(body)?;
-    let file = describe(body).map_err(bad)?;
+    let file = describe(&parquet_claims::checked_footer(body)?).map_err(bad)?;
     let widest_row_bytes = parquet_claims::pay_for_pages(body, file.metadata(), budget.clone())?;
     let rows_at_once = (budget.limit_bytes / widest_row_bytes.max(1)).clamp(1, MOST_ROWS_AT_ONCE);
 
@@ -43,9 +43,9 @@ pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Ve
     gatherer.finish()
 }
 
-fn describe(body: &Bytes) -> parquet::errors::Result<ArrowReaderMetadata> {
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let file = ArrowReaderMetadata::load(body, options.clone())?;
+fn describe(footer: &[u8]) -> parquet::errors::Result<ArrowReaderMetadata> {
+    let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(footer)?);
+    let file = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?;
     // Read as nanoseconds, which is the default, Spark's timestamps wrap around after 2262.
     let in_micros = |(field, column): (&FieldRef, &ColumnDescPtr)| match column.physical_type() {
         Type::INT96 => {
@@ -56,5 +56,5 @@ fn describe(body: &Bytes) -> parquet::errors::Result<ArrowReaderMetadata> {
     };
     let fields = file.schema().fields().iter().zip(file.parquet_schema().columns());
     let schema = Schema::new(fields.map(in_micros).collect::<Vec<_>>());
-    ArrowReaderMetadata::try_new(file.metadata().clone(), options.with_schema(Arc::new(schema)))
+    ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(Arc::new(schema)))
 }

@@ -17,7 +17,11 @@ use parquet::{
 };
 use tallyfold_model::{Error, Result};
 
-use super::{Budget, bad, ipc::unpacks_to, thrift::Cursor};
+use super::{
+    Budget, bad,
+    ipc::unpacks_to,
+    thrift::{Cursor, Path, Shape, walk},
+};
 
 /// Parsed, a footer takes up to a hundred times its size.
 const LONGEST_FOOTER_BYTES: usize = 4 << 20;
@@ -28,8 +32,33 @@ fn malformed() -> Error {
     bad("the Parquet file is cut off or malformed")
 }
 
-/// Checks that the footer's lists are as long as they claim, and that its schema is flat.
-pub(super) fn check_footer(body: &[u8]) -> Result<()> {
+/// The fields of a footer that reading the rows takes: the schema, and where the pages lie.
+fn footer_shape(path: Path) -> Option<Shape> {
+    Some(match path {
+        [2 | 4] | [4, 1] | [4, 1, 3, 2 | 3] => Shape::List,
+        [2, 4] => Shape::Binary,
+        [1 | 3] | [2, 1..=8] | [2, 10, 5, 1 | 2] => Shape::Number,
+        [4, 2 | 3] | [4, 1, 2] | [4, 1, 3, 1 | 4..=7 | 9 | 11] => Shape::Number,
+        [2, 10] | [2, 10, 1..64] | [2, 10, 7 | 8, 2] | [2, 10, 7 | 8, 2, 1..=3] => Shape::Struct,
+        [4, 1, 3] => Shape::Struct,
+        [2, 10, 7 | 8, 1] | [2, 10, 10, 2] => Shape::Boolean,
+        [2, 10, 10, 1] => Shape::Byte,
+        _ => return None,
+    })
+}
+
+/// The fields of a page header that the library reads.
+fn page_shape(path: Path) -> Option<Shape> {
+    Some(match path {
+        [1..=4] | [5, 1..=4] | [7, 1 | 2] | [8, 1..=6] => Shape::Number,
+        [5..=8] => Shape::Struct,
+        [7, 3] | [8, 7] => Shape::Boolean,
+        _ => return None,
+    })
+}
+
+/// What is needed of the footer, if its lists are as long as they claim and its schema is flat.
+pub(super) fn checked_footer(body: &[u8]) -> Result<Vec<u8>> {
     let parts = body.strip_suffix(b"PAR1").and_then(|rest| rest.split_last_chunk());
     let (rest, length) = parts.ok_or_else(malformed)?;
     let length = u32::from_le_bytes(*length) as usize;
@@ -38,20 +67,20 @@ pub(super) fn check_footer(body: &[u8]) -> Result<()> {
         return Err(bad("the Parquet file has too many row groups for one batch"));
     }
     let (mut groups, mut plausible) = (0, true);
-    let mut visit = |path: &[i64], value| match path {
-        [2, 2] => plausible &= value <= LONGEST_FIXED_VALUE_BYTES,
+    let visit = |path: Path, value| match path {
+        [2, 2] => plausible &= (0..=LONGEST_FIXED_VALUE_BYTES).contains(&value),
         [2, 5] if value != 0 => {
             groups += 1;
             plausible &= (0..length as i64).contains(&value);
         }
-        [2 | 4] => plausible = false,
         _ => {}
     };
-    Cursor(footer).walk(&mut visit).filter(|()| plausible).ok_or_else(malformed)?;
+    let footer = walk(&mut Cursor(footer), footer_shape, visit);
+    let footer = footer.filter(|_| plausible).ok_or_else(malformed)?;
     if groups > 1 {
         return Err(bad("the Parquet file has a nested column, which no table has"));
     }
-    Ok(())
+    Ok(footer)
 }
 
 /// Pays for every page. Returns how much text one row can hold at most: a few bytes of a
@@ -98,11 +127,11 @@ struct PageHeader {
 impl PageHeader {
     fn read<'a>(pages: &mut Cursor<'a>) -> Option<(Self, &'a [u8])> {
         let (mut header, mut packed_bytes) = (Self::default(), 0);
-        pages.walk(&mut |path, value| match path {
+        walk(pages, page_shape, |path, value| match path {
             [2] => header.unpacked_bytes = value as usize,
             [3] => packed_bytes = value as u64,
             [5 | 7 | 8, 1] => header.values = header.values.max(value as usize),
-            [5, 2] | [8, 4] => header.is_delta_coded |= matches!(value, 6 | 7),
+            [5, 2] | [8, 4] => header.is_delta_coded |= matches!(value as i32, 6 | 7),
             [8, 5 | 6] => header.plain_bytes = header.plain_bytes.saturating_add(value as usize),
             [8, 7] => header.is_stored_plain = value == 0,
             _ => {}

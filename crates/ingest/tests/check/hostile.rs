@@ -66,3 +66,12 @@ fn mutated_bodies_give_rows_or_a_refusal() {
         }
     }
 }
+
+#[test]
+fn a_parquet_footer_cannot_hide_a_count_in_a_field_of_the_wrong_type() {
+    // A version and an empty schema; then the row groups, marked as a double, whose eight bytes
+    // read as a list of two billion.
+    let footer = b"\x15\x02\x19\x1c\x48\x01r\0\x16\0\x17\xfc\xff\xff\xff\xff\x07\0\0\0";
+    let file = [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat();
+    assert_bad_row(read(&every_type(), Format::Parquet, file), "malformed");
+}
