@@ -25,8 +25,8 @@ use super::{
 
 /// Parsed, a footer takes up to a hundred times its size.
 const LONGEST_FOOTER_BYTES: usize = 4 << 20;
-/// The widest decimal. No other column that we take has values of fixed length.
-const LONGEST_FIXED_VALUE_BYTES: i64 = 32;
+/// The widest decimal takes 32. Some writers put a number's width in bits in the same field.
+const LONGEST_FIXED_VALUE_BYTES: i64 = 96;
 
 fn malformed() -> Error {
     bad("the Parquet file is cut off or malformed")
