@@ -56,7 +56,7 @@ async fn bad_questions_are_refused_by_name() {
     let deep = format!("SELECT {}1{}", "(".repeat(3000), ")".repeat(3000));
     for (sql, status, code) in [
         ("SELEC 1", 400, "bad_sql"),
-        (&deep, 400, "bad_sql"),
+        (&deep, 413, "too_large"),
         ("SELECT sum(colour) FROM t", 400, "bad_sql"),
         ("SELECT count(*) FROM u", 404, "unknown_table"),
         ("SELECT sum(amount + 1) FROM t", 400, "overflow"),
