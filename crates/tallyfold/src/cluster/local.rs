@@ -27,11 +27,11 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
     let mut plan = Plan::extended(dir, shape)?;
     let everyone = 0..plan.nodes.len();
     let started = start_missing(&mut plan, everyone).await?;
-    if !plan.founded {
-        if let Err(error) = found(&mut plan).await {
-            stop_all(dir).await?;
-            return Err(error);
-        }
+    if !plan.founded
+        && let Err(error) = found(&mut plan).await
+    {
+        stop_all(dir).await?;
+        return Err(error);
     }
     // Other commands may be what the cluster is waiting for.
     drop(lock);

@@ -1,6 +1,9 @@
 //! Saving a batch, listing a snapshot's batches, and fetching one's rows again.
 
-use arrow::{array::RecordBatch, error::ArrowError, ipc::writer::StreamWriter};
+use arrow::{
+    array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
+    util::display::ArrayFormatter,
+};
 use axum::{
     Json,
     extract::{Path, Query, Request, State, rejection::PathRejection},
@@ -102,7 +105,6 @@ fn arrow_stream(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
 /// Arrow's own CSV writer cannot tell NULL from empty text. Here text is always quoted, so the
 /// result can be saved again as the same rows.
 fn csv(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    use arrow::{datatypes::DataType, util::display::ArrayFormatter};
     let quoted = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
     let options = Default::default();
     let columns = rows.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));

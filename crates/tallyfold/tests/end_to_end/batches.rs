@@ -11,7 +11,7 @@ use parquet::arrow::ArrowWriter;
 use serde_json::json;
 use tallyfold_workload::client::{Failure, Format, Question, Receipt};
 
-use crate::harness::{Cluster, refusal, signal};
+use crate::harness::{Cluster, raw_text, refusal, signal};
 
 #[tokio::test]
 async fn the_same_rows_in_four_formats_are_one_batch() {
@@ -44,6 +44,9 @@ async fn the_same_rows_in_four_formats_are_one_batch() {
     let fetched = cluster.client(1).get("/v1/tables/t/batches/p/0").await.unwrap();
     let fetched = StreamReader::try_new(&fetched[..], None).unwrap().next().unwrap().unwrap();
     assert_eq!(fetched.columns(), rows.columns());
+    let as_csv = "GET /v1/tables/t/batches/p/0 HTTP/1.1\r\naccept: text/csv\r\n\r\n";
+    let (_, csv) = raw_text(cluster.node(1).http, as_csv, false);
+    assert!(cluster.put(0, 0, &csv).await.unwrap().duplicate);
     assert_eq!(refusal(cluster.client(1).get("/v1/tables/t/batches/p/1").await).status, 404);
 }
 

@@ -85,6 +85,11 @@ pub fn refusal<T: std::fmt::Debug>(outcome: Result<T, Failure>) -> Refusal {
 
 /// Sends bytes that no HTTP client would, and gives the reply's status and JSON.
 pub fn raw(to: SocketAddr, request: &str, then_hang_up: bool) -> (u16, Value) {
+    let (status, body) = raw_text(to, request, then_hang_up);
+    (status, serde_json::from_str(&body).expect(&body))
+}
+
+pub fn raw_text(to: SocketAddr, request: &str, then_hang_up: bool) -> (u16, String) {
     let mut stream = TcpStream::connect(to).unwrap();
     let request = request.replacen("\r\n", "\r\nconnection: close\r\n", 1);
     stream.write_all(request.as_bytes()).unwrap();
@@ -94,7 +99,7 @@ pub fn raw(to: SocketAddr, request: &str, then_hang_up: bool) -> (u16, Value) {
     let mut reply = String::new();
     stream.read_to_string(&mut reply).unwrap();
     let (head, body) = reply.split_once("\r\n\r\n").expect("a reply");
-    (head[9..12].parse().unwrap(), serde_json::from_str(body).expect(body))
+    (head[9..12].parse().unwrap(), body.into())
 }
 
 pub fn signal(pid: u32, signal: Signal) {
