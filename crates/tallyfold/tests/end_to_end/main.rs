@@ -5,3 +5,4 @@ mod bad_input;
 mod batches;
 mod commands;
 mod harness;
+mod interruptions;

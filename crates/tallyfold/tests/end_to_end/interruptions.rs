@@ -1,0 +1,84 @@
+//! What clients see when they, or nodes, go away in the middle.
+
+use std::{io::Write, net::TcpStream};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tallyfold_workload::client::{OnUnreachable, Question};
+
+use crate::harness::{Cluster, eventually, is_listening, raw, refusal, signal};
+
+fn query(timeout_ms: u64) -> String {
+    let body = json!({"sql": "SELECT 1", "timeout_ms": timeout_ms}).to_string();
+    format!("POST /v1/query HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+#[test]
+fn clients_that_hang_up_free_their_places() {
+    let cluster = Cluster::start(3);
+    // Without a majority, every query waits.
+    [1, 2].into_iter().for_each(|node| signal(cluster.node(node).pid, Signal::SIGKILL));
+    let gateway = cluster.node(0).http;
+    let status = || raw(gateway, &query(50), false).0;
+    eventually("queries wait", || status() == 503);
+
+    let mut waiting = Vec::new();
+    eventually("the gateway is full", || {
+        for _ in 0..50 {
+            waiting.push(TcpStream::connect(gateway).unwrap());
+            waiting.last().unwrap().write_all(query(3_600_000).as_bytes()).unwrap();
+        }
+        status() == 429
+    });
+    drop(waiting);
+    eventually("it has room again", || status() == 503);
+}
+
+#[tokio::test]
+async fn a_node_that_is_told_to_stop_finishes_the_batch_in_hand() {
+    let cluster = Cluster::start(3);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let node = cluster.node(1);
+    let mut upload = TcpStream::connect(node.http).unwrap();
+    let put = "PUT /v1/tables/t/batches/p/0 HTTP/1.1\r\ncontent-type: text/csv\r\n";
+    write!(upload, "{put}expect: 100-continue\r\ncontent-length: 4\r\n\r\n").unwrap();
+    upload.peek(&mut [0]).unwrap();
+
+    signal(node.pid, Signal::SIGTERM);
+    eventually("it takes no new clients", || !is_listening(node.http));
+    upload.write_all(b"n\n7\n").unwrap();
+    assert!(std::io::read_to_string(upload).unwrap().contains("200 OK"));
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[7]]));
+}
+
+#[tokio::test]
+async fn a_partial_answer_says_what_it_lacks() {
+    let cluster = Cluster::start(12);
+    let options = "time_column = 'ts', cluster_by = 'zone', placement = 'scattered'";
+    cluster.ask(&format!("CREATE TABLE t (zone INT, ts TIMESTAMP) WITH ({options})")).await;
+    let time = "2026-01-01T00:00:00Z";
+    for seq in 0..80 {
+        cluster.put(0, seq, &format!("zone,ts\n7,{time}\n7,{time}\n")).await.unwrap();
+    }
+    let partitions = cluster.client(0).status().await.unwrap().partitions;
+    let spares_n0 = |replicas: &[String]| replicas.iter().all(|id| id != "n0");
+    let lost = partitions.iter().rfind(|it| it.rows > 0 && spares_n0(&it.replicas)).unwrap();
+    let nodes = cluster.local.nodes().unwrap();
+    for node in nodes.iter().filter(|node| lost.replicas.contains(&node.id)) {
+        signal(node.pid, Signal::SIGKILL);
+        eventually("it is dead", || !is_listening(node.peer));
+    }
+
+    let ask = async |choice| {
+        let count = Question::new("SELECT count(*) FROM t");
+        cluster.client(0).ask(&Question { on_unreachable: Some(choice), ..count }).await
+    };
+    assert_eq!(refusal(ask(OnUnreachable::Refuse).await).status, 503);
+    let partial = ask(OnUnreachable::Partial).await.unwrap();
+    assert_eq!((partial.complete, json!(partial.rows)), (false, json!([[160 - lost.rows]])));
+    let gap = json!({
+        "table": "t", "partition": lost.id, "after": 0, "batches": lost.rows / 2, "rows": lost.rows,
+        "cluster_by": [7], "times": {"first": time, "last": time},
+    });
+    assert_eq!(json!(partial.missing), json!([gap]));
+}
