@@ -65,7 +65,7 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
     stage.healthy().await?;
     let load = Load::start(stage.gateways.clone(), seed, PACE).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let mut nemesis = Nemesis { stage: &mut stage, load: &load, rng, lasts, overload: None };
+    let mut nemesis = Nemesis { stage: &stage, load: &load, rng, lasts, overload: None };
     let outcome = take_all(&mut nemesis, steps).await;
     let overload = nemesis.overload;
     let history = load.finish().await;

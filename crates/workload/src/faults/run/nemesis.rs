@@ -23,7 +23,7 @@ use crate::{
 
 /// The maker of trouble.
 pub struct Nemesis<'a> {
-    pub stage: &'a mut Stage,
+    pub stage: &'a Stage,
     pub load: &'a Load<Vec<Client>>,
     pub rng: Xoshiro256PlusPlus,
     /// How long a fault lasts, at the least.
@@ -58,7 +58,8 @@ impl Nemesis<'_> {
     }
 
     async fn choose(&mut self, victim: Victim) -> Result<Vec<usize>> {
-        let (mut members, status) = (self.stage.members()?, self.stage.status().await?);
+        let status = self.stage.status().await?;
+        let mut members = Vec::from_iter(self.stage.members()?);
         members.shuffle(&mut self.rng);
         let all = |test: &dyn Fn(&Node) -> bool| -> Vec<usize> {
             members.iter().filter(|(_, node)| test(node)).map(|(number, _)| *number).collect()
@@ -90,7 +91,7 @@ impl Nemesis<'_> {
     }
 
     async fn harm(&mut self, harm: Harm, victims: &[usize]) -> Result<()> {
-        let (stage, first) = (&*self.stage, self.stage.node(victims[0])?);
+        let (stage, first) = (self.stage, self.stage.node(victims[0])?);
         let a_while = self.load.fault_lasts(self.lasts);
         match harm {
             Harm::Kill | Harm::Wipe | Harm::Tear | Harm::Rot => {
@@ -173,15 +174,12 @@ impl Nemesis<'_> {
                 stage.restart(victims, &[])?;
             }
             Harm::Swap => {
-                let nodes = (stage.cluster.nodes()?.len() + 1).to_string();
+                let nodes = (stage.members()?.into_keys().max().unwrap_or(0) + 2).to_string();
                 block_in_place(|| {
                     stage.cluster.command(&["up", "--nodes", &nodes])?;
                     stage.cluster.command(&["retire", "--node", &first.id])
                 })?;
                 a_while.await;
-                // Whatever it alone held would now be missed.
-                disk::wipe(&first.data_dir)?;
-                self.stage.retired.push(victims[0]);
             }
             Harm::Overload => {
                 self.overload = Some(overload(stage, self.lasts).await?);
@@ -193,10 +191,10 @@ impl Nemesis<'_> {
 
     fn cuts(&self, harm: Harm, victims: &[usize]) -> Result<Cuts> {
         let mut cuts = Cuts::new();
-        for (other, _) in self.stage.members()?.iter().filter(|it| !victims.contains(&it.0)) {
+        for other in self.stage.members()?.into_keys().filter(|it| !victims.contains(it)) {
             for &victim in victims {
-                cuts.extend((harm != Harm::Deafen).then_some((victim, *other)));
-                cuts.extend((harm != Harm::Mute).then_some((*other, victim)));
+                cuts.extend((harm != Harm::Deafen).then_some((victim, other)));
+                cuts.extend((harm != Harm::Mute).then_some((other, victim)));
             }
         }
         Ok(cuts)

@@ -103,7 +103,7 @@ pub async fn overload(stage: &Stage, time: Duration) -> Result<Overload> {
         }
     }
     let members = stage.members()?;
-    for peak in join_all(members.iter().map(|(_, node)| peak_resident_bytes(node.pid))).await {
+    for peak in join_all(members.values().map(|node| peak_resident_bytes(node.pid))).await {
         report.peak_resident_bytes = report.peak_resident_bytes.max(peak?);
     }
     ensure!(report.peak_resident_bytes <= MOST_RESIDENT_BYTES, "memory is not bounded; {report}");

@@ -20,7 +20,7 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 
-use crate::cluster::nodes_in;
+use super::stage::members_in;
 
 /// Pairs of nodes, by number, such that nothing sent by the first reaches the second.
 pub type Cuts = BTreeSet<(usize, usize)>;
@@ -63,7 +63,7 @@ struct Relay {
 
 impl Relay {
     async fn carry(self: Arc<Self>, mut near: TcpStream, address: SocketAddr) -> Result<()> {
-        let target = nodes_in(&self.dir)?.get(self.node).context("no such node yet")?.peer;
+        let target = members_in(&self.dir)?.get(&self.node).context("no such node yet")?.peer;
         let mut far = TcpStream::connect(target).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
@@ -111,9 +111,10 @@ impl Relay {
         let is_it =
             |it: &Vec<&str>| it.len() > 9 && it[1].ends_with(&ends[0]) && it[2].ends_with(&ends[1]);
         let socket = PathBuf::from(format!("socket:[{}]", sockets.find(is_it)?[9]));
-        nodes_in(&self.dir).ok()?.iter().position(|node| {
+        let owner = members_in(&self.dir).ok()?.into_iter().find(|(_, node)| {
             let files = fs::read_dir(format!("/proc/{}/fd", node.pid)).into_iter().flatten();
             files.flatten().any(|file| fs::read_link(file.path()).is_ok_and(|link| link == socket))
-        })
+        });
+        Some(owner?.0)
     }
 }

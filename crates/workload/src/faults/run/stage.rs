@@ -1,6 +1,10 @@
 //! The cluster under test, and the levers on it.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -18,7 +22,7 @@ use tokio::{
 use super::relay::Relays;
 use crate::{
     client::{self, Answer, Client, Failure, Listed, Receipt, Status},
-    cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports},
+    cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports, nodes_in},
     faults::{Gateways, List, Save},
 };
 
@@ -32,8 +36,6 @@ pub struct Stage {
     pub cluster: LocalCluster,
     pub relays: Relays,
     pub gateways: Vec<Client>,
-    /// The nodes that have left for good.
-    pub retired: Vec<usize>,
 }
 
 impl Stage {
@@ -49,17 +51,16 @@ impl Stage {
         let cluster = block_in_place(|| LocalCluster::start(spec))?;
         let nodes = cluster.nodes()?;
         let gateways = nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect();
-        Ok(Self { cluster, relays, gateways, retired: Vec::new() })
+        Ok(Self { cluster, relays, gateways })
     }
 
     /// The nodes that belong to the cluster, running or not.
-    pub fn members(&self) -> Result<Vec<(usize, Node)>> {
-        let nodes = self.cluster.nodes()?.into_iter().enumerate();
-        Ok(nodes.filter(|(number, _)| !self.retired.contains(number)).collect())
+    pub fn members(&self) -> Result<BTreeMap<usize, Node>> {
+        members_in(self.cluster.dir())
     }
 
     pub fn node(&self, number: usize) -> Result<Node> {
-        self.cluster.nodes()?.into_iter().nth(number).context("a node is gone from cluster.json")
+        self.members()?.remove(&number).context("a node is gone from cluster.json")
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) -> Result<()> {
@@ -105,10 +106,10 @@ impl Stage {
     /// it takes a moment for a node's troubles to be heard of.
     pub async fn healthy(&self) -> Result<()> {
         let members = self.members()?;
-        let probes: Vec<_> = members.iter().map(|(_, node)| (node, node.client())).collect();
+        let probes: Vec<_> = members.values().map(|node| (node, node.client())).collect();
         let probe = async |(node, client): &(&Node, Client)| {
             let client = client.with_timeout(Duration::from_secs(5));
-            client.get("/healthz").await.with_context(|| format!("{} is not up", node.id))?;
+            client.get("/readyz").await.with_context(|| format!("{} is not ready", node.id))?;
             if node.is("gateway") {
                 let view: Value = serde_json::from_slice(&client.get("/v1/cluster").await?)?;
                 ensure!(view["healthy"] == true, "{} sees {view}", node.id);
@@ -129,10 +130,16 @@ impl Stage {
 impl Drop for Stage {
     /// A paused node would not hear the request to stop.
     fn drop(&mut self) {
-        for (number, _) in self.members().unwrap_or_default() {
+        for number in self.members().unwrap_or_default().into_keys() {
             self.signal(&[number], Signal::SIGCONT).ok();
         }
     }
+}
+
+/// The nodes of the cluster in `dir`, by the numbers in their ids.
+pub fn members_in(dir: &Path) -> Result<BTreeMap<usize, Node>> {
+    let numbered = |node: Node| Ok((node.id.trim_start_matches('n').parse()?, node));
+    nodes_in(dir)?.into_iter().map(numbered).collect()
 }
 
 /// Repeats a test until it passes, or fails with its last complaint.
