@@ -194,7 +194,8 @@ pub enum Format {
 }
 
 impl Format {
-    fn content_type(self) -> &'static str {
+    /// Its media type.
+    pub fn content_type(self) -> &'static str {
         match self {
             Self::Csv => "text/csv",
             Self::Ndjson => "application/x-ndjson",

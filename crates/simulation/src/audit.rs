@@ -1,0 +1,82 @@
+//! What a cluster must do by itself once it is left in peace.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyfold_model::{KeySet, NodeId, Shard, Span};
+use tallyfold_store::Scan;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::world::World;
+
+/// How long it may take.
+const PATIENCE: Duration = Duration::from_secs(60);
+const ONE_LOOK: Duration = Duration::from_secs(5);
+
+/// Repeats a test until it passes, or fails with its last complaint.
+pub async fn eventually<Test: Future<Output = Result<()>>>(test: impl Fn() -> Test) -> Result<()> {
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        match timeout(ONE_LOOK, test()).await.context("it hangs").flatten() {
+            Ok(()) => return Ok(()),
+            Err(error) if Instant::now() > give_up => bail!("after {PATIENCE:?}: {error:#}"),
+            Err(_) => sleep(Duration::from_millis(250)).await,
+        }
+    }
+}
+
+/// Returns once every node is ready, and every gateway calls the cluster healthy. A node that
+/// exits is started again, as a service manager would.
+pub async fn healthy(world: &World) -> Result<()> {
+    let is_healthy = async || {
+        world.start_all();
+        for member in world.members() {
+            let node = world.node(member.id).with_context(|| format!("{} is down", member.id))?;
+            timeout(ONE_LOOK / 2, node.ready())
+                .await
+                .with_context(|| format!("{}", member.id))??;
+            if let Ok(front) = node.front() {
+                let status = front.steward.status().await;
+                ensure!(status.healthy, "{} sees {}", member.id, serde_json::to_string(&status)?);
+            }
+        }
+        Ok(())
+    };
+    eventually(is_healthy).await.context("the cluster did not recover")
+}
+
+/// Returns once each partition has three replicas in three sites, from each of whose own disks
+/// every row can be read. This does not take the cluster's word for it.
+pub async fn replicated(world: &World) -> Result<()> {
+    let is_replicated = async || {
+        let gateway = world.node(NodeId(0)).context("a gateway is down")?;
+        let ledger = gateway.ledger()?;
+        let (snapshot, layout) = (ledger.newest().await?, ledger.layout());
+        for (id, partition) in &layout.partitions {
+            let sites = partition.replicas.iter().map(|&replica| layout.site(replica));
+            let sites = std::collections::BTreeSet::from_iter(sites);
+            ensure!(sites.len() == 3 && partition.leaving.is_empty(), "{id} is {partition:?}");
+        }
+        for table in ledger.catalog().tables.values() {
+            for status in ledger.shards(table.id, snapshot)? {
+                let shard = Shard { table: table.id, partition: status.partition };
+                for &replica in &layout.partitions[&status.partition].replicas {
+                    let count = async {
+                        let node = world.node(replica).context("it is down")?;
+                        let reader = node.store()?.reader(shard, status.changed, status.batches);
+                        let (span, schema) =
+                            (Span::through(status.changed), table.spec.arrow_schema());
+                        let columns = (0..schema.fields().len()).collect();
+                        let scan = Scan { span, times: None, keys: KeySet::Any, columns };
+                        let batches = timeout(ONE_LOOK / 2, reader).await??.scan(scan, &schema);
+                        batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()
+                    };
+                    let rows = count.await.with_context(|| format!("{shard} on {replica}"))?;
+                    ensure!(rows == status.rows, "{replica} has {rows} rows of {shard}");
+                }
+            }
+        }
+        Ok(())
+    };
+    eventually(is_replicated).await.context("the data is not on three disks")
+}

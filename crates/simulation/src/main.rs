@@ -1,0 +1,159 @@
+//! Whole clusters in one thread, under faults that a seed replays.
+//!
+//! The nodes are the real ones, on simulated machines and a simulated network, with a clock that
+//! jumps ahead whenever all of them wait. The clients and the checker are those of
+//! `tallyfold bench --faults`. Only HTTP, TCP and the ledger's file format are left out.
+//!
+//! - [`world`] keeps the machines, and starts and stops their nodes.
+//! - [`doors`] lets the clients in.
+//! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
+//!
+//! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
+//! into one. This crate must not know any node's insides: it breaks what lies under a node, and
+//! judges by what comes out.
+
+mod audit;
+mod doors;
+mod scene;
+mod storm;
+mod story;
+mod world;
+
+use std::{
+    cell::RefCell,
+    io,
+    path::PathBuf,
+    process::ExitCode,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Instant,
+};
+
+use anyhow::{Result, bail, ensure};
+use clap::Parser;
+use tallyfold_workload::faults::{History, Verdict, check};
+use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
+
+/// Runs simulated clusters under faults, and checks each promise.
+#[derive(Parser)]
+struct Args {
+    /// The first seed
+    seed: u64,
+    /// How many seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many run at once [default: one a core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// What to print of the nodes' logs, such as debug or tallyfold_ledger=trace
+    #[arg(long, value_name = "FILTER", default_value = "off")]
+    log: String,
+    /// Save the clients' history to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "count")]
+    history: Option<PathBuf>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let logs = tracing_subscriber::fmt().with_env_filter(&args.log).with_timer(SimulatedTime);
+    logs.with_ansi(false).with_writer(io::stderr).init();
+    let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from));
+    let [taken, failed, batches, answers, partial_answers] = [0; 5].map(AtomicU64::new);
+    let add = |total: &AtomicU64, more: usize| total.fetch_add(more as u64, Ordering::Relaxed);
+    let work = || {
+        while let Some(nth) = Some(add(&taken, 1)).filter(|&nth| nth < args.count) {
+            let seed = args.seed + nth;
+            match judge(seed, args.history.as_ref()) {
+                Ok(verdict) => {
+                    add(&batches, verdict.batches);
+                    add(&answers, verdict.answers);
+                    add(&partial_answers, verdict.partial_answers);
+                }
+                Err(error) => {
+                    add(&failed, 1);
+                    println!("FAILED; to repeat: cargo simulate {seed} --log info\n{error:#}\n");
+                }
+            }
+        }
+    };
+    let began = Instant::now();
+    std::thread::scope(|scope| (0..threads.unwrap_or(1)).for_each(|_| drop(scope.spawn(work))));
+    println!(
+        "{failed:?} of {} seeds failed in {:.0?}; the rest saved {batches:?} batches and gave \
+         {answers:?} answers, {partial_answers:?} of them partial",
+        args.count,
+        began.elapsed()
+    );
+    if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn judge(seed: u64, save_to: Option<&PathBuf>) -> Result<Verdict> {
+    let (history, ending) = simulate(seed)?;
+    save_to.map(|path| history.save(path)).transpose()?;
+    let verdict = check(&history);
+    if let Err(error) = ending {
+        bail!("{error:#}\n{verdict}");
+    }
+    ensure!(verdict.violations.is_empty(), "{verdict}");
+    Ok(verdict)
+}
+
+thread_local! {
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+    static DAWN: RefCell<Option<tokio::time::Instant>> = const { RefCell::new(None) };
+}
+
+/// Runs one seed: what the clients saw, and whether the cluster came out of it whole.
+fn simulate(seed: u64) -> Result<(History, Result<()>)> {
+    notice_panics();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // Tokio shuffles the order in which the watchers of a channel wake.
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    let runtime = builder.enable_time().start_paused(true).build()?;
+    let outcome = runtime.block_on(async {
+        DAWN.set(Some(tokio::time::Instant::now()));
+        tokio::spawn(story::tell(seed)).await
+    });
+    drop(runtime);
+    PANIC.take().map_or(Ok(()), |panic| bail!("{panic}"))?;
+    outcome?
+}
+
+/// Tokio would swallow a panic in a task that nobody awaits.
+fn notice_panics() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANIC.set(PANIC.take().or_else(|| Some(panic.to_string())));
+            report(panic);
+        }));
+    });
+}
+
+struct SimulatedTime;
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, line: &mut Writer<'_>) -> std::fmt::Result {
+        let elapsed = DAWN.with_borrow(|dawn| dawn.map(|dawn| dawn.elapsed()));
+        write!(line, "{:8.3}", elapsed.unwrap_or_default().as_secs_f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_seeds_keep_every_promise() {
+        let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
+        std::thread::scope(|scope| (0..6).for_each(|seed| drop(scope.spawn(move || passes(seed)))));
+    }
+
+    #[test]
+    #[cfg(tokio_unstable)]
+    fn a_seed_gives_the_same_history_again() {
+        let history = |seed| serde_json::to_string(&simulate(seed).unwrap().0).unwrap();
+        assert!(history(7) == history(7));
+    }
+}

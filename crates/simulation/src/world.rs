@@ -1,0 +1,208 @@
+//! The simulated machines, and the lives of the nodes on them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_ledger::Storage;
+use tallyfold_model::{Member, NodeId, Roles};
+use tallyfold_net::{MemoryNetwork, Weather};
+use tallyfold_node::{Config, Node};
+use tokio::time::sleep;
+
+/// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
+pub const SITES: u32 = 3;
+/// Short, so that many faults outlast it and set partitions moving.
+pub const REPLACE_AFTER: Duration = Duration::from_secs(4);
+
+/// One cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct World {
+    pub network: MemoryNetwork,
+    /// How messages fare while nothing is wrong.
+    pub fair_weather: Weather,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    chance: Xoshiro256PlusPlus,
+    /// How many nodes may vote. Those beyond three or six stand by for a seat.
+    voters: u32,
+    /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
+    is_cramped: bool,
+    slots: BTreeMap<NodeId, Slot>,
+}
+
+struct Slot {
+    member: Member,
+    /// The life that is running, or else the next.
+    machine: MemoryMachine,
+    /// The process, if there is one.
+    host: Option<Host>,
+    /// What the process holds once it has opened its disk.
+    node: Option<Node>,
+}
+
+impl World {
+    /// Starts and founds a cluster, of a size and on a network that the seed chooses.
+    pub async fn found(seed: u64) -> Result<Self> {
+        let mut chance = Xoshiro256PlusPlus::seed_from_u64(!seed);
+        let nodes: u32 = [3, 3, 4, 5, 6, 7, 9, 9, 12][chance.random_range(0..9)];
+        let slowest = Duration::from_millis([1, 5, 30][chance.random_range(0..3)]);
+        let fair_weather = Weather { delay: Duration::ZERO..=slowest, ..Weather::default() };
+        let network = MemoryNetwork::new(chance.random());
+        network.set_weather(fair_weather.clone());
+        let voters = nodes.min(if nodes < 6 { 3 } else { 6 } + u32::from(chance.random_bool(0.3)));
+        let is_cramped = chance.random_bool(0.7);
+        tracing::info!(nodes, voters, ?slowest, is_cramped, "founding");
+        let state =
+            Arc::new(Mutex::new(State { chance, voters, is_cramped, slots: BTreeMap::new() }));
+        let world = Self { network, fair_weather, state };
+        let founders: Vec<_> = (0..nodes).map(|_| world.add_node()).collect();
+        while founders.iter().any(|founder| world.node(founder.id).is_none()) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let first = world.node(NodeId(0)).context("the first node has stopped")?;
+        first.ledger()?.init(founders).await?;
+        Ok(world)
+    }
+
+    /// Starts a node on a new machine.
+    pub fn add_node(&self) -> Member {
+        let mut state = self.state.lock();
+        let number = state.slots.keys().last().map_or(0, |last| last.0 + 1);
+        let roles = Roles { ledger: number < state.voters, gateway: number < SITES, worker: true };
+        let (id, site) = (NodeId(number), format!("s{}", number % SITES));
+        let member = Member { id, site, peer: id.to_string(), roles, retiring: false };
+        let machine = MemoryMachine::new(state.chance.random());
+        state.slots.insert(id, Slot { member: member.clone(), machine, host: None, node: None });
+        drop(state);
+        self.start(id);
+        member
+    }
+
+    /// Stops a node, and throws its machine away.
+    pub fn remove_node(&self, id: NodeId) {
+        self.crash(id, MemoryMachine::restart);
+        self.state.lock().slots.remove(&id);
+    }
+
+    /// Starts a node's process, unless it is running.
+    pub fn start(&self, id: NodeId) {
+        let state = &mut *self.state.lock();
+        let seeds = (0..state.voters).map(|voter| NodeId(voter).to_string()).collect();
+        let Some(slot) = state.slots.get_mut(&id).filter(|slot| slot.host.is_none()) else {
+            return;
+        };
+        tracing::info!("{id} starts");
+        let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
+        config.ingest.replace_after = REPLACE_AFTER;
+        config.ledger.replace_voter_after = REPLACE_AFTER;
+        if state.is_cramped {
+            config.ledger.checkpoint_entries = 8;
+            config.store.segment_batches = 4;
+            config.store.log_slack_bytes = 512;
+            config.query.fan_in = 2;
+        }
+        let host = slot.host.insert(Host::new(slot.machine.clone())).clone();
+        let (world, net) = (self.clone(), self.network.attach(&slot.member, host.clone()));
+        host.clone().spawn(async move {
+            let why = match Node::start(config, host, net).await {
+                Ok(node) => {
+                    world
+                        .state
+                        .lock()
+                        .slots
+                        .entry(id)
+                        .and_modify(|it| it.node = Some(node.clone()));
+                    node.refused().await
+                }
+                Err(error) => error,
+            };
+            tracing::info!("{id} exits: {why}");
+            world.crash(id, MemoryMachine::restart);
+        });
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_all(&self) {
+        self.members().iter().for_each(|member| self.start(member.id));
+    }
+
+    /// Ends a node's process, if it has one, and readies the machine for the next.
+    pub fn crash(&self, id: NodeId, next_life: impl FnOnce(&MemoryMachine) -> MemoryMachine) {
+        let mut state = self.state.lock();
+        let Some(slot) = state.slots.get_mut(&id) else { return };
+        slot.host.take().inspect(|host| host.stop());
+        slot.node = None;
+        slot.machine = next_life(&slot.machine);
+    }
+
+    /// A node that is running.
+    pub fn node(&self, id: NodeId) -> Option<Node> {
+        self.state.lock().slots.get(&id)?.node.clone()
+    }
+
+    /// The machine under a node.
+    pub fn machine(&self, id: NodeId) -> MemoryMachine {
+        self.state.lock().slots[&id].machine.clone()
+    }
+
+    /// All nodes, running or not.
+    pub fn members(&self) -> Vec<Member> {
+        self.state.lock().slots.values().map(|slot| slot.member.clone()).collect()
+    }
+
+    /// The ids of those that pass a test.
+    pub fn all(&self, test: impl Fn(&Member) -> bool) -> Vec<NodeId> {
+        self.members().iter().filter(|member| test(member)).map(|member| member.id).collect()
+    }
+
+    /// One of the nodes that take themselves for the ledger's leader, if any does.
+    pub fn leader(&self) -> Option<NodeId> {
+        let leads = |id| Some(self.node(id)?.ledger().ok()?.leader()? == id);
+        self.pick(&self.all(|member| leads(member.id) == Some(true)))
+    }
+
+    /// One of these, by chance.
+    pub fn pick<T: Clone>(&self, among: &[T]) -> Option<T> {
+        among.choose(&mut self.state.lock().chance).cloned()
+    }
+
+    /// A number below `end`, by chance.
+    pub fn draw(&self, end: u64) -> u64 {
+        self.state.lock().chance.random_range(0..end)
+    }
+
+    /// Drops what these nodes send to all others, or hear from them, or both.
+    pub fn cut_off(&self, nodes: &[NodeId], sending: bool, hearing: bool) {
+        for other in self.all(|member| !nodes.contains(&member.id)) {
+            for &node in nodes {
+                sending.then(|| self.network.cut_one_way(node, other));
+                hearing.then(|| self.network.cut_one_way(other, node));
+            }
+        }
+    }
+
+    /// Ends every fault, and starts every node.
+    pub fn mend(&self) {
+        self.network.heal();
+        self.network.set_weather(self.fair_weather.clone());
+        for Member { id, .. } in self.members() {
+            self.network.resume(id);
+            self.machine(id).set_capacity(None);
+            self.machine(id).fail_syncs(false);
+        }
+        self.start_all();
+    }
+
+    /// Lets go of everything, since nodes and network hold on to each other.
+    pub fn end(&self) {
+        for Member { id, .. } in self.members() {
+            self.network.detach(id);
+            self.remove_node(id);
+        }
+    }
+}
