@@ -58,6 +58,11 @@ message!(AskVote => VoteResponse<Types>, 3, Ledger);
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Append(request)| async move {
         let life = node.life()?;
+        // Even a suspect replica says this much. It cannot return under a ballot lower than its own,
+        // and the others will take no higher one for as long as that leader lasts.
+        if let Some(leader_id) = life.log.ballot().filter(|&ours| ours > request.vote.leader_id) {
+            return Ok(Appended::Outvoted(Vote { leader_id, committed: false }));
+        }
         life.may_follow()?;
         if request.prev_log_id > life.log.last() {
             let _ = timeout(OVERTAKEN_WAIT, life.log.synced(request.prev_log_id)).await;

@@ -26,7 +26,12 @@ pub(crate) fn choose_voters(
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
     let staying = || layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
-    let seats = staying().filter(|m| m.roles.ledger).count().min(MOST_SEATS).max(now.len());
+    let seats = match staying().filter(|m| m.roles.ledger).count() {
+        // Two of four share a site, and losing it would lose the quorum. The fourth stands by.
+        4 => 3,
+        willing => willing.min(MOST_SEATS),
+    };
+    let seats = seats.max(now.len());
     let seats_in = |voters: &BTreeSet<NodeId>, site: &str| {
         voters.iter().filter(|&&voter| layout.site(voter) == Some(site)).count()
     };
