@@ -53,9 +53,13 @@ impl Gateway {
 
         // Read only now, after the question has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
+        let patience = match question.on_unreachable {
+            OnUnreachable::Wait => deadline,
+            _ => deadline.min(Instant::now() + LONGEST_ELECTION),
+        };
         let no_ledger =
             |_| Error::unavailable("this gateway cannot reach a majority of the ledger");
-        timeout_at(deadline, self.ledger.newest()).await.map_err(no_ledger)??;
+        timeout_at(patience, self.ledger.newest()).await.map_err(no_ledger)??;
         let catalog = self.ledger.catalog();
         let newest = self.ledger.applied().max(catalog.version);
         if newest < session.snapshot {
@@ -153,6 +157,9 @@ impl Gateway {
     }
 }
 
+/// A gateway that has not reached the ledger by then is cut off, and a client that asked not to
+/// wait is better served by another.
+const LONGEST_ELECTION: std::time::Duration = std::time::Duration::from_secs(4);
 /// Longer than anyone waits, and short enough to add to the clock.
 const LONGEST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
 
