@@ -47,7 +47,7 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
     let harm = harms[world.draw(if expect == Expect::PartitionDark { 5 } else { 6 }) as usize];
     let name = format!("{harm:?} {victims:?}");
     tracing::info!("scene: {name}");
-    load.fault_begins(name, expect);
+    load.fault_begins(name, victims.iter().map(|victim| victim.0 as usize).collect(), expect);
     for &victim in &victims {
         match harm {
             Crash => world.crash(victim, MemoryMachine::power_loss),
@@ -70,7 +70,7 @@ async fn swap(world: &World, load: &Load<World>, old: NodeId) -> Result<()> {
     let dies = world.draw(2) == 0;
     let name = format!("the swap of {old}, which {}", if dies { "dies" } else { "retires" });
     tracing::info!("scene: {name}");
-    load.fault_begins(name, Expect::NoFailure);
+    load.fault_begins(name, vec![old.0 as usize], Expect::NoFailure);
     world.add_node();
     if dies {
         world.remove_node(old);

@@ -32,7 +32,7 @@ async fn trouble(world: &World, load: &Load<World>) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
     scene::play(world, load).await?;
 
-    load.fault_begins("a storm".into(), Expect::Outage);
+    load.fault_begins("a storm".into(), Vec::new(), Expect::Outage);
     let (_, rollup) = tokio::join!(biased; storm::rage(world), load.add_rollup());
     load.fault_lasts(Duration::ZERO).await;
     audit::healthy(world).await?;

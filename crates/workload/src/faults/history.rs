@@ -178,6 +178,8 @@ pub struct List {
 pub struct Fault {
     /// What, and to whom.
     pub name: String,
+    /// The nodes struck, by number. Gateway `i` is node `i`.
+    pub victims: Vec<usize>,
     /// What clients may count on meanwhile, beyond right answers.
     pub expect: Expect,
     /// Just before it struck.

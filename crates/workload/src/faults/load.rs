@@ -89,9 +89,9 @@ impl<G: Gateways> Load<G> {
     }
 
     /// Notes that a fault is about to strike.
-    pub fn fault_begins(&self, name: String, expect: Expect) {
+    pub fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
         let (began, ended, healed) = (self.recorder.now(), Moment::NEVER, Moment::NEVER);
-        self.recorder.history().faults.push(Fault { name, expect, began, ended, healed });
+        self.recorder.history().faults.push(Fault { name, victims, expect, began, ended, healed });
     }
 
     /// Lets the fault last for `time`, and on until the clients have had the service that it must

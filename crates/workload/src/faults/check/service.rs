@@ -83,12 +83,15 @@ fn disobedience(history: &History, call: &Call<Ask, Answer>) -> Option<String> {
         return Some("a new client was told that it would go backwards".into());
     }
     let mut dark = history.faults.iter().filter(|fault| fault.expect == Expect::PartitionDark);
-    if refusal.status != 503 || !dark.any(|fault| lies_within(*visit, fault)) {
-        return None;
-    }
+    let dark = dark.find(|fault| refusal.status == 503 && lies_within(*visit, fault))?;
+    // A gateway that is itself cut off cannot know what a partial answer lacks, so it must refuse.
+    let due = match ask.on_unreachable {
+        OnUnreachable::Partial if dark.victims.contains(&visit.gateway) => OnUnreachable::Refuse,
+        asked => asked,
+    };
     let took = visit.end.since(visit.start);
     let waited_it_out = took.as_millis() as u64 >= ask.timeout_ms * 9 / 10;
-    let obeyed = match ask.on_unreachable {
+    let obeyed = match due {
         OnUnreachable::Wait => waited_it_out,
         OnUnreachable::Refuse => visit.hasty || !waited_it_out,
         OnUnreachable::Partial => visit.hasty || refusal.code == "would_go_backwards",

@@ -166,7 +166,7 @@ async fn history_with(bug: Bug) -> History {
     let pace = Pace { producers: 3, askers: 6, batch_rows: 30, rest, timeout: second };
     let load = Load::start(sham.clone(), SEED, pace).await.unwrap();
     tokio::time::sleep(second).await;
-    load.fault_begins("a dark partition".into(), Expect::PartitionDark);
+    load.fault_begins("a dark partition".into(), Vec::new(), Expect::PartitionDark);
     *sham.is_dark.lock() = true;
     load.fault_lasts(second).await;
     *sham.is_dark.lock() = false;

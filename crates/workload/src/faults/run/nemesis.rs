@@ -50,7 +50,7 @@ impl Nemesis<'_> {
             Victim::Cluster => step.to_string(),
             _ => format!("{step} {}", names.join(",")),
         };
-        self.load.fault_begins(name, expect);
+        self.load.fault_begins(name, victims.clone(), expect);
         self.harm(step.0, &victims).await?;
         self.stage.healthy().await?;
         self.load.fault_healed();
