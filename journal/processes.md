@@ -1,0 +1,37 @@
+# A thousand processes on one machine, and none left behind
+
+**The problem.** `cluster up` starts processes that outlive it, and `down`, `start` and `status` must
+later know which are alive. Tests kill nodes, wipe their folders and start them again at once. The
+demo must take its nodes with it, even if it is killed.
+
+## Is this node running?
+
+| option | why not |
+| --- | --- |
+| signal 0 to a recorded pid | true of a zombie, and of a stranger that has been given the pid |
+| compare `/proc/PID/cmdline` | Linux only |
+| the lock on the data folder | wiping or swapping that folder is something we must survive |
+| ask `/healthz` | a paused node looks dead, and would be started twice |
+| **a locked file that the node inherits as its standard input** | chosen |
+
+The kernel releases the lock when the process dies, however it dies, and the node needs no code for
+it. The demo's `tether` is the same idea turned round: the demo holds a lock, and each node stops when
+it can take it. Unlike a parent-death signal, that also covers a node restarted from another terminal.
+
+## What a node costs
+
+A release build on a busy machine of 32 cores, one run: `cluster up --nodes 1000` returned in 3.5 s.
+Idle and with no tables, the cluster took 0.39 of a core and 3,190 threads. The median node had 3
+threads and 23 MiB resident, of which 5.6 MiB is its own and the rest the shared binary; the largest
+had 59 threads and 59 MiB. Plain workers get two runtime threads; with one a core, these nodes would
+need more threads than the usual `pid_max` of 32,768 allows.
+
+Not solved: 12 s after taking three batches of 62 MiB, an idle gateway still had 243 MiB resident. The
+likely cause is that jemalloc returns pages only while a process allocates, its background thread
+being off.
+
+## Panics
+
+A panic in any task of a node stops the node, since the cluster copes better with a dead node than
+with half of one. The exceptions are a client's request and a query's work on other nodes: there a
+library may panic on what the client sent, and the retries would fell every replica in turn.
