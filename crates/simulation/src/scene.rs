@@ -7,6 +7,7 @@ use tallyfold_host::MemoryMachine;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, Load};
+use tokio::time::timeout;
 
 use crate::{
     audit::{self, eventually},
@@ -74,20 +75,37 @@ async fn swap(world: &World, load: &Load<World>, old: NodeId) -> Result<()> {
     world.add_node();
     if dies {
         world.remove_node(old);
+        let is_replaced = async || {
+            let layout = ledger(world)?.layout();
+            let mut holders = layout.partitions.values().flat_map(|it| it.holders());
+            ensure!(holders.all(|holder| holder != old), "{old} was not replaced: {layout:?}");
+            Ok(())
+        };
+        eventually(is_replaced).await?;
     } else {
-        world.node(NodeId(0)).context("a gateway has stopped")?.front()?.retire(old).await?;
+        see_off(world, old).await?;
     }
-    let has_left = async || {
-        let layout = ledger(world)?.layout();
-        let holds = layout.partitions.values().any(|it| it.holders().any(|node| node == old));
-        ensure!(!holds && (dies || !layout.members.contains_key(&old)), "{old} is in {layout:?}");
-        Ok(())
-    };
-    eventually(has_left).await?;
-    world.remove_node(old);
     load.fault_lasts(Duration::ZERO).await;
     audit::healthy(world).await?;
     load.fault_healed();
+    Ok(())
+}
+
+/// Asks that a node retire, and says whether it is still a member.
+pub async fn retire(world: &World, node: NodeId) -> Result<bool> {
+    let gateway = world.node(NodeId(0)).context("a gateway has stopped")?;
+    Ok(timeout(Duration::from_secs(2), gateway.front()?.retire(node)).await??)
+}
+
+/// Retires a node, waits until it has left, and throws its disk away.
+pub async fn see_off(world: &World, node: NodeId) -> Result<()> {
+    let has_left = async || {
+        world.start_all();
+        ensure!(!retire(world, node).await?, "{node} has not left: {:?}", ledger(world)?.layout());
+        Ok(())
+    };
+    eventually(has_left).await?;
+    world.remove_node(node);
     Ok(())
 }
 

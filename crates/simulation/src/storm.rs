@@ -26,12 +26,17 @@ enum Mishap {
     ClockJump,
     FullDisk,
     FailingSyncs,
+    /// One step of a write fails, and the next works again.
+    DiskHiccup,
     WipedDisk,
     OldDisk,
     Rot,
+    /// One node falls behind; then a second loses its disk just as a third goes down. Of three
+    /// voters or replicas, only the one that is down now knows the last writes.
+    Ambush,
 }
 
-const MISHAPS: [Mishap; 13] = {
+const MISHAPS: [Mishap; 15] = {
     use Mishap::*;
     [
         Kill,
@@ -44,9 +49,11 @@ const MISHAPS: [Mishap; 13] = {
         ClockJump,
         FullDisk,
         FailingSyncs,
+        DiskHiccup,
         WipedDisk,
         OldDisk,
         Rot,
+        Ambush,
     ]
 };
 
@@ -54,18 +61,19 @@ const MISHAPS: [Mishap; 13] = {
 pub async fn rage(world: &World) {
     let kinds: Vec<_> = MISHAPS.into_iter().filter(|_| world.draw(2) == 0).collect();
     let unlucky = victims(world)[0];
+    let longest_lull_ms = [200, 1500, 1500][world.draw(3) as usize];
     let mut mishaps = JoinSet::new();
     for _ in 0..4 + world.draw(12) {
         let mishap = world.pick(&kinds).unwrap_or(Mishap::PowerLoss);
         let victims = match mishap {
-            Mishap::WipedDisk | Mishap::OldDisk | Mishap::Rot => vec![unlucky],
+            Mishap::WipedDisk | Mishap::OldDisk | Mishap::Rot | Mishap::Ambush => vec![unlucky],
             _ => victims(world),
         };
         let lasts =
             Duration::from_millis(world.draw([50, 1000, 1000, 6000][world.draw(4) as usize]));
         tracing::info!("storm: {mishap:?} {victims:?} for {lasts:?}");
         mishaps.spawn(strike(world.clone(), mishap, victims, lasts));
-        sleep(Duration::from_millis(world.draw(1500))).await;
+        sleep(Duration::from_millis(world.draw(longest_lull_ms))).await;
     }
     mishaps.join_all().await;
     tracing::info!("the storm ends");
@@ -108,6 +116,18 @@ async fn strike(world: World, mishap: Mishap, victims: Vec<NodeId>, lasts: Durat
             sleep(2 * lasts).await;
             network.set_weather(world.fair_weather.clone());
         }
+        Mishap::Ambush => {
+            let others = world.all(|member| member.id != victims[0]);
+            let (behind, down): (Vec<_>, _) = others.into_iter().partition(|_| world.draw(2) == 0);
+            world.cut_off(&behind, true, true);
+            sleep(lasts).await;
+            down.iter().for_each(|&node| world.crash(node, MemoryMachine::power_loss));
+            world.crash(victims[0], |machine| machine.restart_from(DiskImage::default()));
+            world.start(victims[0]);
+            network.heal();
+            sleep(Duration::from_millis(world.draw(4000))).await;
+            down.iter().for_each(|&node| world.start(node));
+        }
         _ => {
             let each =
                 victims.into_iter().map(|victim| strike_machine(&world, mishap, victim, lasts));
@@ -147,7 +167,8 @@ async fn strike_machine(world: &World, mishap: Mishap, victim: NodeId, lasts: Du
         Mishap::ClockJump => machine.jump_clock((world.draw(2000) as i64 - 1000) * 3_600_000_000),
         Mishap::FullDisk => machine.set_capacity(Some(machine.used_bytes() + world.draw(2000))),
         Mishap::FailingSyncs => machine.fail_syncs(true),
-        Mishap::Cut | Mishap::OneWayCut | Mishap::FoulWeather => {}
+        Mishap::DiskHiccup => machine.fail_once_after(world.draw(12)),
+        Mishap::Cut | Mishap::OneWayCut | Mishap::FoulWeather | Mishap::Ambush => {}
     }
     sleep(lasts).await;
     world.network.resume(victim);

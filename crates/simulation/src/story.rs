@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
@@ -33,8 +34,12 @@ async fn trouble(world: &World, load: &Load<World>) -> Result<()> {
     scene::play(world, load).await?;
 
     load.fault_begins("a storm".into(), Vec::new(), Expect::Outage);
-    let (_, rollup) = tokio::join!(biased; storm::rage(world), load.add_rollup());
+    let (_, rollup, leaver) =
+        tokio::join!(biased; storm::rage(world), load.add_rollup(), reshape(world));
     load.fault_lasts(Duration::ZERO).await;
+    if let Some(leaver) = leaver {
+        scene::see_off(world, leaver).await?;
+    }
     audit::healthy(world).await?;
     if rollup.is_err() {
         load.add_rollup().await?;
@@ -42,4 +47,16 @@ async fn trouble(world: &World, load: &Load<World>) -> Result<()> {
     load.fault_healed();
     sleep(Duration::from_secs(1)).await;
     Ok(())
+}
+
+/// In the midst of some storms a worker joins, and in some a node, even a voter, is told to retire.
+async fn reshape(world: &World) -> Option<NodeId> {
+    sleep(Duration::from_millis(world.draw(2000))).await;
+    if world.draw(4) == 0 {
+        world.add_node();
+    }
+    let leaver = world.pick(&world.all(|it| !it.roles.gateway)).filter(|_| world.draw(4) == 0)?;
+    tracing::info!("{leaver} is told to retire");
+    scene::retire(world, leaver).await.ok();
+    Some(leaver)
 }

@@ -194,6 +194,7 @@ impl World {
             self.network.resume(id);
             self.machine(id).set_capacity(None);
             self.machine(id).fail_syncs(false);
+            self.machine(id).fail_once_after(u64::MAX);
         }
         self.start_all();
     }

@@ -4,5 +4,6 @@ mod answers;
 mod bad_input;
 mod batches;
 mod commands;
+mod faults;
 mod harness;
 mod interruptions;
