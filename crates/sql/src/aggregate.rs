@@ -51,6 +51,8 @@ pub(crate) fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
         ("every", Min),
         ("bool_or", Max),
         ("percentile_disc", PercentileDisc(half)),
+        ("percentile_cont", PercentileCont(half)),
+        ("median", PercentileCont(half)),
         ("approx_count_distinct", ApproxCountDistinct),
         ("approx_quantile", ApproxQuantile(half)),
         ("approx_median", ApproxQuantile(half)),
@@ -78,8 +80,15 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
     let statistic = match (*name, statistic, &args[..]) {
         (_, Count, [_, ..]) if distinct => CountDistinct,
         (_, ApproxCountDistinct, [_, ..]) => ApproxCountDistinct,
-        ("percentile_disc", _, [_, share]) if order_by.len() == 1 && order_by[0].asc => {
-            PercentileDisc(fraction(share)?)
+        ("percentile_disc" | "percentile_cont", _, [_, share]) if order_by.len() == 1 => {
+            match (statistic, fraction(share)?, order_by[0].asc) {
+                (PercentileDisc(_), share, true) => PercentileDisc(share),
+                (PercentileDisc(_), share, false) => PercentileDiscDesc(share),
+                (_, share, true) => PercentileCont(share),
+                (_, share, false) => {
+                    PercentileCont(Fraction::new(1.0 - share.get()).map_err(carry)?)
+                }
+            }
         }
         ("approx_quantile", _, [_, share]) => ApproxQuantile(fraction(share)?),
         (_, ApproxTopK(_), [_, Expr::Literal(ScalarValue::Int32(Some(k @ 0..)), _)]) => {
@@ -103,7 +112,7 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
     if matches!(*name, "bool_and" | "bool_or" | "every") && given != DataType::Boolean {
         return Err(bad_sql(format!("\"{name}\" needs a BOOLEAN, not {}", type_name(&given))));
     }
-    argument = typer.convert(argument, &input_type(&given))?;
+    argument = typer.convert(argument, &input_type(&statistic, &given))?;
     if let Some(condition) = filter {
         argument = when(typer.condition(*condition)?, argument).end()?;
     }
@@ -117,7 +126,7 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
 
 fn usage(name: &str) -> Option<&'static str> {
     match name {
-        "percentile_disc" => Some("(fraction) WITHIN GROUP (ORDER BY x)"),
+        "percentile_disc" | "percentile_cont" => Some("(fraction) WITHIN GROUP (ORDER BY x)"),
         "approx_quantile" => Some("(x, fraction)"),
         "approx_top_k" => Some("(x, k) with a constant k"),
         _ => None,
@@ -137,8 +146,12 @@ fn counted(mut arguments: Vec<Expr>) -> Result<Expr> {
     })
 }
 
-fn input_type(given: &DataType) -> DataType {
-    if given.is_null() { DataType::Int32 } else { canonical(given) }
+fn input_type(statistic: &Statistic, given: &DataType) -> DataType {
+    match statistic {
+        Statistic::PercentileCont(_) if given.is_numeric() || given.is_null() => DataType::Float64,
+        _ if given.is_null() => DataType::Int32,
+        _ => canonical(given),
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -166,7 +179,8 @@ impl AggregateUDFImpl for Summarise {
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         let name = self.name;
-        match (self.statistic.kind(), given.first().map(input_type)) {
+        match (self.statistic.kind(), given.first().map(|given| input_type(&self.statistic, given)))
+        {
             (
                 Kind::Count | Kind::DistinctValues | Kind::DistinctSketch,
                 Some(DataType::Struct(_)),

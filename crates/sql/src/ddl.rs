@@ -224,7 +224,7 @@ pub(crate) fn view_fragment(plan: LogicalPlan) -> Result<Fragment> {
             LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
                 return Err(refuse("ORDER BY or LIMIT"));
             }
-            _ => return Err(refuse("subqueries, joins, unions, windows, DISTINCT or other views")),
+            _ => return Err(refuse("subqueries, joins, unions, windows or DISTINCT")),
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

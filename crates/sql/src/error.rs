@@ -57,7 +57,9 @@ pub fn error_of(error: DataFusionError) -> Error {
         DataFusionError::Plan(message) => Error::new(Code::BadSql, of_plan(message)),
         DataFusionError::SQL(error, _) => Error::new(Code::BadSql, error.to_string()),
         DataFusionError::NotImplemented(message) => {
-            let brief: String = message.chars().take(200).collect();
+            // What follows a brace is a dump of the syntax tree.
+            let brief = message.split(" {").next().unwrap_or_default();
+            let brief = brief.trim_start_matches("Unsupported ast node in sqltorel: ");
             Error::new(Code::Unsupported, format!("not supported: {brief}"))
         }
         DataFusionError::Execution(message) => Error::new(Code::BadValue, message),

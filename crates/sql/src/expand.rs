@@ -18,14 +18,7 @@ use datafusion::{
     prelude::{Column, ident},
 };
 
-use crate::{
-    error::{bad_sql, unsupported},
-    statistic_of,
-    typing::renamed,
-};
-
-/// Each set reads the table once.
-const MOST_SETS: usize = 32;
+use crate::{error::bad_sql, statistic_of, typing::renamed};
 
 pub(crate) fn expand(plan: LogicalPlan) -> Result<LogicalPlan> {
     let expanded = plan.transform_up_with_subqueries(|node| {
@@ -38,9 +31,6 @@ pub(crate) fn expand(plan: LogicalPlan) -> Result<LogicalPlan> {
             keys if aggregate.aggr_expr.iter().any(is_special) => vec![keys.to_vec()],
             _ => return Ok(Transformed::no(node)),
         };
-        if sets.len() > MOST_SETS {
-            return Err(unsupported(format!("there may be {MOST_SETS} grouping sets at most")));
-        }
         let branches = sets.iter().map(|set| one_set(aggregate, set).map(Arc::new));
         let mut inputs = branches.collect::<Result<Vec<_>>>()?;
         Ok(Transformed::yes(match inputs.len() {

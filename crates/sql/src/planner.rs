@@ -1,6 +1,7 @@
 //! The door to this crate.
 
 use std::{
+    ops::ControlFlow,
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
@@ -161,10 +162,15 @@ impl Planner {
                     ));
                 }
                 let (name, select) = (ddl::relation_name(&create.name)?, create.query.to_string());
-                // Workers have only the text and the table, so this is how they will read it.
-                let tables = Catalog { views: Default::default(), ..catalog.clone() };
-                let table =
-                    ddl::view_fragment(typed(syntax::parse_query(&select)?, &tables, None)?)?.table;
+                let query = syntax::parse_query(&select)?;
+                let names_view = |name: &ast::ObjectName| match syntax::parts_of(name).last() {
+                    Some(name) if catalog.view(name).is_some() => ControlFlow::Break(()),
+                    _ => ControlFlow::Continue(()),
+                };
+                if ast::visit_relations(&query, names_view).is_break() {
+                    return Err(unsupported("a view must read a table, not another view"));
+                }
+                let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
                 Statement::CreateView { name, table, select, if_not_exists: create.if_not_exists }
             }
             ast::Statement::Drop {
@@ -212,8 +218,7 @@ fn typed(
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where
 /// in `sql` it failed.
 fn guarded<T>(sql: &str, plan: impl FnOnce() -> datafusion::error::Result<T>) -> Result<T> {
-    const STACK_BYTES_PER_BYTE: usize = 4 << 10;
-    let stack_bytes = (sql.len() * STACK_BYTES_PER_BYTE).clamp(256 << 10, 32 << 20);
-    stacker::maybe_grow(stack_bytes, stack_bytes, plan)
-        .map_err(|error| syntax::place(error_of(error), sql))
+    // Only the pages that are touched cost anything.
+    const STACK_BYTES: usize = 64 << 20;
+    stacker::grow(STACK_BYTES, plan).map_err(|error| syntax::place(error_of(error), sql))
 }

@@ -71,7 +71,28 @@ pub(super) const BUILTINS: &[Builtin] = &[
             })
         },
     },
+    Builtin {
+        name: "width_bucket",
+        types: |given, _| takes(given, &[Float64, Float64, Float64, Int64], Int32),
+        kernel: width_bucket,
+    },
 ];
+
+/// Which of some equal buckets between two ends a value is in. Before the first comes bucket 0.
+fn width_bucket(call: &Call) -> Evaluated {
+    let double = |at| call.primitive::<Float64Type>(at);
+    let (values, starts, ends, counts) =
+        (double(0)?, double(1)?, double(2)?, call.primitive::<Int64Type>(3)?);
+    let buckets = values.iter().zip(&starts).zip(&ends).zip(&counts).map(|row| {
+        let (((Some(value), Some(start)), Some(end)), Some(count)) = row else { return Ok(None) };
+        if value.is_nan() || !(end - start).is_normal() || !(1..i32::MAX.into()).contains(&count) {
+            return Err(bad_value("\"width_bucket\" needs a number, two ends and a count above 0"));
+        }
+        let before = (count as f64 * (value - start) / (end - start)).floor();
+        Ok(Some(before.clamp(-1.0, count as f64) as i32 + 1))
+    });
+    Ok(std::sync::Arc::new(buckets.collect::<Evaluated<arrow::array::Int32Array>>()?))
+}
 
 fn logarithm(x: f64, apply: fn(f64) -> f64) -> f64 {
     if x == 0.0 { f64::NAN } else { apply(x) }

@@ -53,7 +53,7 @@ struct Builtin {
 
 type Typed = (Vec<DataType>, DataType);
 
-/// Encoded fragments name a builtin by its position here: add new ones at the end.
+/// Encoded fragments name a builtin by its position here, so a change needs a new wire version.
 static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let lists = [cast::BUILTINS, arithmetic::BUILTINS, time::BUILTINS, math::BUILTINS];
     let builtins = lists.into_iter().chain([format::BUILTINS]).flatten();

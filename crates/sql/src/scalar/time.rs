@@ -55,6 +55,11 @@ pub(super) const BUILTINS: &[Builtin] = &[
         },
     },
     Builtin {
+        name: "date",
+        types: |given, _| takes(given, &[TIMESTAMP], Date32),
+        kernel: |call| super::convert(&call.array(0)?, &Date32),
+    },
+    Builtin {
         name: "timezone",
         types: |given, _| takes(given, &[Utf8, TIMESTAMP], TIMESTAMP),
         kernel: wall_clock,

@@ -1,37 +1,31 @@
 //! Spells out, in the syntax tree, what PostgreSQL does and DataFusion would not: the names of
 //! columns, casts as calls of our own function, and a few other ways to say the same thing.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, BinaryOperator, CastKind, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-        FunctionArguments, Ident, LimitClause, ObjectName, OrderByKind, Query, Select, SelectItem,
-        SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut,
-        VisitorMut,
+        FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, SetExpr, SetOperator,
+        SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
     },
 };
 
-use super::{name_of, parts_of};
+use super::{
+    columns::{name_columns, number_sort_keys, qualify_sort_keys},
+    name_of, parts_of,
+};
 use crate::{
     error::{bad_sql, suggestion, unsupported},
     names::FUNCTIONS,
+    types::MOST_DIGITS,
 };
-
-/// DataFusion wants the columns of a result to have different names. A repeated name gets this
-/// mark and a number, which [`shown_name`] takes off.
-const REPEAT_MARK: char = '\u{1}';
 
 const UNMERGEABLE: &str = "corr covar_pop covar_samp regr_slope regr_intercept regr_r2 regr_count \
     regr_avgx regr_avgy regr_sxx regr_sxy regr_syy mode bit_and bit_or bit_xor json_agg jsonb_agg \
-    any_value first last percentile_cont median";
+    any_value first last";
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
-
-/// A column's name as the client sees it.
-pub(crate) fn shown_name(name: &str) -> &str {
-    name.split(REPEAT_MARK).next().unwrap_or(name)
-}
 
 pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
     query.visit(&mut Dialect).break_value().map_or(Ok(()), Err)
@@ -51,6 +45,7 @@ impl VisitorMut for Dialect {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        number_sort_keys(query);
         qualify_sort_keys(query);
         ControlFlow::Continue(())
     }
@@ -58,6 +53,13 @@ impl VisitorMut for Dialect {
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         if select.into.is_some() {
             return ControlFlow::Break(unsupported("SELECT \"INTO\" is not supported"));
+        }
+        if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            for key in
+                keys.iter_mut().filter(|key| matches!(key, Expr::Tuple(none) if none.is_empty()))
+            {
+                *key = Expr::GroupingSets(vec![Vec::new()]);
+            }
         }
         name_columns(&mut select.projection);
         ControlFlow::Continue(())
@@ -110,107 +112,6 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
     Ok(())
 }
 
-fn name_columns(items: &mut [SelectItem]) {
-    let is_star =
-        |item: &_| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
-    let has_star = items.iter().any(is_star);
-    let mut taken = BTreeSet::new();
-    for (at, item) in items.iter_mut().enumerate() {
-        let (expr, mut name, is_bare) = match item {
-            SelectItem::ExprWithAlias { expr, alias } => (&*expr, name_of(alias), false),
-            SelectItem::UnnamedExpr(expr) => {
-                let is_bare = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-                (&*expr, default_name(expr).unwrap_or_else(|| "?column?".into()), is_bare)
-            }
-            _ => continue,
-        };
-        if !taken.insert(name.clone()) || (has_star && is_bare) {
-            name = format!("{name}{REPEAT_MARK}{at}");
-        } else if is_bare {
-            continue;
-        }
-        *item =
-            SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
-    }
-}
-
-fn default_name(expr: &Expr) -> Option<String> {
-    let of_type = |data_type: &ast::DataType| {
-        let name = data_type.to_string().to_lowercase();
-        let name = name.split(['(', ' ']).next().unwrap_or_default();
-        let internal = [("int", "int4"), ("integer", "int4"), ("bigint", "int8")].into_iter();
-        let mut internal = internal.chain([("double", "float8"), ("decimal", "numeric")]);
-        internal.find(|(written, _)| *written == name).map_or(name, |(_, name)| name).to_owned()
-    };
-    Some(match expr {
-        Expr::Identifier(name) => name_of(name),
-        Expr::CompoundIdentifier(parts) => name_of(parts.last()?),
-        Expr::Function(function) => parts_of(&function.name).pop()?,
-        Expr::Nested(inner) => default_name(inner)?,
-        Expr::Cast { expr, data_type, .. } => {
-            default_name(expr).unwrap_or_else(|| of_type(data_type))
-        }
-        Expr::TypedString(typed) => of_type(&typed.data_type),
-        Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
-            SelectItem::UnnamedExpr(expr) => default_name(expr)?,
-            SelectItem::ExprWithAlias { alias, .. } => name_of(alias),
-            _ => return None,
-        },
-        Expr::Case { .. } => "case".into(),
-        Expr::Extract { .. } => "extract".into(),
-        Expr::Floor { .. } => "floor".into(),
-        Expr::Ceil { .. } => "ceil".into(),
-        Expr::Substring { .. } => "substring".into(),
-        Expr::Position { .. } => "position".into(),
-        Expr::Trim { .. } => "btrim".into(),
-        Expr::Interval(_) => "interval".into(),
-        Expr::Exists { .. } => "exists".into(),
-        Expr::Array(_) => "array".into(),
-        Expr::AtTimeZone { .. } => "timezone".into(),
-        _ => return None,
-    })
-}
-
-/// In `SELECT sum(kwh) AS kwh … ORDER BY max(kwh)`, the last `kwh` is the table's. Only a sort key
-/// that is a bare name means the output column.
-fn qualify_sort_keys(query: &mut Query) {
-    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
-        return;
-    };
-    let (OrderByKind::Expressions(keys), [from]) = (&mut order.kind, &select.from[..]) else {
-        return;
-    };
-    let table = match &from.relation {
-        _ if !from.joins.is_empty() => None,
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
-        TableFactor::Table { name, .. } => name.0.last().and_then(|part| part.as_ident()),
-        _ => None,
-    };
-    let Some(table) = table else { return };
-    let mut inputs = BTreeSet::new();
-    let _ = ast::visit_expressions(&select.projection, |expr| {
-        match expr {
-            Expr::Identifier(name) => drop(inputs.insert(name_of(name))),
-            Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => {
-                return ControlFlow::Break(());
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
-    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_))) {
-        let _ = ast::visit_expressions_mut(&mut key.expr, |expr| {
-            if let Expr::Identifier(name) = expr
-                && inputs.contains(&name_of(name))
-            {
-                *expr = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
-            }
-            ControlFlow::<()>::Continue(())
-        });
-    }
-}
-
 fn respell(expr: Expr) -> Result<Expr> {
     Ok(match expr {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
@@ -218,9 +119,11 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Cast { .. } => return Err(unsupported("\"TRY_CAST\" is not supported")),
         Expr::TypedString(typed) => cast(Expr::Value(typed.value), typed.data_type),
-        Expr::Interval(ast::Interval { value, leading_field: None, .. }) if matches!(&*value, Expr::Value(text) if matches!(text.value, Value::SingleQuotedString(_))) => {
-            cast(*value, ast::DataType::Interval { fields: None, precision: None })
+        // DataFusion does not read `01:30:00`.
+        Expr::Interval(interval) if interval.value.to_string().contains(':') => {
+            cast(*interval.value, ast::DataType::Interval { fields: None, precision: None })
         }
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => numeral(&text),
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !matches!(*expr, Expr::Value(_)) => {
             call("*", vec![*expr, number("-1")])
@@ -242,6 +145,19 @@ fn respell(expr: Expr) -> Result<Expr> {
         Expr::AnyOp { .. } | Expr::AllOp { .. } => {
             return Err(unsupported("ANY works only with =, and ALL with <>; use min or max"));
         }
+        Expr::CompoundFieldAccess { root, mut access_chain }
+            if matches!(*root, Expr::Nested(_)) =>
+        {
+            for step in &mut access_chain {
+                if let ast::AccessExpr::Dot(Expr::Identifier(field)) = step {
+                    let name = Value::SingleQuotedString(name_of(field));
+                    *step = ast::AccessExpr::Dot(Expr::value(name));
+                }
+            }
+            Expr::CompoundFieldAccess { root, access_chain }
+        }
+        Expr::Collate { expr, collation } if parts_of(&collation) == ["C"] => *expr,
+        Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(function) => Expr::Function(checked(function)?),
         Expr::Value(value) if matches!(value.value, Value::Placeholder(_)) => {
@@ -298,7 +214,22 @@ fn cast(value: Expr, data_type: ast::DataType) -> Expr {
     call("cast", vec![value, of_type])
 }
 
-fn number(digits: &str) -> Expr {
+/// A number without an exponent, or as a double if it has more digits than a decimal holds.
+fn numeral(text: &str) -> Expr {
+    let text = text.replace('_', "");
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((&text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let (digits, most) = (format!("{whole}{fraction}"), i64::from(MOST_DIGITS));
+    let count = digits.trim_start_matches('0').len() as i64;
+    let shift = exponent.parse::<i32>().map(|exponent| i64::from(exponent) - fraction.len() as i64);
+    match shift {
+        Ok(shift @ 0..) if count + shift <= most => number(&(digits + &"0".repeat(shift as usize))),
+        Ok(shift @ ..0) if count.max(-shift) <= most => number(&text),
+        _ => cast(Expr::value(Value::SingleQuotedString(text)), ast::DataType::Float8),
+    }
+}
+
+pub(super) fn number(digits: &str) -> Expr {
     Expr::value(Value::Number(digits.into(), false))
 }
 

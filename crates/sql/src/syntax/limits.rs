@@ -9,6 +9,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
         ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor},
+        keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
     },
 };
@@ -20,11 +21,20 @@ use crate::error::carry;
 const MOST_BYTES: usize = 1 << 20;
 /// Constants and commas are not counted: a long `IN` list is flat.
 const MOST_WORDS: usize = 8000;
+/// The parser reads an argument twice, first in case it is a name, so each call inside a call
+/// doubles its work.
+const MOST_TOKENS_READ: u64 = 400_000;
 const DEEPEST_EXPRESSION: usize = 200;
 /// DataFusion finds the type of a `CASE` by walking it twice, so each level doubles the work.
 const DEEPEST_CASE: usize = 8;
 /// `SELECT`s and tables, counting a `WITH` query each time that it is named.
 const MOST_PARTS: usize = 200;
+
+/// Words that often stand before a bracket and are no function's name.
+const NOT_CALLS: [Keyword; 10] = {
+    use Keyword::*;
+    [AND, OR, NOT, IN, AS, FROM, JOIN, WHERE, SELECT, OVER]
+};
 
 fn too_large(message: String) -> DataFusionError {
     carry(Error::new(Code::TooLarge, message))
@@ -50,11 +60,34 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
             "a statement may have {MOST_WORDS} words and signs at most"
         )));
     }
+    let (mut times_read, mut tokens_read) = (vec![1u64], 0u64);
+    let mut follows_name = false;
+    for token in tokens.iter().map(|token| &token.token).filter(|t| !matches!(t, Whitespace(_))) {
+        let times = times_read.last().copied().unwrap_or(1);
+        match token {
+            Token::LParen => times_read.push(times << u8::from(follows_name)),
+            Token::RParen => drop(times_read.pop()),
+            _ => {}
+        }
+        follows_name = matches!(token, Token::Word(word) if !NOT_CALLS.contains(&word.keyword));
+        tokens_read += times;
+        if tokens_read > MOST_TOKENS_READ {
+            return Err(too_large("the statement is too long, or nests calls too deeply".into()));
+        }
+    }
     Ok(())
 }
 
 pub(super) fn check_tree(statement: &Statement) -> Result<()> {
     statement.visit(&mut Size::default()).break_value().map_or(Ok(()), Err)
+}
+
+fn is_case(expr: &Expr) -> bool {
+    let becomes_one = |name: &str| ["coalesce", "ifnull", "nullif"].contains(&name);
+    match expr {
+        Expr::Function(call) => parts_of(&call.name).last().is_some_and(|name| becomes_one(name)),
+        other => matches!(other, Expr::Case { .. }),
+    }
 }
 
 #[derive(Default)]
@@ -85,7 +118,7 @@ impl Visitor for Size {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
-        self.case_depth += usize::from(matches!(expr, Expr::Case { .. }));
+        self.case_depth += usize::from(is_case(expr));
         if self.depth > DEEPEST_EXPRESSION || self.case_depth > DEEPEST_CASE {
             return ControlFlow::Break(too_deep());
         }
@@ -94,7 +127,7 @@ impl Visitor for Size {
 
     fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
         self.depth -= 1;
-        self.case_depth -= usize::from(matches!(expr, Expr::Case { .. }));
+        self.case_depth -= usize::from(is_case(expr));
         ControlFlow::Continue(())
     }
 

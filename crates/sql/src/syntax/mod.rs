@@ -1,8 +1,10 @@
 //! From text to a syntax tree, and from an error back to a place in the text.
 
+mod columns;
 mod dialect;
 mod limits;
 
+pub(crate) use columns::shown_name;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
@@ -12,7 +14,7 @@ use datafusion::{
         tokenizer::{Location, Token, Tokenizer},
     },
 };
-pub(crate) use dialect::{shown_name, spell_out};
+pub(crate) use dialect::spell_out;
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};

@@ -34,8 +34,8 @@ use crate::{
     types::{canonical, common, type_name},
 };
 
-/// Rules that repeat an operand could make a short text into a huge tree.
-const MOST_NODES: usize = 50_000;
+/// Rules that repeat an operand could make a short text into a huge tree. Constants are free.
+const MOST_NODES: usize = 2000;
 const DEEPEST: usize = 250;
 /// How long `repeat`, `lpad` and `rpad` may make a text.
 const MOST_REPEATS: i32 = 1000;
@@ -91,7 +91,7 @@ pub(crate) fn fold(expr: Expr) -> Expr {
 pub(crate) fn check_size(expr: &Expr) -> Result<()> {
     let (mut waiting, mut nodes) = (vec![(expr, 1)], 0);
     while let Some((node, depth)) = waiting.pop() {
-        nodes += 1;
+        nodes += usize::from(!matches!(node, Expr::Literal(..)));
         if nodes > MOST_NODES || depth > DEEPEST {
             return Err(carry(Error::new(Code::TooLarge, "an expression is too large")));
         }
@@ -197,26 +197,6 @@ impl<'a> Typer<'a> {
             }
             Expr::Literal(ScalarValue::UInt64(Some(value)), _) => {
                 Ok(lit(ScalarValue::Decimal128(Some(value.into()), 20, 0)))
-            }
-            Expr::Literal(ref value, _)
-                if matches!(value.data_type(), DataType::Decimal256(..)) =>
-            {
-                self.convert(expr, &DataType::Float64)
-            }
-            Expr::Literal(ScalarValue::Decimal128(Some(digits), precision, scale @ ..0), _) => {
-                let shift = -i32::from(scale);
-                Ok(
-                    match scalar::rescale(digits, shift)
-                        .filter(|_| i32::from(precision) + shift <= 38)
-                    {
-                        Some(whole) => {
-                            lit(ScalarValue::Decimal128(Some(whole), precision + shift as u8, 0))
-                        }
-                        None => {
-                            self.convert(lit(format!("{digits}e{shift}")), &DataType::Float64)?
-                        }
-                    },
-                )
             }
             Expr::Column(_) | Expr::Literal(..) | Expr::ScalarSubquery(_) => self.canonical(expr),
             Expr::Alias(alias) => Ok(*alias.expr),

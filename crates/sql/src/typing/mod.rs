@@ -17,13 +17,17 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Expr, Limit, LogicalPlan, Projection, Union, Values, expr_rewriter::NamePreserver,
-        utils::merge_schema,
+        Expr, GroupingSet, Limit, LogicalPlan, Projection, Union, Values,
+        expr_rewriter::NamePreserver,
+        utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
 pub(crate) use expr::{Typer, check_size, compile, fold};
 
-use crate::error::bad_sql;
+use crate::error::{bad_sql, unsupported};
+
+/// Each grouping set reads the table once.
+const MOST_SETS: usize = 32;
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
@@ -31,7 +35,21 @@ pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<Logica
         .data()
 }
 
-fn typed_node(node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
+fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
+    match &mut node {
+        LogicalPlan::Aggregate(aggregate) => {
+            aggregate.group_expr = listed_keys(&aggregate.group_expr)?;
+        }
+        // These casts are DataFusion's idea of the columns' types. The query's own are calls.
+        LogicalPlan::Values(values) => {
+            for value in values.values.iter_mut().flatten() {
+                if let Expr::Cast(cast) = value {
+                    *value = (*cast.expr).clone();
+                }
+            }
+        }
+        _ => {}
+    }
     let schema = match node.inputs()[..] {
         [input] => input.schema().clone(),
         ref inputs => Arc::new(merge_schema(inputs)),
@@ -72,6 +90,32 @@ fn typed_node(node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan>
         LogicalPlan::Values(values) => typed_values(values, &typer),
         other => other.recompute_schema(),
     }
+}
+
+/// Each key once, as in the aggregate's schema, or else all the grouping sets written out.
+fn listed_keys(keys: &[Expr]) -> Result<Vec<Expr>> {
+    let too_many = || unsupported(format!("there may be {MOST_SETS} grouping sets at most"));
+    let sets = match keys {
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.clone(),
+        [Expr::GroupingSet(GroupingSet::Rollup(keys))] => {
+            (0..=keys.len()).rev().map(|kept| keys[..kept].to_vec()).collect()
+        }
+        [Expr::GroupingSet(GroupingSet::Cube(keys))] if keys.len() > MOST_SETS.ilog2() as usize => {
+            return Err(too_many());
+        }
+        [Expr::GroupingSet(GroupingSet::Cube(keys))] => {
+            let set = |left_out: usize| {
+                let kept = (0..keys.len()).filter(|at| left_out >> at & 1 == 0);
+                kept.map(|at| keys[at].clone()).collect()
+            };
+            (0..1 << keys.len()).map(set).collect()
+        }
+        _ => return Ok(grouping_set_to_exprlist(keys)?.into_iter().cloned().collect()),
+    };
+    if sets.len() > MOST_SETS {
+        return Err(too_many());
+    }
+    Ok(vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))])
 }
 
 /// The same names with other types.

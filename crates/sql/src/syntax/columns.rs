@@ -1,0 +1,140 @@
+//! The names of a query's output columns, and which column a sort key means.
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, TableFactor,
+};
+
+use super::{dialect::number, name_of, parts_of};
+
+/// DataFusion wants the columns of a result to have different names. A repeated name gets this
+/// mark and a number, which [`shown_name`] takes off.
+const REPEAT_MARK: char = '\u{1}';
+
+/// A column's name as the client sees it.
+pub(crate) fn shown_name(name: &str) -> &str {
+    name.split(REPEAT_MARK).next().unwrap_or(name)
+}
+
+fn is_star(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
+}
+
+pub(super) fn name_columns(items: &mut [SelectItem]) {
+    let has_star = items.iter().any(is_star);
+    let mut taken = BTreeSet::new();
+    for (at, item) in items.iter_mut().enumerate() {
+        let (expr, mut name, is_bare) = match item {
+            SelectItem::ExprWithAlias { expr, alias } => (&*expr, name_of(alias), false),
+            SelectItem::UnnamedExpr(expr) => {
+                let is_bare = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+                (&*expr, default_name(expr).unwrap_or_else(|| "?column?".into()), is_bare)
+            }
+            _ => continue,
+        };
+        if !taken.insert(name.clone()) || (has_star && is_bare) {
+            name = format!("{name}{REPEAT_MARK}{at}");
+        } else if is_bare {
+            continue;
+        }
+        *item =
+            SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+    }
+}
+
+fn default_name(expr: &Expr) -> Option<String> {
+    let of_type = |data_type: &ast::DataType| {
+        let name = data_type.to_string().to_lowercase();
+        let name = name.split(['(', ' ']).next().unwrap_or_default();
+        let internal = [("int", "int4"), ("integer", "int4"), ("bigint", "int8")].into_iter();
+        let mut internal = internal.chain([("double", "float8"), ("decimal", "numeric")]);
+        internal.find(|(written, _)| *written == name).map_or(name, |(_, name)| name).to_owned()
+    };
+    Some(match expr {
+        Expr::Identifier(name) => name_of(name),
+        Expr::CompoundIdentifier(parts) => name_of(parts.last()?),
+        Expr::Function(function) => parts_of(&function.name).pop()?,
+        Expr::Nested(inner) => default_name(inner)?,
+        Expr::Cast { expr, data_type, .. } => {
+            default_name(expr).unwrap_or_else(|| of_type(data_type))
+        }
+        Expr::TypedString(typed) => of_type(&typed.data_type),
+        Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
+            SelectItem::UnnamedExpr(expr) => default_name(expr)?,
+            SelectItem::ExprWithAlias { alias, .. } => name_of(alias),
+            _ => return None,
+        },
+        Expr::Case { .. } => "case".into(),
+        Expr::Extract { .. } => "extract".into(),
+        Expr::Floor { .. } => "floor".into(),
+        Expr::Ceil { .. } => "ceil".into(),
+        Expr::Substring { .. } => "substring".into(),
+        Expr::Position { .. } => "position".into(),
+        Expr::Trim { .. } => "btrim".into(),
+        Expr::Interval(_) => "interval".into(),
+        Expr::Exists { .. } => "exists".into(),
+        Expr::Array(_) => "array".into(),
+        Expr::AtTimeZone { .. } => "timezone".into(),
+        _ => return None,
+    })
+}
+
+/// A sort key that repeats an output column's expression means that column.
+pub(super) fn number_sort_keys(query: &mut Query) {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
+        return;
+    };
+    let OrderByKind::Expressions(keys) = &mut order.kind else { return };
+    for key in
+        keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)))
+    {
+        let repeats =
+            |item: &_| matches!(item, SelectItem::ExprWithAlias { expr, .. } if *expr == key.expr);
+        if let Some(at) =
+            select.projection.iter().take_while(|item| !is_star(item)).position(repeats)
+        {
+            key.expr = number(&(at + 1).to_string());
+        }
+    }
+}
+
+/// In `SELECT sum(kwh) AS kwh … ORDER BY max(kwh)`, the last `kwh` is the table's. Only a sort key
+/// that is a bare name means the output column.
+pub(super) fn qualify_sort_keys(query: &mut Query) {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
+        return;
+    };
+    let (OrderByKind::Expressions(keys), [from]) = (&mut order.kind, &select.from[..]) else {
+        return;
+    };
+    let table = match &from.relation {
+        _ if !from.joins.is_empty() => None,
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
+        TableFactor::Table { name, .. } => name.0.last().and_then(|part| part.as_ident()),
+        _ => None,
+    };
+    let Some(table) = table else { return };
+    let mut inputs = BTreeSet::new();
+    let _ = ast::visit_expressions(&select.projection, |expr| {
+        match expr {
+            Expr::Identifier(name) => drop(inputs.insert(name_of(name))),
+            Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => {
+                return ControlFlow::Break(());
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_))) {
+        let _ = ast::visit_expressions_mut(&mut key.expr, |expr| {
+            if let Expr::Identifier(name) = expr
+                && inputs.contains(&name_of(name))
+            {
+                *expr = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+}

@@ -1,0 +1,184 @@
+//! One small table, and the plainest possible way to run a fragment on it.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array},
+    compute::{cast, filter_record_batch, take},
+    row::{RowConverter, SortField},
+    util::display::{ArrayFormatter, FormatOptions},
+};
+use datafusion::{
+    execution::SendableRecordBatchStream, logical_expr::Expr,
+    physical_plan::stream::RecordBatchStreamAdapter,
+};
+use futures::TryStreamExt;
+use tallyfold_model::{Catalog, Result, Snapshot, Table, TableId, View, ViewId};
+use tallyfold_sql::{Fragment, Planner, Query, Shape, Statement, error_of};
+use tallyfold_summary::States;
+
+/// 2027-01-01 12:30 UTC.
+const NOW_MICROS: i64 = 1_798_806_600_000_000;
+
+const TABLE: &str = "CREATE TABLE r (id BIGINT NOT NULL, district TEXT, feeder INT, ts TIMESTAMP, \
+    day DATE, kwh DECIMAL(12,3), volts DOUBLE PRECISION, ok BOOLEAN) WITH (time_column = 'ts')";
+const VIEW: &str = "SELECT district, date_trunc('hour', ts) AS hour, count(*), sum(kwh), \
+    approx_quantile(kwh, 0.5) FROM r GROUP BY 1, 2";
+const ROWS: [&str; 6] = [
+    "1,a,1,2027-01-01T10:15:00,2027-01-01,1.500,0.0,true",
+    "2,a,2,2027-01-01T10:45:00,2027-01-01,2.250,-0.0,false",
+    "3,a,2,2027-01-01T11:00:00,2027-01-02,2.250,230.5,true",
+    "4,b,0,2027-01-01T12:00:00,2027-01-03,10.000,NaN,true",
+    "5,b,,1969-12-31T23:59:59.5,,,,",
+    "9223372036854775807,,2147483647,,2027-01-03,-0.001,1e300,true",
+];
+
+pub struct Database {
+    pub planner: Planner,
+    pub catalog: Catalog,
+    pub table: Arc<Table>,
+    rows: RecordBatch,
+}
+
+impl Database {
+    pub fn new() -> Self {
+        Self::with(Planner::default())
+    }
+
+    pub fn with(planner: Planner) -> Self {
+        let Ok(Statement::CreateTable { spec, .. }) = planner.plan(TABLE, &Catalog::default(), 0)
+        else {
+            panic!("the table is not made")
+        };
+        let schema = spec.arrow_schema();
+        let columns = schema.fields().iter().enumerate().map(|(at, field)| {
+            let texts = ROWS.map(|row| row.split(',').nth(at).filter(|text| !text.is_empty()));
+            cast(&StringArray::from_iter(texts), field.data_type()).unwrap()
+        });
+        let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
+        let table = Arc::new(Table { id: TableId(1), created: Snapshot(1), spec });
+        let view =
+            View { id: ViewId(2), name: "hours".into(), table: table.id, select: VIEW.into() };
+        let (tables, views) = ([(table.id, table.clone())].into(), [(view.id, view.into())].into());
+        Self { planner, catalog: Catalog { version: Snapshot(2), tables, views }, table, rows }
+    }
+
+    pub fn plan(&self, sql: &str) -> Result<Statement> {
+        self.planner.plan(sql, &self.catalog, NOW_MICROS)
+    }
+
+    pub fn query(&self, sql: &str) -> Query {
+        match self.plan(sql) {
+            Ok(Statement::Query(query)) => query,
+            other => panic!("{sql}: {other:?}"),
+        }
+    }
+
+    /// The rows as `a b; c d`, or the error as `code: message`.
+    pub async fn ask(&self, sql: &str) -> String {
+        self.answer(sql).await.unwrap_or_else(|error| format!("{}: {error}", error.code.name()))
+    }
+
+    async fn answer(&self, sql: &str) -> Result<String> {
+        let Statement::Query(mut query) = self.plan(sql)? else { return Ok("done".into()) };
+        while let Some(first) = query.take_prerequisite() {
+            query.supply(self.run(&first).await?).await?;
+        }
+        let batches: Vec<_> = self.run(&query).await?.try_collect().await.map_err(error_of)?;
+        let (mut lines, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));
+        for batch in batches {
+            let columns = batch
+                .columns()
+                .iter()
+                .map(|column| ArrayFormatter::try_new(column, &options).unwrap());
+            let columns: Vec<_> = columns.collect();
+            let line = |row| {
+                columns.iter().map(|column| column.value(row).to_string()).collect::<Vec<_>>()
+            };
+            lines.extend((0..batch.num_rows()).map(|row| line(row).join(" ")));
+        }
+        Ok(lines.join("; "))
+    }
+
+    async fn run(&self, query: &Query) -> Result<SendableRecordBatchStream> {
+        let mut inputs: Vec<SendableRecordBatchStream> = Vec::new();
+        for fragment in &query.fragments {
+            let received = self.planner.decode(&fragment.encode(&self.table)?, &self.catalog)?;
+            assert_eq!(&received, fragment);
+            let result = self.fold(&received)?;
+            let schema = result.schema();
+            inputs.push(Box::pin(RecordBatchStreamAdapter::new(
+                schema,
+                futures::stream::iter([Ok(result)]),
+            )));
+        }
+        query.finish(inputs).await
+    }
+
+    fn evaluate(&self, expr: &Expr, rows: &RecordBatch) -> Result<ArrayRef> {
+        let values = self.planner.compile(expr, &rows.schema())?.evaluate(rows);
+        values.and_then(|values| values.into_array(rows.num_rows())).map_err(error_of)
+    }
+
+    fn fold(&self, fragment: &Fragment) -> Result<RecordBatch> {
+        let mut rows = self.rows.clone();
+        for condition in &fragment.filter {
+            rows =
+                filter_record_batch(&rows, self.evaluate(condition, &rows)?.as_boolean()).unwrap();
+        }
+        let each = |exprs: &[Expr]| {
+            exprs.iter().map(|expr| self.evaluate(expr, &rows)).collect::<Result<Vec<_>>>()
+        };
+        let columns = match &fragment.shape {
+            Shape::Rows { columns, .. } => each(columns)?,
+            Shape::Groups { keys, measures } => {
+                let keys = each(keys)?;
+                let (groups, firsts) = group(&keys, rows.num_rows());
+                let all: Vec<_> = (0..firsts.len()).collect();
+                let mut columns: Vec<_> =
+                    keys.iter().map(|key| take(key, &firsts, None).unwrap()).collect();
+                for measure in measures {
+                    let values = self.evaluate(&measure.argument, &rows)?;
+                    let mut states = States::new(measure.statistic.kind(), values.data_type())?;
+                    states.resize(all.len());
+                    states.add(&groups, &values)?;
+                    columns.push(states.finish(&measure.statistic, &all)?);
+                }
+                columns
+            }
+        };
+        Ok(RecordBatch::try_new(fragment.output_schema(&self.table)?, columns).unwrap())
+    }
+}
+
+/// Each row's group, going by the bits of its keys, and each group's first row.
+fn group(keys: &[ArrayRef], rows: usize) -> (Vec<usize>, UInt32Array) {
+    if keys.is_empty() {
+        return (vec![0; rows], vec![0].into());
+    }
+    let fields = keys.iter().map(|key| SortField::new(key.data_type().clone())).collect();
+    let bits = RowConverter::new(fields).unwrap().convert_columns(keys).unwrap();
+    let first = |row| (0..rows).find(|&other| bits.row(other) == bits.row(row)).unwrap();
+    let firsts: Vec<_> = (0..rows).filter(|&row| first(row) == row).collect();
+    let groups = (0..rows).map(|row| firsts.binary_search(&first(row)).unwrap()).collect();
+    (groups, firsts.into_iter().map(|row| row as u32).collect())
+}
+
+/// Checks cases of two lines: SQL, then `= ` and what `outcome` gives for it, or `! ` and how that
+/// begins. Reports every miss.
+pub async fn check(cases: &str, outcome: impl AsyncFn(&str) -> String) {
+    let lines: Vec<_> =
+        cases.lines().filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
+    let mut misses = String::new();
+    for case in lines.chunks(2) {
+        let (sql, got) = (case[0], outcome(case[0]).await);
+        let is_right = match case[1].split_at(1) {
+            ("=", wanted) => got == wanted.trim(),
+            (_, start) => got.starts_with(start.trim()),
+        };
+        if !is_right {
+            misses += &format!("\n{sql}\n  wanted {}\n  got      {got}", case[1]);
+        }
+    }
+    assert!(misses.is_empty(), "{misses}");
+}

@@ -1,0 +1,6 @@
+//! SQL from text to answer, on a few rows and with a plain stand-in for the workers.
+
+mod answers;
+mod fragments;
+mod harness;
+mod statements;

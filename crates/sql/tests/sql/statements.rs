@@ -1,0 +1,68 @@
+//! Statements that are not questions.
+
+use std::time::Duration;
+
+use tallyfold_model::{Placement, View, ViewId};
+use tallyfold_sql::Statement;
+
+use crate::harness::Database;
+
+#[test]
+fn a_table_has_its_types_and_options() {
+    let sql = "CREATE TABLE IF NOT EXISTS public.Meters (a bool, \"B\" int4 NOT NULL, c int8 NULL, \
+        d numeric(5), e float8, f varchar(9), g date, h timestamp with time zone, i smallint, j real) \
+        WITH (time_column = 'h', cluster_by = 'B', retention = '35 days', placement = 'scattered');";
+    let Ok(Statement::CreateTable { spec, if_not_exists: true }) = Database::new().plan(sql) else {
+        panic!("{:?}", Database::new().plan(sql))
+    };
+    let columns =
+        spec.columns.iter().map(|c| format!("{} {} {}", c.name, c.column_type, c.nullable));
+    assert_eq!(
+        columns.collect::<Vec<_>>().join(", "),
+        "a BOOLEAN true, B INT false, c BIGINT true, d DECIMAL(5,0) true, e DOUBLE PRECISION true, \
+         f TEXT true, g DATE true, h TIMESTAMP true, i INT true, j DOUBLE PRECISION true"
+    );
+    assert_eq!(
+        (spec.name.as_str(), spec.time_column, spec.cluster_by),
+        ("meters", Some(7), Some(1))
+    );
+    assert_eq!(
+        (spec.retention, spec.placement),
+        (Some(Duration::from_hours(35 * 24)), Placement::Scattered)
+    );
+}
+
+#[test]
+fn a_view_has_the_fragment_of_its_query() {
+    let database = Database::new();
+    let query = "SELECT district, ts::date, avg(kwh) FILTER (WHERE ok), \
+        percentile_disc(0.5) WITHIN GROUP (ORDER BY kwh) FROM r WHERE district <> 'it''s' GROUP BY 1, 2";
+    let statement = database.plan(&format!("CREATE MATERIALIZED VIEW IF NOT EXISTS v AS {query}"));
+    let Ok(Statement::CreateView { name, table, select, if_not_exists: true }) = statement else {
+        panic!("{statement:?}")
+    };
+    let view = View { id: ViewId(9), name, table, select };
+    let fragment = database.planner.view_fragment(&view, &database.table).unwrap();
+    assert_eq!([fragment], &database.query(query).fragments[..]);
+}
+
+#[test]
+fn drop_and_explain() {
+    let database = Database::new();
+    let plan = |sql| database.plan(sql).unwrap();
+    assert!(
+        matches!(plan("DROP TABLE R"), Statement::DropTable { name, if_exists: false } if name == "r")
+    );
+    assert!(matches!(
+        plan("DROP MATERIALIZED VIEW IF EXISTS v"),
+        Statement::DropView { if_exists: true, .. }
+    ));
+    assert!(matches!(plan("EXPLAIN SELECT 1"), Statement::Explain { analyze: false, .. }));
+    assert!(matches!(plan("EXPLAIN (ANALYZE) SELECT 1"), Statement::Explain { analyze: true, .. }));
+    let Statement::Explain { analyze: true, query } = plan(
+        "EXPLAIN ANALYZE SELECT sum(kwh) FROM r GROUP BY id HAVING count(*) > 1 ORDER BY 1 LIMIT 2",
+    ) else {
+        panic!("not explained")
+    };
+    assert_eq!(query.steps(), ["limit", "sort", "filter"]);
+}
