@@ -40,6 +40,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Ask a question
     Sql(sql::Args),
+    /// Ask a question, and check the answer by recomputing it here from its rows
+    Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
     Bench(Box<bench::Args>),
 }
@@ -54,6 +56,7 @@ fn main() -> ExitCode {
         Command::Node(args) => serve::run(args),
         Command::Cluster(command) => on_all_cores(command.run()),
         Command::Sql(args) => on_all_cores(sql::run(args)),
+        Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),
     };
     match outcome {

@@ -7,3 +7,4 @@ mod commands;
 mod faults;
 mod harness;
 mod interruptions;
+mod verify;

@@ -1,0 +1,52 @@
+//! `tallyfold verify` agrees with a real cluster.
+
+use std::process::Command;
+
+use crate::harness::{BINARY, Cluster, text};
+
+const QUERIES: [&str; 7] = [
+    "SELECT k, count(*), sum(x), avg(d), stddev(x), min(ts), count(DISTINCT d), median(n) FROM t GROUP BY k",
+    "SELECT k, approx_count_distinct(n), approx_quantile(x, 0.9), approx_top_k(n % 7, 2) FROM t GROUP BY k",
+    "SELECT k, ts::date, grouping(k), sum(DISTINCT d) FROM t WHERE ts < now() GROUP BY CUBE (k, ts::date)",
+    "SELECT k, sum(sum(d)) OVER (ORDER BY k) FROM t WHERE x > (SELECT avg(x) FROM t) GROUP BY k ORDER BY k DESC",
+    "SELECT n % 100, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
+    "SELECT * FROM t ORDER BY d DESC LIMIT 7 OFFSET 2",
+    "SELECT * FROM days WHERE k = 'k1'",
+];
+
+#[tokio::test]
+async fn answers_match_their_recomputation_now_and_at_an_earlier_snapshot() {
+    let cluster = Cluster::start(3);
+    cluster.ask("CREATE TABLE t (k TEXT, n INT, d DECIMAL(9,2), x FLOAT8, ts TIMESTAMP) WITH (time_column = 'ts')").await;
+    cluster.ask("CREATE MATERIALIZED VIEW days AS SELECT k, date_trunc('day', ts), count(*), sum(x) FROM t GROUP BY 1, 2").await;
+    let mut snapshots = Vec::new();
+    for seq in 0..4 {
+        let row = |n: u64| {
+            let (k, d, x) = (n % 3, n * n % 9973, (n as f64).sin() * 1e9);
+            format!("k{k},{n},{d}.25,{x},2020-01-0{}T12:00:00Z\n", 1 + n % 4)
+        };
+        let rows: String = (seq * 500..seq * 500 + 500).map(row).collect();
+        let saved = cluster.put(0, seq, &format!("k,n,d,x,ts\n{rows},,,,\n")).await;
+        snapshots.push(saved.unwrap().snapshot.to_string());
+    }
+    let verify = |options: &[&str]| {
+        let mut command = Command::new(BINARY);
+        let output = command
+            .args(["verify", "--url", cluster.client(1).url()])
+            .args(options)
+            .output()
+            .unwrap();
+        (output.status.success(), text(&output.stdout) + &text(&output.stderr))
+    };
+    for sql in QUERIES {
+        let (holds, printed) = verify(&[sql]);
+        assert!(
+            holds && printed.contains("2004 rows in 4 batches") && printed.contains("VERIFIED:"),
+            "{sql}\n{printed}"
+        );
+    }
+    let (holds, printed) = verify(&["--snapshot", &snapshots[1], QUERIES[0]]);
+    assert!(holds && printed.contains("1002 rows in 2 batches"), "{printed}");
+    assert!(!verify(&["DROP TABLE t"]).0);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await[0][0], 2004);
+}

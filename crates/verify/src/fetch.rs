@@ -1,0 +1,110 @@
+//! The tables, and the rows that an answer says it covers, through the public interface.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::{array::RecordBatch, ipc::reader::StreamReader};
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use serde::Deserialize;
+use tallyfold_model::{Catalog, Snapshot, Table, TableId, View, ViewId};
+use tallyfold_sql::{Planner, Statement};
+use tallyfold_workload::client::{Answer, Client, Listed, Missing};
+
+const FETCHES_AT_ONCE: usize = 16;
+
+/// Each table's batches, by the table's name.
+pub type Rows = BTreeMap<String, Vec<RecordBatch>>;
+
+#[derive(Deserialize)]
+struct Listing {
+    tables: Vec<ListedTable>,
+}
+
+#[derive(Deserialize)]
+struct ListedTable {
+    name: String,
+    columns: Vec<ListedColumn>,
+    views: Vec<ListedView>,
+}
+
+#[derive(Deserialize)]
+struct ListedColumn {
+    name: String,
+    #[serde(rename = "type")]
+    sql_type: String,
+}
+
+#[derive(Deserialize)]
+struct ListedView {
+    name: String,
+    select: String,
+}
+
+pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
+    let listing = client.get("/v1/tables").await.with_context(|| client.url().to_owned())?;
+    let listing: Listing = serde_json::from_slice(&listing)?;
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let mut catalog = Catalog::default();
+    for (id, table) in (0..).map(TableId).zip(listing.tables) {
+        let columns: Vec<_> =
+            table.columns.iter().map(|c| format!("{} {}", quoted(&c.name), c.sql_type)).collect();
+        let sql = format!("CREATE TABLE {} ({})", quoted(&table.name), columns.join(", "));
+        let Statement::CreateTable { spec, .. } = planner.plan(&sql, &catalog, 0)? else {
+            bail!("the table {} is listed wrongly", table.name);
+        };
+        catalog.tables.insert(id, Arc::new(Table { id, created: Snapshot::EMPTY, spec }));
+        for ListedView { name, select } in table.views {
+            let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
+            catalog.views.insert(view.id, Arc::new(view));
+        }
+    }
+    Ok(catalog)
+}
+
+/// Whether an answer that lacks what is `missing` still holds this batch.
+pub fn is_covered(batch: &Listed, missing: &[Missing]) -> bool {
+    !missing.iter().any(|gap| gap.partition == batch.partition && batch.snapshot > gap.after)
+}
+
+pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result<Rows> {
+    let mut rows = Rows::new();
+    for table in tables {
+        let mut listed = client.batches(&escaped(table), 0, answer.snapshot).await?;
+        listed.retain(|batch| is_covered(batch, &answer.missing));
+        let progress = ProgressBar::new(listed.len() as u64);
+        let fetches = futures::stream::iter(&listed).map(|batch| async {
+            let fetched = one_batch(client, table, batch).await;
+            progress.inc(1);
+            fetched.with_context(|| format!("batch {}/{} of {table}", batch.producer, batch.seq))
+        });
+        rows.insert(table.clone(), fetches.buffered(FETCHES_AT_ONCE).try_collect().await?);
+        progress.finish_and_clear();
+    }
+    Ok(rows)
+}
+
+async fn one_batch(client: &Client, table: &str, batch: &Listed) -> Result<RecordBatch> {
+    let path =
+        format!("/v1/tables/{}/batches/{}/{}", escaped(table), escaped(&batch.producer), batch.seq);
+    let body = client.get(&path).await?;
+    let reader = StreamReader::try_new(&body[..], None)?;
+    let rows =
+        arrow::compute::concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;
+    ensure!(
+        rows.num_rows() as u64 == batch.rows,
+        "it has {} rows, and is listed with {}",
+        rows.num_rows(),
+        batch.rows
+    );
+    Ok(rows)
+}
+
+/// A name as one step of a path.
+fn escaped(name: &str) -> String {
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    name.bytes().map(escape).collect()
+}

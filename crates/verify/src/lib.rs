@@ -1,0 +1,103 @@
+//! `tallyfold verify`: checks an answer against the rows that it claims to be made of.
+//!
+//! It asks the cluster, fetches every batch of the snapshot that the answer names, less those that
+//! it lists as missing, and runs the query again on this machine. Exact columns must have the same
+//! bits, and estimates must keep their bounds.
+//!
+//! The check shares the SQL dialect with the engine: parsing, types and scalar functions. It must
+//! not know how the engine cuts a query, prunes, caches or summarises. Its aggregates are its own,
+//! on sorted values and fractions of unlimited size.
+
+mod cell;
+mod compare;
+mod fetch;
+mod naive;
+mod recompute;
+#[cfg(test)]
+mod tests;
+
+use std::ops::ControlFlow;
+
+use anyhow::{Context, Result, ensure};
+use chrono::Utc;
+pub use compare::Verdict;
+use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use tallyfold_sql::{Planner, Statement};
+use tallyfold_workload::client::{Client, OnUnreachable, Question};
+
+/// What to check.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The query
+    #[arg(value_name = "SQL")]
+    pub sql: String,
+    /// A gateway
+    #[arg(long, env = "TALLYFOLD_URL", default_value = "http://127.0.0.1:7001")]
+    pub url: String,
+    /// Ask at this snapshot, not at the newest
+    #[arg(long)]
+    pub snapshot: Option<u64>,
+    /// Accept a partial answer, and check it against the batches that it covers
+    #[arg(long)]
+    pub partial: bool,
+}
+
+/// Prints the verdict, and fails unless the answer holds.
+pub async fn run(args: Args) -> Result<()> {
+    let verdict = verify(&args).await?;
+    print!("{verdict}");
+    ensure!(verdict.holds(), "the answer does not match its rows");
+    Ok(())
+}
+
+/// Asks, recomputes and compares.
+pub async fn verify(args: &Args) -> Result<Verdict> {
+    let (client, planner) = (Client::new(&args.url), Planner::default());
+    let catalog = fetch::catalog(&client, &planner).await?;
+    // Planned before it is sent, so that a check can never drop a table.
+    let Statement::Query(query) = planner.plan(&args.sql, &catalog, 0)? else {
+        anyhow::bail!("only a SELECT can be verified");
+    };
+    let sql = with_the_clock_stopped(&args.sql)?;
+    let on_unreachable = args.partial.then_some(OnUnreachable::Partial);
+    let question = Question { as_of: args.snapshot, on_unreachable, ..Question::new(&sql) };
+    let answer = client.ask(&question).await.context("the cluster gave no answer")?;
+    let plan = planner.whole_plan(&sql, &catalog, 0)?;
+    let rows = fetch::rows(&client, &recompute::tables(&plan)?, &answer).await?;
+    compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
+}
+
+/// The query with `now()` written out, so that both machines answer the same question.
+fn with_the_clock_stopped(sql: &str) -> Result<String> {
+    const NOW: [&str; 5] = [
+        "now",
+        "current_timestamp",
+        "localtimestamp",
+        "statement_timestamp",
+        "transaction_timestamp",
+    ];
+    let now = Utc::now();
+    let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;
+    let mut reads_clock = false;
+    let _ = ast::visit_expressions_mut(&mut statement, |expr| {
+        if let ast::Expr::Function(call) = expr {
+            let name = call.name.to_string().to_lowercase();
+            let data_type = match name.trim_start_matches("pg_catalog.") {
+                "current_date" => ast::DataType::Date,
+                name if NOW.contains(&name) => {
+                    ast::DataType::Timestamp(None, ast::TimezoneInfo::None)
+                }
+                _ => return ControlFlow::Continue(()),
+            };
+            let value = ast::Value::SingleQuotedString(now.format("%F %T%.6f").to_string()).into();
+            *expr = ast::Expr::TypedString(ast::TypedString {
+                data_type,
+                value,
+                uses_odbc_syntax: false,
+            });
+            reads_clock = true;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(if reads_clock { statement.to_string() } else { sql.to_owned() })
+}

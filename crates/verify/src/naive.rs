@@ -1,0 +1,265 @@
+//! The aggregates, done the slow and obvious way: keep every value with its count, and apply the
+//! definition at the end, in fractions that never round.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, StructArray, new_empty_array},
+    datatypes::{DataType, Field, FieldRef},
+};
+use datafusion::{
+    common::{ScalarValue, utils::SingleRowListArrayBuilder},
+    error::{self as fusion, DataFusionError},
+    logical_expr::{
+        Accumulator, AggregateUDF, AggregateUDFImpl, Signature,
+        function::{AccumulatorArgs, StateFieldsArgs},
+    },
+};
+use num_bigint::BigInt;
+use num_rational::BigRational;
+use num_traits::{ToPrimitive, Zero};
+use tallyfold_sql::{Statistic, statistic_of};
+
+use crate::cell::Cell;
+
+const DISTINCT_PERCENT: u64 = 2;
+const RANK_ERROR: f64 = 0.01;
+
+/// What stands in for an estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Side {
+    /// The true value.
+    Truth,
+    /// The least value that keeps the bound. For a top-k list, every value with its true count.
+    Least,
+    /// The greatest value that keeps the bound.
+    Greatest,
+}
+
+/// An aggregate of the dialect, with its name and types but none of its code.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Naive {
+    pub original: AggregateUDF,
+    pub side: Side,
+}
+
+impl AggregateUDFImpl for Naive {
+    fn name(&self) -> &str {
+        self.original.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.original.signature()
+    }
+
+    fn return_type(&self, given: &[DataType]) -> fusion::Result<DataType> {
+        self.original.return_type(given)
+    }
+
+    fn default_value(&self, result: &DataType) -> fusion::Result<ScalarValue> {
+        self.original.default_value(result)
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> fusion::Result<Vec<FieldRef>> {
+        Ok(vec![Field::new(args.name, DataType::Binary, true).into()])
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> fusion::Result<Box<dyn Accumulator>> {
+        Ok(Box::new(Tally {
+            statistic: statistic_of(&self.original).expect("only statistics are replaced").clone(),
+            side: self.side,
+            each_once: args.is_distinct,
+            input: args.expr_fields[0].data_type().clone(),
+            result: args.return_type().clone(),
+            counts: BTreeMap::new(),
+        }))
+    }
+}
+
+#[derive(Debug)]
+struct Tally {
+    statistic: Statistic,
+    side: Side,
+    each_once: bool,
+    input: DataType,
+    result: DataType,
+    counts: BTreeMap<Cell, u64>,
+}
+
+impl Tally {
+    /// Each value in order, with how many times it counts.
+    fn values(&self) -> impl DoubleEndedIterator<Item = (&Cell, u64)> {
+        self.counts.iter().map(|(value, &count)| (value, if self.each_once { 1 } else { count }))
+    }
+
+    fn rows(&self) -> u64 {
+        self.values().map(|(_, count)| count).sum()
+    }
+
+    /// The value at this place in the sorted rows, counting from 1; or the nearest end.
+    fn nth(&self, place: f64) -> Cell {
+        let (place, mut seen) = ((place as u64).min(self.rows()), 0);
+        let found = self.values().find(|(_, count)| {
+            seen += count;
+            seen >= place
+        });
+        found.map_or(Cell::Null, |(value, _)| value.clone())
+    }
+
+    /// The sum of the values raised to a power. They are all finite.
+    fn power_sum(&self, power: i32) -> BigRational {
+        let scale = if let DataType::Decimal128(_, scale) = self.input { scale as u32 } else { 0 };
+        let fraction = |value: &Cell| match *value {
+            Cell::Whole(digits) => BigRational::new(digits.into(), BigInt::from(10).pow(scale)),
+            _ => value.as_double().and_then(BigRational::from_float).unwrap_or_default(),
+        };
+        self.values().map(|(value, count)| fraction(value).pow(power) * BigInt::from(count)).sum()
+    }
+
+    fn finish(&self) -> Result<Cell> {
+        use Statistic::*;
+        let (rows, distinct) = (self.rows(), self.counts.len() as u64);
+        let n = rows as f64;
+        let slack = distinct * DISTINCT_PERCENT / 100;
+        Ok(match (&self.statistic, self.side) {
+            (Count, _) => Cell::Whole(rows.into()),
+            (CountDistinct, _) | (ApproxCountDistinct, Side::Truth) => Cell::Whole(distinct.into()),
+            (ApproxCountDistinct, Side::Least) => Cell::Whole((distinct - slack).into()),
+            (ApproxCountDistinct, Side::Greatest) => Cell::Whole((distinct + slack).into()),
+            _ if rows == 0 => Cell::Null,
+            (Min, _) => self.nth(1.0),
+            (Max, _) => self.nth(n),
+            (PercentileDisc(q), _) | (ApproxQuantile(q), Side::Truth) => {
+                self.nth((q.get() * n).ceil())
+            }
+            (PercentileDiscDesc(q), _) => self.nth(n + 1.0 - (q.get() * n).ceil()),
+            (ApproxQuantile(q), Side::Least) => self.nth(((q.get() - RANK_ERROR) * n).ceil()),
+            (ApproxQuantile(q), Side::Greatest) => {
+                self.nth(((q.get() + RANK_ERROR) * n).floor() + 1.0)
+            }
+            (PercentileCont(q), _) => {
+                let place = q.get() * (n - 1.0);
+                let at = |place: f64| self.nth(place + 1.0).as_double().context("not a double");
+                let (below, above) = (at(place.floor())?, at(place.ceil())?);
+                Cell::double(if place.fract() == 0.0 {
+                    below
+                } else {
+                    below + place.fract() * (above - below)
+                })
+            }
+            (Sum | Avg | VarSamp | VarPop | StddevSamp | StddevPop, _) => self.moment(rows)?,
+            (ApproxTopK(_), _) => bail!("a list is not one value"),
+        })
+    }
+
+    fn moment(&self, rows: u64) -> Result<Cell> {
+        use Statistic::*;
+        let freedom = rows - u64::from(matches!(self.statistic, VarSamp | StddevSamp));
+        let doubles = self.counts.keys().filter_map(Cell::as_double);
+        let beyond_numbers = doubles.filter(|x| !x.is_finite()).reduce(|sum, x| sum + x);
+        let mean = || self.power_sum(1) / BigInt::from(rows);
+        let variance = || (self.power_sum(2) - self.power_sum(1) * mean()) / BigInt::from(freedom);
+        let rounded = |exact: BigRational| {
+            exact.to_f64().filter(|x| x.is_finite()).context("a result is too large for a double")
+        };
+        Ok(Cell::double(match (&self.statistic, beyond_numbers) {
+            _ if freedom.is_zero() => return Ok(Cell::Null),
+            (Sum, _) if self.result != DataType::Float64 => {
+                let digits = |(value, count): (&Cell, u64)| match *value {
+                    Cell::Whole(digits) => BigInt::from(digits) * count,
+                    _ => BigInt::zero(),
+                };
+                let sum: BigInt = self.values().map(digits).sum();
+                ensure!(
+                    *sum.magnitude() < num_bigint::BigUint::from(10u8).pow(38),
+                    "a sum has over 38 digits"
+                );
+                return Ok(Cell::Whole(sum.try_into()?));
+            }
+            (Sum | Avg, Some(sum)) => sum,
+            (_, Some(_)) => f64::NAN,
+            (Sum, None) => rounded(self.power_sum(1))?,
+            (Avg, None) => rounded(mean())?,
+            (VarSamp | VarPop, None) => rounded(variance())?,
+            (_, None) => rounded(variance())?.sqrt(),
+        }))
+    }
+
+    fn most_frequent(&self, k: usize) -> Result<ScalarValue> {
+        let DataType::List(item) = &self.result else { bail!("a top-k is a list") };
+        let DataType::Struct(fields) = item.data_type() else { bail!("a top-k lists records") };
+        let mut top: Vec<_> = self.values().collect();
+        top.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        top.truncate(if self.side == Side::Least { usize::MAX } else { k });
+        let values = top
+            .iter()
+            .map(|(value, _)| value.to_scalar(&self.input))
+            .collect::<Result<Vec<_>>>()?;
+        let values = if top.is_empty() {
+            new_empty_array(&self.input)
+        } else {
+            ScalarValue::iter_to_array(values)?
+        };
+        let counts = Int64Array::from_iter_values(top.iter().map(|&(_, count)| count as i64));
+        let records =
+            StructArray::try_new(fields.clone(), vec![values, std::sync::Arc::new(counts)], None)?;
+        Ok(SingleRowListArrayBuilder::new(std::sync::Arc::new(records)).build_list_scalar())
+    }
+
+    fn count(&mut self, values: &ArrayRef, change: i64) -> fusion::Result<()> {
+        for row in 0..values.len() {
+            let value = Cell::at(values, row).map_err(failed)?;
+            if value != Cell::Null {
+                let count = self.counts.entry(value).or_default();
+                *count = count.saturating_add_signed(change);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn failed(error: impl Into<anyhow::Error>) -> DataFusionError {
+    DataFusionError::External(error.into().into())
+}
+
+impl Accumulator for Tally {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> fusion::Result<()> {
+        self.count(&values[0], 1)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> fusion::Result<()> {
+        self.count(&values[0], -1)?;
+        self.counts.retain(|_, count| *count > 0);
+        Ok(())
+    }
+
+    fn evaluate(&mut self) -> fusion::Result<ScalarValue> {
+        match self.statistic {
+            Statistic::ApproxTopK(k) if !self.counts.is_empty() => self.most_frequent(k as usize),
+            _ => self.finish().and_then(|value| value.to_scalar(&self.result)),
+        }
+        .map_err(failed)
+    }
+
+    fn size(&self) -> usize {
+        self.counts.len() * size_of::<(Cell, u64)>()
+    }
+
+    fn state(&mut self) -> fusion::Result<Vec<ScalarValue>> {
+        Ok(vec![ScalarValue::Binary(Some(postcard::to_stdvec(&self.counts).map_err(failed)?))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> fusion::Result<()> {
+        for bytes in states[0].as_binary::<i32>().iter().flatten() {
+            for (value, count) in postcard::from_bytes::<Vec<(Cell, u64)>>(bytes).map_err(failed)? {
+                *self.counts.entry(value).or_default() += count;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Runs the whole query on this machine, as written, with the naive aggregates.
+//!
+//! SQL leaves open the order of rows that tie, and which of them a `LIMIT` keeps. So the last
+//! `LIMIT` is taken off, and each row comes with the keys that it was sorted by.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use anyhow::Result;
+use arrow::array::RecordBatch;
+use datafusion::{
+    common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    datasource::{MemTable, provider_as_source},
+    error as fusion,
+    execution::SessionStateBuilder,
+    functions_aggregate::first_last::first_value_udaf,
+    logical_expr::{
+        AggregateUDF, Expr, FetchType, LogicalPlan, Projection, SkipType, WindowFunctionDefinition,
+        utils::grouping_set_to_exprlist,
+    },
+    optimizer::{Optimizer, analyzer::resolve_grouping_function::ResolveGroupingFunction},
+    physical_plan::collect,
+    prelude::SessionConfig,
+};
+use tallyfold_sql::{error_of, statistic_of, table_of};
+
+use crate::{
+    cell::Cell,
+    fetch::Rows,
+    naive::{Naive, Side},
+};
+
+/// DataFusion cannot run some plans without these. None touches an expression or an aggregate.
+const RULES: [&str; 6] = [
+    "replace_distinct_aggregate",
+    "decorrelate_predicate_subquery",
+    "scalar_subquery_to_join",
+    "decorrelate_lateral_join",
+    "extract_equijoin_predicate",
+    "eliminate_cross_join",
+];
+
+/// The names of the tables that a plan reads.
+pub fn tables(plan: &LogicalPlan) -> Result<Vec<String>> {
+    let mut names = BTreeSet::new();
+    plan.apply_with_subqueries(|step| {
+        if let LogicalPlan::TableScan(scan) = step {
+            names.extend(table_of(scan).map(|table| table.spec.name.clone()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(names.into_iter().collect())
+}
+
+/// The plan without its last `LIMIT` and with its sort keys as further columns, and the rows of
+/// that which the `LIMIT` keeps.
+pub fn opened(plan: &LogicalPlan) -> Result<(LogicalPlan, Range<usize>)> {
+    if let LogicalPlan::Limit(limit) = plan
+        && let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+            (limit.get_skip_type()?, limit.get_fetch_type()?)
+    {
+        return Ok((
+            with_sort_keys(&limit.input)?,
+            skip..skip.saturating_add(fetch.unwrap_or(usize::MAX)),
+        ));
+    }
+    Ok((with_sort_keys(plan)?, 0..usize::MAX))
+}
+
+fn with_sort_keys(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let columns = |plan: &LogicalPlan| plan.schema().columns().into_iter().map(Expr::Column);
+    let (shown, sorted) = match plan {
+        LogicalPlan::Projection(projection) => (projection.expr.clone(), &*projection.input),
+        _ => (columns(plan).collect(), plan),
+    };
+    let LogicalPlan::Sort(sort) = sorted else { return Ok(plan.clone()) };
+    let keys = sort
+        .expr
+        .iter()
+        .enumerate()
+        .map(|(at, key)| key.expr.clone().alias(format!("sort key {at}")));
+    Ok(LogicalPlan::Projection(Projection::try_new(
+        shown.into_iter().chain(keys).collect(),
+        Arc::new(sorted.clone()),
+    )?))
+}
+
+/// The plan's rows, with this side of each estimate.
+pub async fn run(plan: &LogicalPlan, rows: &Rows, side: Side) -> Result<Vec<Vec<Cell>>> {
+    let mut rules = Optimizer::new().rules;
+    rules.retain(|rule| RULES.contains(&rule.name()));
+    let config = SessionConfig::new()
+        .with_target_partitions(1)
+        .set_bool("datafusion.execution.skip_physical_aggregate_schema_check", true);
+    let session = SessionStateBuilder::new()
+        .with_config(config)
+        .with_aggregate_functions(vec![first_value_udaf()])
+        .with_analyzer_rules(vec![Arc::new(ResolveGroupingFunction::new())])
+        .with_optimizer_rules(rules)
+        .build();
+    let local =
+        plan.clone().transform_up_with_subqueries(|step| localised(step, rows, side)).data()?;
+    let physical = session.create_physical_plan(&local).await.map_err(error_of)?;
+    let mut result = Vec::new();
+    for batch in collect(physical, session.task_ctx()).await.map_err(error_of)? {
+        for row in 0..batch.num_rows() {
+            result.push(
+                batch
+                    .columns()
+                    .iter()
+                    .map(|column| Cell::at(column, row))
+                    .collect::<Result<_>>()?,
+            );
+        }
+    }
+    Ok(result)
+}
+
+/// One step, reading the fetched rows and using the naive aggregates.
+fn localised(
+    step: LogicalPlan,
+    rows: &Rows,
+    side: Side,
+) -> fusion::Result<Transformed<LogicalPlan>> {
+    let keys = match &step {
+        LogicalPlan::TableScan(scan) => {
+            let schema = scan.source.schema();
+            let batches =
+                table_of(scan).and_then(|table| rows.get(&table.spec.name)).into_iter().flatten();
+            let batches =
+                batches.map(|batch| RecordBatch::try_new(schema.clone(), batch.columns().to_vec()));
+            let table =
+                MemTable::try_new(schema.clone(), vec![batches.collect::<Result<_, _>>()?])?;
+            let mut scan = scan.clone();
+            scan.source = provider_as_source(Arc::new(table));
+            return Ok(Transformed::yes(LogicalPlan::TableScan(scan)));
+        }
+        LogicalPlan::Aggregate(aggregate) => grouping_set_to_exprlist(&aggregate.group_expr)?,
+        _ => Vec::new(),
+    };
+    let keys: Vec<Expr> = keys.into_iter().cloned().collect();
+    let replace = |function: &mut Arc<AggregateUDF>| {
+        if statistic_of(function).is_some() {
+            *function = Arc::new(Naive { original: AggregateUDF::clone(function), side }.into());
+        }
+    };
+    step.map_expressions(|expr| {
+        expr.transform_up(|mut node| {
+            match &mut node {
+                // DataFusion finds the argument of `grouping` among the keys only under its name.
+                Expr::AggregateFunction(call) if call.func.name() == "grouping" => {
+                    for argument in &mut call.params.args {
+                        let key = keys.iter().find(|&key| key.clone().unalias() == *argument);
+                        *argument = key.unwrap_or(argument).clone();
+                    }
+                }
+                Expr::AggregateFunction(call) => replace(&mut call.func),
+                Expr::WindowFunction(window) => {
+                    if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun {
+                        replace(function);
+                    }
+                }
+                _ => {}
+            }
+            Ok(Transformed::yes(node))
+        })
+    })
+}

@@ -1,0 +1,125 @@
+//! Right answers pass, and each kind of wrong one is caught.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use serde_json::{Value, json};
+use tallyfold_model::{Catalog, Snapshot, Table, TableId};
+use tallyfold_sql::{Accuracy, Planner, Statement};
+use tallyfold_workload::client::{Listed, Missing};
+
+use crate::{compare::judge, fetch::is_covered, with_the_clock_stopped};
+
+/// The first word of the verdict on `rows` as the answer, over a table with `n` from 1 to 1000,
+/// `k` = n mod 3, and `x` = 0.1.
+async fn verdict(sql: &str, rows: Value) -> String {
+    let planner = Planner::default();
+    let create =
+        planner.plan("CREATE TABLE t (n BIGINT, k BIGINT, x FLOAT8)", &Catalog::default(), 0);
+    let Ok(Statement::CreateTable { spec, .. }) = create else { panic!("{create:?}") };
+    let columns: Vec<ArrayRef> = vec![
+        Arc::new(Int64Array::from_iter_values(1..=1000)),
+        Arc::new(Int64Array::from_iter_values((1..=1000).map(|n| n % 3))),
+        Arc::new(Float64Array::from(vec![0.1; 1000])),
+    ];
+    let stored = [("t".into(), vec![RecordBatch::try_new(spec.arrow_schema(), columns).unwrap()])];
+    let table = Arc::new(Table { id: TableId(0), created: Snapshot::EMPTY, spec });
+    let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
+    let Ok(Statement::Query(query)) = planner.plan(sql, &catalog, 0) else { panic!("{sql}") };
+    let columns = query.columns.iter().map(|column| {
+        let bound = matches!(column.bound, Accuracy::Within(_)).then(|| json!({"kind": "", "epsilon": 0}));
+        json!({"name": column.name, "type": "", "exact": column.bound == Accuracy::Exact, "bound": bound})
+    });
+    let answer = json!({"columns": Value::from_iter(columns), "rows": rows, "snapshot": 1, "complete": true,
+        "missing": [], "session": "", "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
+    let (answer, plan) =
+        (serde_json::from_value(answer).unwrap(), planner.whole_plan(sql, &catalog, 0).unwrap());
+    let verdict =
+        judge(&answer, &plan, &stored.into(), query.picked_by_estimate).await.unwrap().to_string();
+    verdict.lines().last().unwrap().split(':').next().unwrap().to_owned()
+}
+
+async fn accepts_only(sql: &str, right: &[Value], wrong: &[Value]) {
+    for (answers, expected) in [(right, "VERIFIED"), (wrong, "MISMATCH")] {
+        for rows in answers {
+            assert_eq!(verdict(sql, rows.clone()).await, expected, "{sql}: {rows}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn exact_values_must_have_the_same_bits() {
+    let sql = "SELECT sum(x), sum(n), var_pop(n), sum(DISTINCT k), median(n) FROM t";
+    let row = |sum: f64, whole: &str| json!([[sum, whole, 83333.25, "3", 500.5]]);
+    let added_in_turn = (0..1000).fold(0.0, |sum, _| sum + 0.1);
+    let wrong =
+        [row(added_in_turn, "500500"), row(100f64.next_up(), "500500"), row(100.0, "500501")];
+    accepts_only(sql, &[row(100.0, "500500")], &wrong).await;
+}
+
+#[tokio::test]
+async fn groups_may_come_in_any_order_but_each_once() {
+    let right = [json!([[0, 333], [1, 334], [2, 333]]), json!([[2, 333], [0, 333], [1, 334]])];
+    let wrong = [json!([[0, 333], [1, 334]]), json!([[0, 333], [0, 333], [1, 334]])];
+    accepts_only("SELECT k, count(*) FROM t GROUP BY k", &right, &wrong).await;
+    let sets = "SELECT k % 2, grouping(k % 2), count(*) FROM t GROUP BY ROLLUP (k % 2)";
+    accepts_only(sets, &[json!([[0, 0, 666], [1, 0, 334], [null, 1, 1000]])], &[]).await;
+}
+
+#[tokio::test]
+async fn ties_may_fall_either_way_but_the_order_counts() {
+    let sql = "SELECT k FROM t GROUP BY k ORDER BY count(*) DESC LIMIT 2";
+    accepts_only(
+        sql,
+        &[json!([[1], [0]]), json!([[1], [2]])],
+        &[json!([[0], [1]]), json!([[0], [2]])],
+    )
+    .await;
+    let any = "SELECT n FROM t WHERE k = 0 LIMIT 2";
+    accepts_only(any, &[json!([[999], [3]])], &[json!([[3], [3]]), json!([[3], [4]])]).await;
+}
+
+#[tokio::test]
+async fn estimates_must_keep_their_bounds() {
+    let one = |values: [i64; 2]| values.map(|value| json!([[value]]));
+    accepts_only("SELECT approx_count_distinct(n) FROM t", &one([980, 1020]), &one([979, 1021]))
+        .await;
+    accepts_only("SELECT approx_quantile(n, 0.5) FROM t", &one([490, 511]), &one([489, 512])).await;
+    let top = |value: i64, count: i64| json!([[[{"value": value, "count": count}]]]);
+    accepts_only(
+        "SELECT approx_top_k(k, 1) FROM t",
+        &[top(1, 333), top(0, 333)],
+        &[top(1, 332), top(7, 0)],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn what_rests_on_an_estimate_is_not_called_verified() {
+    assert_eq!(
+        verdict("SELECT approx_count_distinct(n) + 1 FROM t", json!([[7]])).await,
+        "VERIFIED IN PART"
+    );
+}
+
+#[test]
+fn a_partial_answer_lacks_only_later_batches_of_its_missing_partitions() {
+    let missing = [Missing { partition: 3, after: 10, extent: Default::default() }];
+    let batch =
+        |partition, snapshot| Listed { producer: "p".into(), seq: 0, rows: 1, snapshot, partition };
+    assert_eq!(
+        [batch(3, 10), batch(3, 11), batch(4, 11)].map(|b| is_covered(&b, &missing)),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn the_clock_is_written_out() {
+    let sql = with_the_clock_stopped("SELECT NOW(), current_date, 'now()'").unwrap();
+    assert!(
+        sql.starts_with("SELECT TIMESTAMP '2")
+            && sql.contains(", DATE '2")
+            && sql.ends_with("'now()'"),
+        "{sql}"
+    );
+}
