@@ -15,7 +15,7 @@ pub struct Config {
     /// fewer bytes and later answers.
     pub tick: Duration,
     /// How often an idle leader shows that it is alive. After five beats of silence the others
-    /// stop trusting it, and after three to five more they elect another.
+    /// stop trusting it, and after two to five more they elect another.
     pub heartbeat: Duration,
     /// How long a voter is silent before its seat goes to another replica, if there is one.
     pub replace_voter_after: Duration,

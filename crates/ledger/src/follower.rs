@@ -13,7 +13,7 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -23,7 +23,8 @@ use crate::{
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
 /// How long a snapshot that someone waits for may take to arrive, before another replica is asked.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -114,8 +115,8 @@ impl Follower {
         self.0.cluster.refusal.wait().await.clone()
     }
 
-    /// Says that someone is waiting for a snapshot. If it does not come soon, the replica that is
-    /// being polled is taken for dead.
+    /// Says that someone is waiting for a snapshot. If it does not come soon, another replica is
+    /// asked.
     pub fn expect(&self, snapshot: Snapshot) {
         if Some(snapshot) > self.0.known.lock().seen {
             self.0.expected.send_modify(|expected| *expected = snapshot.max(*expected));
@@ -128,30 +129,32 @@ impl Follower {
     /// One task calls this in a loop, and nothing else keeps the catalog and layout fresh.
     pub async fn next(&self, cursor: &Cursor) -> Result<Update> {
         let cluster = &self.0.cluster;
-        let mut hold = true;
+        let (mut hold, mut pause, mut silent) = (true, FIRST_PAUSE, None);
         loop {
             if let Some(refusal) = cluster.refusal.get() {
                 return Err(refusal.clone());
             }
-            let source = self.best_source();
-            match source {
-                Some(source) if cluster.id.get().is_some() => {
-                    match self.poll(source, cursor, hold).await {
-                        Ok(update) => return Ok(update),
-                        Err(error) => {
-                            tracing::debug!(%source, %error, "a poll of the ledger failed")
+            if let Some(source) = self.best_source().filter(|_| cluster.id.initialized()) {
+                match self.poll(source, cursor, hold).await {
+                    Ok(Some(update)) => {
+                        // A replica that had nothing to tell was right to be silent.
+                        if update.partitions.iter().all(|progress| progress.entries.is_empty()) {
+                            self.0.shunned.lock().retain(|&replica, _| Some(replica) != silent);
                         }
+                        return Ok(update);
                     }
-                    hold = false;
-                    let mut shunned = self.0.shunned.lock();
-                    let all_have_failed = shunned.insert(source, Instant::now()).is_some();
-                    if !all_have_failed {
-                        continue;
-                    }
+                    Ok(None) => silent = Some(source),
+                    Err(error) => tracing::debug!(%source, %error, "a poll of the ledger failed"),
                 }
-                _ => {}
+                hold = false;
+                // One that had not failed lately may not have been the last such.
+                if self.0.shunned.lock().insert(source, Instant::now()).is_none() {
+                    continue;
+                }
             }
-            sleep(RETRY_PAUSE).await;
+            // Hundreds of workers must not hammer a ledger that is down, unless it is back.
+            let _ = timeout(pause, self.0.expected.subscribe().changed()).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
             self.find_replicas().await;
         }
     }
@@ -164,10 +167,8 @@ impl Follower {
             if let Ok(Some(card)) = card {
                 let _ = cluster.adopt(&card).await;
             }
-        } else if cluster.id.get().is_some() {
-            cluster.ask_seeds().await;
         } else {
-            cluster.find().await;
+            cluster.ask_seeds().await;
         }
     }
 
@@ -185,7 +186,8 @@ impl Follower {
         best.map(|replica| replica.id)
     }
 
-    async fn poll(&self, source: NodeId, cursor: &Cursor, hold: bool) -> Result<Update> {
+    /// Gives nothing if a snapshot that is expected does not come.
+    async fn poll(&self, source: NodeId, cursor: &Cursor, hold: bool) -> Result<Option<Update>> {
         let cluster = &self.0.cluster;
         let seen = self.0.known.lock().seen;
         if !self.layout().members.contains_key(&cluster.me.id) {
@@ -200,8 +202,8 @@ impl Follower {
         };
         tokio::select! {
             biased;
-            page = cluster.call(source, follow, limit) => Ok(self.take(page?, cursor)),
-            () = overdue, if hold && seen.is_some() => Err(Error::unavailable("a snapshot is overdue")),
+            page = cluster.call(source, follow, limit) => Ok(Some(self.take(page?, cursor))),
+            () = overdue, if hold && seen.is_some() => Ok(None),
         }
     }
 

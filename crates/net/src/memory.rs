@@ -63,6 +63,7 @@ struct Wires {
     /// Each token is cancelled when its node resumes.
     paused: BTreeMap<NodeId, CancellationToken>,
     traffic: Traffic,
+    messages: u64,
 }
 
 /// A node from when it is attached until it is detached or its host stops.
@@ -93,6 +94,7 @@ impl MemoryNetwork {
             isolated: BTreeSet::new(),
             paused: BTreeMap::new(),
             traffic: Traffic::default(),
+            messages: 0,
         })))
     }
 
@@ -156,9 +158,16 @@ impl MemoryNetwork {
         self.0.lock().traffic.clone()
     }
 
+    /// How many requests and replies that was. On a real network each would bring its headers.
+    pub fn messages(&self) -> u64 {
+        self.0.lock().messages
+    }
+
     fn count(&self, from: &Endpoint, to: &Endpoint, purpose: Purpose, body_bytes: usize) {
         from.traffic.lock().count(purpose, &to.site, body_bytes + FRAMING_BYTES);
-        self.0.lock().traffic.count(purpose, &to.site, body_bytes + FRAMING_BYTES);
+        let mut wires = self.0.lock();
+        wires.traffic.count(purpose, &to.site, body_bytes + FRAMING_BYTES);
+        wires.messages += 1;
     }
 
     async fn awake(&self, node: NodeId) {

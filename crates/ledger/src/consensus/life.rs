@@ -184,7 +184,7 @@ fn raft_config(config: &Config) -> Result<Arc<openraft::Config>> {
         heartbeat_interval: beat_ms,
         // An append is as good as a heartbeat.
         heartbeat_min_interval: Some(beat_ms * 3 / 4),
-        election_timeout_min: beat_ms * 3,
+        election_timeout_min: beat_ms * 2,
         election_timeout_max: lease_ms,
         enable_elect: false,
         enable_pre_vote: Some(true),

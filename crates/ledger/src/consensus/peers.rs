@@ -32,7 +32,7 @@ use crate::{cluster::message, node::Node, storage::Log};
 const APPENDS_IN_FLIGHT: usize = 4;
 /// How long an append that has overtaken the one before waits for it.
 const OVERTAKEN_WAIT: Duration = Duration::from_millis(30);
-const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 /// An append's timeout grows with its size, so that a slow link is not taken for a dead one.
 const SLOWEST_BYTES_PER_MS: usize = 128;
 
@@ -58,10 +58,10 @@ message!(AskVote => VoteResponse<Types>, 3, Ledger);
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Append(request)| async move {
         let life = node.life()?;
-        // Even a suspect replica says this much. It cannot return under a ballot lower than its own,
-        // and the others will take no higher one for as long as that leader lasts.
-        if let Some(leader_id) = life.log.ballot().filter(|&ours| ours > request.vote.leader_id) {
-            return Ok(Appended::Outvoted(Vote { leader_id, committed: false }));
+        // Even a suspect may refuse. Otherwise one that took a ballot which no other did would wait
+        // for ever for the rest to take it too, and they would never leave their leader.
+        if let Some(vote) = life.log.outvotes(request.vote) {
+            return Ok(Appended::Outvoted(vote));
         }
         life.may_follow()?;
         if request.prev_log_id > life.log.last() {
@@ -80,7 +80,9 @@ pub(super) fn serve(node: &Arc<Node>) {
         life.may_vote_for(request.last_log_id)?;
         let response =
             if trial { life.raft.pre_vote(request).await } else { life.raft.vote(request).await };
-        response.map_err(unavailable)
+        let mut response = response.map_err(unavailable)?;
+        response.vote_granted &= !(trial && life.log.has_just_voted());
+        Ok(response)
     });
 }
 

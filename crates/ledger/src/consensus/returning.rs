@@ -46,8 +46,10 @@ pub(super) enum Verdict {
 /// Judges the reports of one poll, this node's own among them.
 pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     let best = reports.values().max_by_key(|report| report.last);
-    let top = reports.values().filter_map(|report| report.ballot).max();
-    let (Some(best), Some(top)) = (best.filter(|best| !best.voters.is_empty()), top) else {
+    let Some(best) = best.filter(|best| !best.voters.is_empty()) else { return Verdict::Wait };
+    let votes = |node| best.voters.iter().any(|voters| voters.contains(&node));
+    let ballots = reports.iter().filter(|&(&node, _)| votes(node) || node == me);
+    let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
     let enough = |counts: &dyn Fn(&Report) -> bool| {
@@ -57,11 +59,10 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
             heard.count() >= voters.len().div_ceil(2).min(others().count())
         })
     };
-    let is_voter = best.voters.iter().any(|voters| voters.contains(&me));
 
     if !enough(&|_| true) {
         Verdict::Wait
-    } else if is_voter && !reports.contains_key(&top.node_id) {
+    } else if votes(me) && !reports.contains_key(&top.node_id) {
         Verdict::Raise(Ballot { term: top.term + 1, node_id: me })
     } else if !reports.contains_key(&top.node_id) {
         Verdict::Wait
@@ -71,3 +72,6 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
         Verdict::Return { ballot: top, floor: best.last }
     }
 }
+
+#[cfg(test)]
+mod model;

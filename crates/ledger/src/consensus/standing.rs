@@ -133,7 +133,11 @@ async fn poll(node: &Node, raise: Option<Ballot>) -> Verdict {
     let mut replicas: Vec<NodeId> = node.cluster.replicas().iter().map(|m| m.id).collect();
     replicas.retain(|&replica| replica != me.id);
     replicas.push(me.id);
-    let ask = |to| async move { (to, node.cluster.call(to, Poll { raise }, POLL_TIMEOUT).await) };
+    let ask = |to| async move {
+        // A ballot that the others refuse, because they have a leader, is better not taken at all.
+        let raise = raise.filter(|_| to != me.id);
+        (to, node.cluster.call(to, Poll { raise }, POLL_TIMEOUT).await)
+    };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);

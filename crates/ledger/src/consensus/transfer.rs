@@ -96,10 +96,10 @@ fn next_page(records: &mut Pairs) -> Result<Vec<Pair>> {
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Page { vote, transfer, number, records, head }| async move {
         let life = node.life()?;
-        life.may_follow()?;
-        if let Some(leader_id) = life.log.ballot().filter(|&ours| ours > vote.leader_id) {
-            return Ok(Some(Vote { leader_id, committed: false }));
+        if let Some(higher) = life.log.outvotes(vote) {
+            return Ok(Some(higher));
         }
+        life.may_follow()?;
         let mut slot = life.transfers.incoming.lock().await;
         if number == 0 && slot.as_ref().is_none_or(|incoming| incoming.transfer != transfer) {
             let (replica, live, abandoned) = (life.replica.clone(), node.view()?, slot.take());

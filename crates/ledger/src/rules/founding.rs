@@ -34,7 +34,7 @@ pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
             let turn = partition * REPLICAS + slot;
             let site = turn % sites.len();
             let first = match sites.len() {
-                ..REPLICAS => partition + stagger * slot,
+                ..REPLICAS => partition + stagger * (slot / sites.len()),
                 _ => turn / sites.len() + stagger * site,
             };
             let nodes = &sites[site];

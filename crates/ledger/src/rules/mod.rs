@@ -10,6 +10,8 @@ mod fences;
 mod founding;
 mod layout;
 mod seats;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -18,7 +18,10 @@ use openraft::{
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
 use tallyfold_model::Result;
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 use super::{
     Salvage, frame,
@@ -37,6 +40,7 @@ pub(crate) struct Log {
     host: Host,
     vote_path: Arc<str>,
     memory: Arc<Mutex<(Entries, Option<Vote>)>>,
+    voting_until: Arc<Mutex<Instant>>,
     writes: mpsc::Sender<Write>,
     /// The last entry that was synced.
     synced: watch::Receiver<Option<LogId>>,
@@ -81,13 +85,27 @@ impl Log {
         // Whoever won the ballot must prove again that it leads.
         let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
         let memory = Arc::new(Mutex::new((entries, vote)));
-        let log = Self { host, vote_path: format!("{folder}/vote").into(), memory, writes, synced };
+        let (vote_path, voting_until) =
+            (format!("{folder}/vote").into(), Mutex::new(Instant::now()).into());
+        let log = Self { host, vote_path, memory, voting_until, writes, synced };
         (log, segments.write(queue, announce))
     }
 
     /// The highest ballot on disk.
     pub fn ballot(&self) -> Option<Ballot> {
         self.memory.lock().1.map(|vote| vote.leader_id)
+    }
+
+    /// This replica's vote, if it is for a higher ballot than that one.
+    pub fn outvotes(&self, vote: Vote) -> Option<Vote> {
+        let leader_id = self.ballot().filter(|&ours| ours > vote.leader_id)?;
+        Some(Vote { leader_id, committed: false })
+    }
+
+    /// Whether an election that this replica voted in may still be waiting for other disks, if they
+    /// are as slow as its own. To begin another would then mean that none ever ends.
+    pub fn has_just_voted(&self) -> bool {
+        Instant::now() < *self.voting_until.lock()
     }
 
     /// The last entry, synced or not.
@@ -228,8 +246,9 @@ impl RaftLogStorage<Types> for Log {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         if self.ballot() != Some(vote.leader_id) {
             let (host, path) = (self.host.clone(), self.vote_path.clone());
-            let bytes = frame::seal(&vote.leader_id);
+            let (bytes, start) = (frame::seal(&vote.leader_id), Instant::now());
             self.host.io(move || host.replace(&path, &bytes)).await?;
+            *self.voting_until.lock() = Instant::now() + 3 * start.elapsed();
         }
         self.memory.lock().1 = Some(*vote);
         Ok(())

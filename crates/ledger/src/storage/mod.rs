@@ -15,6 +15,8 @@ mod plain_index;
 mod records;
 mod replica;
 mod salvage;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use frame::{decode, encode};
 pub(crate) use index::{Index, Pair, Pairs};

@@ -62,6 +62,18 @@ async fn a_voter_that_is_deaf_or_restarts_costs_no_election() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_that_returns_out_of_the_leader_s_reach_does_not_unseat_it() {
+    let mut cluster = Cluster::new(1, 6, 6, |_| {}).await;
+    let before = soon(cluster.ledger(0).newest()).await.unwrap();
+    cluster.network.cut(NodeId(0), NodeId(5));
+    cluster.restart(5).await;
+    sleep(ms(3000)).await;
+    cluster.network.heal();
+    cluster.settle().await;
+    assert_eq!(soon(cluster.ledger(5).newest()).await.unwrap(), before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_cut_off_with_a_minority_gives_no_snapshot() {
     let mut cluster = Cluster::new(2, 6, 6, |_| {}).await;
     assert_eq!(cluster.leader(0).await, 0);

@@ -220,3 +220,9 @@ impl Cluster {
         }
     }
 }
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.values().for_each(|node| node.host.stop());
+    }
+}

@@ -1,4 +1,8 @@
-//! The ledger on several nodes, under a paused clock: every time here is simulated.
+//! The ledger on several nodes. Apart from `on_disk`, the clock is paused and every time is simulated.
 
 mod faults;
+mod feed;
 mod harness;
+mod load;
+mod members;
+mod on_disk;

@@ -1,0 +1,189 @@
+//! Stories of commands that come twice, or late.
+
+use tallyfold_model::*;
+
+use super::*;
+
+impl Records for Vec<(Shard, Record)> {
+    fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>> {
+        let found = self.iter().find(|(shard, r)| shard.table == table && r.entry.batch == *batch);
+        Ok(found.map(|(_, record)| record.entry.clone()))
+    }
+
+    fn add(&mut self, shard: Shard, record: Record) {
+        self.push((shard, record));
+    }
+}
+
+fn members(nodes: u32, sites: u32) -> Vec<Member> {
+    let member = |i| Member {
+        id: NodeId(i),
+        site: format!("s{}", i % sites),
+        peer: format!("host{i}"),
+        roles: Roles { ledger: i < 6, gateway: i < 3, worker: true },
+        retiring: false,
+    };
+    (0..nodes).map(member).collect()
+}
+
+#[derive(Default)]
+struct Story {
+    state: State,
+    records: Vec<(Shard, Record)>,
+    at: Snapshot,
+}
+
+impl Story {
+    /// Nine nodes, with table 0 and writer 1.
+    fn new() -> Self {
+        let mut story = Self::default();
+        story.apply(Command::Found(founding_layout(&members(9, 3)).unwrap().into())).unwrap();
+        story.change(create()).unwrap();
+        story.change(Change::OpenWriter(NodeId(0))).unwrap();
+        story
+    }
+
+    fn apply(&mut self, command: Command) -> Result<Done> {
+        self.at.0 += 1;
+        self.state.apply(self.at, command, &mut self.records).unwrap()
+    }
+
+    fn command(&self, change: Change) -> Command {
+        Command::Once { nonce: self.at.0, basis: self.at, change }
+    }
+
+    fn change(&mut self, change: Change) -> Result<Done> {
+        self.apply(self.command(change))
+    }
+
+    fn commit(&mut self, seq: u64, serial: u64, digest: u8) -> Outcome {
+        let commit = Commit {
+            shard: Shard { table: TableId(0), partition: PartitionId(0) },
+            epoch: Snapshot::EMPTY,
+            batch: BatchId { producer: "p".into(), seq },
+            attempt: attempt(1, serial),
+            digest: Digest([digest; 16]),
+            rows: 1,
+            extent: Extent::default(),
+        };
+        match self.apply(Command::Commit(commit)) {
+            Ok(Done::Commit(outcome)) => outcome,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn attempt(writer: u64, serial: u64) -> Attempt {
+    Attempt { writer: WriterId(writer), serial }
+}
+
+fn create() -> Change {
+    let spec = TableSpec {
+        name: "t".into(),
+        columns: Vec::new(),
+        time_column: None,
+        cluster_by: None,
+        retention: None,
+        placement: Placement::Packed,
+    };
+    Change::CreateTable { spec, if_not_exists: false }
+}
+
+#[test]
+fn a_batch_counts_once_and_its_retry_hears_so_even_when_fenced() {
+    let mut story = Story::new();
+    let saved = story.commit(1, 0, 7);
+    let first = story.at;
+    assert_eq!(saved, Outcome::Saved(first));
+    assert_eq!(story.commit(1, 1, 7), Outcome::Duplicate(first));
+    assert_eq!(story.commit(1, 2, 8), Outcome::Conflict);
+    assert_eq!(story.commit(2, 3, 7), Outcome::Saved(story.at), "equal rows, another batch");
+    story.apply(Command::FenceWriter(WriterId(1))).unwrap();
+    assert_eq!(story.commit(1, 0, 7), saved);
+    assert_eq!(story.commit(3, 4, 7), Outcome::Fenced);
+    assert_eq!(story.records.len(), 2);
+}
+
+#[test]
+fn fences_only_rise_and_say_nothing_of_later_writers() {
+    let mut story = Story::new();
+    story.apply(Command::RaiseFloor(attempt(1, 5))).unwrap();
+    story.apply(Command::RaiseFloor(attempt(1, 2))).unwrap();
+    assert_eq!(story.commit(1, 4, 0), Outcome::Fenced);
+    let covered = |story: &Story| {
+        [attempt(1, 4), attempt(1, 5), attempt(2, 0)].map(|a| story.state.fences.covers(a))
+    };
+    assert_eq!(covered(&story), [true, false, false]);
+    let open = story.command(Change::OpenWriter(NodeId(0)));
+    assert_eq!(
+        [story.apply(open.clone()), story.apply(open)],
+        [const { Ok(Done::Writer(WriterId(2))) }; 2]
+    );
+    assert_eq!(covered(&story), [true, true, false]);
+}
+
+#[test]
+fn a_late_drop_spares_a_newer_table_and_a_late_create_revives_nothing() {
+    let mut story = Story::new();
+    story.change(Change::DropTable(TableId(0))).unwrap();
+    let second = story.command(create());
+    let answer = story.apply(second.clone());
+    story.change(Change::DropTable(TableId(0))).unwrap();
+    assert_eq!(story.state.catalog.table("t").unwrap().id, TableId(1));
+
+    story.change(Change::DropTable(TableId(1))).unwrap();
+    assert_eq!(story.apply(second.clone()), answer);
+    for _ in 0..REMEMBERED_CHANGES {
+        story.change(Change::DropView(ViewId(9))).unwrap();
+    }
+    assert_eq!(story.apply(second).unwrap_err().code, Code::Unavailable);
+    assert!(story.state.catalog.tables.is_empty());
+}
+
+#[test]
+fn a_partition_moves_by_epochs() {
+    let mut story = Story::new();
+    let (partition, old) = (PartitionId(0), Snapshot::EMPTY);
+    let replace =
+        Change::Replace { partition, epoch: old, from: Some(NodeId(4)), to: Some(NodeId(7)) };
+    story.change(replace.clone()).unwrap();
+    let epoch = story.at;
+    assert_eq!(story.commit(1, 0, 0), Outcome::Stale);
+    assert!(story.change(replace).is_err());
+    assert!(story.change(Change::Release { partition, epoch: old, node: NodeId(4) }).is_err());
+    assert_eq!(story.state.layout.partitions[&partition].leaving, [NodeId(4)]);
+    assert!(story.change(Change::Remove(NodeId(4))).is_err());
+    story.change(Change::Release { partition, epoch, node: NodeId(4) }).unwrap();
+    story.change(Change::Remove(NodeId(4))).unwrap();
+}
+
+#[test]
+fn founding_partitions_use_every_worker_and_span_the_sites() {
+    for (nodes, sites) in (1..40).flat_map(|nodes| (1..=4).map(move |sites| (nodes, sites))) {
+        let layout = founding_layout(&members(nodes, sites)).unwrap();
+        for Partition { replicas, .. } in layout.partitions.values() {
+            assert_eq!(BTreeSet::from_iter(replicas).len() as u32, nodes.min(3));
+            let spanned = BTreeSet::from_iter(replicas.iter().map(|&node| layout.site(node)));
+            assert_eq!(spanned.len() as u32, nodes.min(sites).min(3), "{nodes} in {sites}");
+            let voters = replicas.iter().filter(|node| node.0 < 6).count();
+            assert!(sites != 3 || nodes < 9 || voters < 3, "{nodes} nodes: {replicas:?}");
+        }
+        let used = BTreeSet::from_iter(layout.partitions.values().flat_map(Partition::holders));
+        assert!(sites > 3 || used.len() as u32 == nodes, "{nodes} in {sites}");
+    }
+}
+
+#[test]
+fn a_dead_voter_s_seat_stays_in_its_site() {
+    let mut founders = members(9, 3);
+    founders[7].roles.gateway = true;
+    let layout = founding_layout(&founders).unwrap();
+    let choose = |dead: &[u32]| {
+        let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Current };
+        Vec::from_iter(
+            choose_voters(&layout, &(0..6).map(NodeId).collect(), health).iter().map(|id| id.0),
+        )
+    };
+    assert_eq!(choose(&[0, 3]), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(choose(&[4]), [0, 1, 2, 3, 5, 7]);
+}

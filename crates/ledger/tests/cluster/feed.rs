@@ -1,0 +1,84 @@
+//! What workers are told, and what a gateway can read of the past.
+
+use tallyfold_ledger::{Cursor, Follower, Update};
+use tallyfold_model::*;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+pub async fn step(follower: &Follower, cursor: &mut Cursor) -> Update {
+    let update = soon(follower.next(cursor)).await.unwrap();
+    for progress in &update.partitions {
+        let before = cursor.insert(progress.partition, progress.span.through);
+        assert_eq!(before.unwrap_or_default(), progress.span.after);
+        assert!(progress.entries.iter().all(|(_, entry)| progress.span.contains(entry.snapshot)));
+    }
+    update
+}
+
+fn seqs(update: &Update) -> Vec<u64> {
+    let entries = update.partitions.iter().flat_map(|progress| &progress.entries);
+    entries.map(|(_, entry)| entry.batch.seq).collect()
+}
+
+// Of nine nodes, n8 holds only partition 0, which gets every third batch; it follows n2.
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_wakes_at_once_for_its_own_partition_and_for_no_other() {
+    let cluster = Cluster::new(1, 9, 6, |_| {}).await;
+    let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());
+    let writer = Writer::open(cluster.ledger(0)).await;
+    assert!(step(follower, &mut cursor).await.catalog.table("t").is_ok());
+    let saves = async {
+        for seq in 1..=3 {
+            writer.save(seq).await.unwrap();
+        }
+        Instant::now()
+    };
+    let (update, saved) = tokio::join!(step(follower, &mut cursor), saves);
+    assert_eq!(seqs(&update), [3]);
+    assert!(saved.elapsed() < ms(50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_expects_a_snapshot_leaves_a_silent_replica() {
+    let cluster = Cluster::new(2, 9, 6, |_| {}).await;
+    let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());
+    let writer = Writer::open(cluster.ledger(0)).await;
+    step(follower, &mut cursor).await;
+    cluster.network.pause(NodeId(2));
+    let save = async {
+        sleep(ms(100)).await;
+        follower.expect(writer.save(0).await.unwrap());
+        Instant::now()
+    };
+    let (update, saved) = tokio::join!(step(follower, &mut cursor), save);
+    assert_eq!(seqs(&update), [0]);
+    assert!(saved.elapsed() < ms(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_comes_in_pages_and_fences_only_with_the_last() {
+    let cluster = Cluster::new(3, 3, 3, |_| {}).await;
+    let writer = Writer::open(cluster.ledger(0)).await;
+    soon(futures::future::try_join_all((0..6000).map(|seq| writer.save(seq)))).await.unwrap();
+    let (follower, mut cursor) = (&cluster.nodes[&1].follower, Cursor::new());
+    let (first, last) = (step(follower, &mut cursor).await, step(follower, &mut cursor).await);
+    assert_eq!([seqs(&first), seqs(&last)].concat(), Vec::from_iter(0..6000));
+    assert!(first.fences.is_none() && last.fences.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_s_status_can_be_read_at_any_snapshot_until_its_table_is_dropped() {
+    let mut cluster = Cluster::new(4, 1, 1, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    let ledger = cluster.ledger(0);
+    let table = ledger.catalog().table("t").unwrap().id;
+    for (&seq, &at) in &cluster.acknowledged {
+        let [status] = &ledger.shards(table, at).unwrap()[..] else { panic!() };
+        assert_eq!((status.changed, status.batches, status.rows), (at, seq + 1, (seq + 1) * 200));
+    }
+    assert_eq!(ledger.shards(table, Snapshot(1)).unwrap(), []);
+    let dropped = ledger.drop_table("t", false).await.unwrap();
+    assert_eq!(ledger.shards(table, dropped).unwrap_err().code, Code::UnknownTable);
+}

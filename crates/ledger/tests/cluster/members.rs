@@ -1,0 +1,91 @@
+//! Founding a cluster, and nodes that join, leave, or do not belong.
+
+use tallyfold_ledger::{Config, Cursor};
+use tallyfold_model::*;
+
+use crate::{feed::step, harness::*};
+
+fn gateway(i: u32) -> Member {
+    Member { roles: Roles { ledger: false, gateway: true, worker: false }, ..member(i, 0) }
+}
+
+fn ids<const N: usize>(numbers: [u32; N]) -> Vec<NodeId> {
+    numbers.map(NodeId).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_init_creates_a_cluster_and_only_once() {
+    let members: Vec<_> = (0..3).map(|i| member(i, 3)).collect();
+    let mut cluster = Cluster::unfounded(1, members.clone(), |_| {}).await;
+    never(cluster.ledger(0).newest()).await;
+    cluster.ledger(0).init(members.clone()).await.unwrap();
+    soon(cluster.ledger(1).newest()).await.unwrap();
+
+    cluster.nodes.get_mut(&0).unwrap().config.seeds.clear();
+    cluster.restart_from(0, Default::default()).await;
+    assert_eq!(cluster.ledger(0).init(members).await.unwrap_err().code, Code::AlreadyExists);
+    assert!(!cluster.ledger(0).is_founded());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_another_cluster_is_refused() {
+    let (mut ours, theirs) =
+        (Cluster::new(2, 3, 3, |_| {}).await, Cluster::new(3, 3, 3, |_| {}).await);
+    ours.restart_from(1, theirs.nodes[&1].machine.image()).await;
+    assert_eq!(soon(ours.ledger(1).refused()).await.code, Code::AlreadyExists);
+    ours.save(0, 0..3).await;
+    ours.check([0, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_join_through_seeds_but_not_under_an_id_in_use() {
+    let mut cluster = Cluster::new(4, 4, 3, |config| config.checkpoint_entries = 4).await;
+    cluster.save(0, 0..30).await;
+    cluster.add(4, gateway(4), |_| {}).await;
+    cluster.add(5, member(5, 0), |_| {}).await;
+    cluster.check([4]).await;
+    assert_eq!(cluster.ledger(4).voters(), ids([0, 1, 2]));
+    let update = step(&cluster.nodes[&5].follower, &mut Cursor::new()).await;
+    assert_eq!(update.layout.members.len(), 6);
+
+    cluster.add(6, Member { peer: "elsewhere:1".into(), ..member(3, 3) }, |_| {}).await;
+    let refusal = soon(cluster.nodes[&6].follower.next(&Cursor::new())).await.unwrap_err();
+    assert!(refusal.message.contains("n3 at host3:1"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_stays_dead_is_replaced_and_may_come_back() {
+    let impatient = |config: &mut Config| config.replace_voter_after = ms(3000);
+    let mut cluster = Cluster::new(5, 3, 3, impatient).await;
+    cluster.add(3, gateway(3), impatient).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    until(|| cluster.ledger(1).voters() == ids([1, 2, 3])).await;
+    let ledger = cluster.ledger(1);
+    let epoch =
+        ledger.replace_replica(PartitionId(0), Snapshot(0), Some(NodeId(0)), None).await.unwrap();
+    ledger.release(PartitionId(0), epoch, NodeId(0)).await.unwrap();
+    ledger.remove(NodeId(0)).await.unwrap();
+
+    cluster.kill(2);
+    cluster.save(3, 0..5).await;
+    cluster.restart(0).await;
+    cluster.check([0, 1, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_leader_hands_over_and_can_never_rejoin() {
+    let mut cluster = Cluster::new(6, 3, 3, |_| {}).await;
+    cluster.add(3, gateway(3), |_| {}).await;
+    cluster.settle().await;
+    let ledger = cluster.ledger(1);
+    ledger.retire(NodeId(0)).await.unwrap();
+    until(|| ledger.voters() == ids([1, 2, 3])).await;
+    let epoch =
+        ledger.replace_replica(PartitionId(0), Snapshot(0), Some(NodeId(0)), None).await.unwrap();
+    ledger.release(PartitionId(0), epoch, NodeId(0)).await.unwrap();
+    ledger.remove(NodeId(0)).await.unwrap();
+    assert!(soon(cluster.ledger(0).refused()).await.message.contains("retired"));
+    cluster.save(3, 0..5).await;
+    cluster.check(1..4).await;
+}

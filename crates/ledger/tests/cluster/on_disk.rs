@@ -1,0 +1,67 @@
+//! Replicas on a real disk, with their indexes in fjall.
+
+use std::{fs, path::Path, time::Duration};
+
+use tallyfold_host::{Host, LocalMachine};
+use tallyfold_ledger::{Config, Ledger, Storage};
+use tallyfold_model::Code;
+use tallyfold_net::MemoryNetwork;
+
+use crate::harness::{Writer, check, member, table};
+
+async fn start(network: &MemoryNetwork, folder: &Path, i: u32) -> (Host, Ledger) {
+    let folder = folder.join(i.to_string());
+    let host = Host::new(LocalMachine::new(&folder, 1).unwrap());
+    let seeds = (0..3).map(|i| member(i, 3).peer).collect();
+    let config = Config { checkpoint_entries: 4, ..Config::new(member(i, 3), seeds) };
+    let net = network.attach(&config.me, host.clone());
+    (host.clone(), Ledger::start(config, host, net, Storage::Fjall(folder)).await.unwrap())
+}
+
+/// Spoils a byte in the middle of each file of an index.
+fn spoil(path: &Path) {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().for_each(|entry| spoil(&entry.unwrap().path()));
+    } else if path.to_string_lossy().contains("index-") && fs::metadata(path).unwrap().len() > 0 {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let middle = file.metadata().unwrap().len().min(4000) / 2;
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0xa5], middle).unwrap();
+    }
+}
+
+/// Runs three replicas until `work` is done. Ending the runtime closes their files.
+fn run(folder: &Path, work: impl AsyncFnOnce(Vec<Ledger>)) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (network, mut hosts, mut ledgers) = (MemoryNetwork::new(0), Vec::new(), Vec::new());
+        for i in 0..3 {
+            let (host, ledger) = start(&network, folder, i).await;
+            hosts.push(host);
+            ledgers.push(ledger);
+        }
+        tokio::time::timeout(Duration::from_secs(120), work(ledgers)).await.unwrap();
+        hosts.iter().for_each(Host::stop);
+    });
+}
+
+#[test]
+fn batches_survive_a_restart_and_a_spoilt_index_is_fetched_again() {
+    let (folder, mut acknowledged) =
+        (tempfile::tempdir().unwrap(), std::collections::BTreeMap::new());
+    let founders = || (0..3).map(|i| member(i, 3)).collect();
+    run(folder.path(), async |ledgers| {
+        ledgers[0].init(founders()).await.unwrap();
+        ledgers[0].create_table(table("t"), false).await.unwrap();
+        let writer = Writer::open(ledgers[1].clone()).await;
+        for seq in 0..30 {
+            acknowledged.insert(seq, writer.save(seq).await.unwrap());
+        }
+    });
+    spoil(&folder.path().join("2"));
+    run(folder.path(), async |ledgers| {
+        assert_eq!(ledgers[0].init(founders()).await.unwrap_err().code, Code::AlreadyExists);
+        for ledger in ledgers {
+            check(&ledger, &acknowledged).await;
+            assert_eq!(Writer::open(ledger).await.save(7).await.unwrap(), acknowledged[&7]);
+        }
+    });
+}
