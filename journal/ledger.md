@@ -1,0 +1,70 @@
+# The ledger
+
+One Raft group (openraft 0.10) orders every batch. It must cost few bytes, answer "what is the newest snapshot?" without trusting a
+clock, be back within 2 s of losing its leader, and hold 86M batches a day. The rule for voters that restart is in
+[returning-voter.md](returning-voter.md).
+
+The figures here come from the real code on the simulated network and disk (`crates/ledger/tests/cluster`). Bytes are payload and framing
+plus 78 B a message for TCP/IP headers and ACKs. Times are simulated: they count round trips and timers, but no fsync or CPU.
+
+## Bytes: ticks, and reads that ride on them
+
+| nodes | commits and reads a second | idle | loaded | p50 / p99, no delay | p50 / p99, 30 ms round trips |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 100 and 300 | 11 KB/s | 165 KB/s | 27 / 51 ms | 81 / 108 ms |
+| 600 | 1,000 and 300 | 54 KB/s | 1,190 KB/s | 33 / 56 ms | 83 / 105 ms |
+
+That is consensus and the workers' feed together, with six voters and three gateways. The first row is a test, with a budget of 250 KB/s.
+Headers outweigh content, so the aim is few messages:
+
+- Each replica sends what has gathered once in 25 ms, and the leader makes one entry of it. A client that is alone never waits for a tick.
+- A read that shares a tick with a write needs no round of its own: the entry was proposed after the read arrived.
+- openraft tells every follower of every commit in a message of its own. Only gateways need that; the others hear with the next append.
+  Workers therefore poll gateways, and a commit wakes only the polls of its partition's holders.
+
+Rejected: lease reads, which would save the rounds but rest on clocks.
+
+## Failover
+
+From the fault until a write and then a read have completed, 50 seeds each, 30 ms round trips:
+
+| the leader is | 3 voters: median / worst | 6 voters: median / worst |
+| --- | --- | --- |
+| killed | 1.01 / 1.26 s | 0.99 / 1.12 s |
+| paused | 1.02 / 1.25 s | 0.98 / 1.09 s |
+| able to hear but not to send | 1.04 / 1.25 s | 0.97 / 1.11 s |
+| able to send but not to hear | 1.53 / 1.97 s | 1.47 / 1.86 s |
+
+The last row has little slack. A deaf leader keeps its followers loyal until it notices, after 500 ms, and falls silent; only then do their
+timers start. With election timeouts of 300-500 ms the worst was 2.07 s, so they are 200-500 ms. The 500 ms could be shortened, but it is
+also how long a busy leader may stall before it costs an election.
+
+A voter refuses trial votes for three times as long as its last vote took to sync. Without that, disks slower than the election timeout
+would start a new election before each could end. This is reasoned, not measured.
+
+## Storage
+
+- **The log is our own**, on the host's `Disk`, so that the simulation tears and rots the same files that a real node writes. It is short
+  (checkpoints every 4,096 entries, 8,192 kept) and all in memory. Each frame names the entry before it: without that, losing a frame that
+  overwrote a suffix would join new entries to old ones.
+- **Only unchanging records go in fjall**, two keys a batch. Catalog, layout and totals are one small checksummed file, written at each
+  checkpoint. Keeping those in fjall too would save that file, but then a damaged journal could leave totals and records that disagree.
+  Records that never change may safely be ahead of the rest, and are not synced between checkpoints.
+- **A snapshot transfer** streams the live index in pages of 256 KB into a new index beside the old. The leader puts off checkpoints
+  meanwhile, or a long transfer could end after the log that follows it had gone.
+- **A disk error** ends that run of Raft. The next starts from what the disk holds, like any restart, and writes the log anew, because
+  after a failed fsync the page cache shows bytes that the disk will never have.
+- Damage is given up only when another replica is known. A cluster of one with a hole in its log refuses to start and changes nothing.
+
+## Commands that come twice
+
+A commit is recognised by its identity, before fences and epochs, so a retry hears that it was saved. Naming tables by id makes a late `DROP`
+harmless, but not a late second copy of a `CREATE`, which would revive a dropped table. So every such change carries a nonce; the state
+remembers the last 1,024 answers and refuses what is older than those.
+
+## Not done
+
+- A change of layout sends every worker the whole layout, which grows with the square of the cluster.
+- A member's address, site and roles cannot change, except in a cluster of one: it must be retired and join under a new id.
+- Records of a dropped table are deleted at checkpoints, which an idle cluster does not make.
+- A cluster of one cannot tell rot in the last frame of its log from a torn write.
