@@ -3,6 +3,7 @@
 mod answers;
 mod bad_input;
 mod batches;
+mod bench;
 mod commands;
 mod faults;
 mod harness;

@@ -34,6 +34,7 @@ impl Display for Report {
             Some(each) => writeln!(f, "; a stored row takes {each:.2} B of disk.")?,
             None => writeln!(f, ".")?,
         }
+        self.unit_costs(f)?;
         self.peaks(f)?;
         self.notes.iter().try_for_each(|note| writeln!(f, "{note}"))?;
 
@@ -42,7 +43,8 @@ impl Display for Report {
         writeln!(f, "\nThe run {counts}")?;
         verdict.objections.iter().try_for_each(|objection| writeln!(f, "  - {objection}"))?;
         match verdict.megabytes_per_s {
-            Some(rate) => writeln!(f, "{rate:.3} MB/s between nodes"),
+            Some(rate) if verdict.counts => writeln!(f, "{rate:.3} MB/s between nodes"),
+            Some(rate) => writeln!(f, "Not counting: {rate:.3} MB/s between nodes"),
             None => Ok(()),
         }
     }
@@ -132,11 +134,30 @@ impl Report {
         table(f, &heads, rows)
     }
 
+    /// What each phase adds to the one before it, for each reading or query that it adds.
+    fn unit_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let find = |phase| self.phases.iter().rfind(|measured| measured.phase == phase);
+        let [Some(idle), Some(rollup), Some(all)] =
+            [Phase::Idle, Phase::Rollup, Phase::Everything].map(find)
+        else {
+            return Ok(());
+        };
+        // Work on requests that were never answered would be charged to those that were.
+        if all.latency.0.values().any(|latency| latency.failed > 0) {
+            return Ok(());
+        }
+        let reading = (rollup.usage.bytes_per_s - idle.usage.bytes_per_s) / rollup.readings_per_s;
+        let query = (all.usage.bytes_per_s - rollup.usage.bytes_per_s) / all.queries_per_s;
+        writeln!(f, "A reading moves {reading:.1} B, and a query {}.", bytes(query))
+    }
+
     fn peaks(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.best_steps().try_for_each(|best| {
             let unit = if best.phase == Phase::PeakIngest { "readings" } else { "queries" };
             let limits = if best.latency.shortfalls().is_empty() { "within" } else { "outside" };
-            writeln!(f, "{}: {:.0} {unit}/s, {limits} the limits.", name(best), best.peak_per_s())
+            let (per_s, all) = (best.peak_per_s(), best.usage.bytes_per_s);
+            let each = bytes(all / per_s);
+            writeln!(f, "{}: {per_s:.0} {unit}/s at {each} each, {limits} the limits.", name(best))
         })
     }
 

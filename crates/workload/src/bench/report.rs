@@ -108,7 +108,9 @@ impl Report {
             None => objections.push("the phase `everything` was not run".into()),
             Some(Measured { latency, usage, .. }) => {
                 objections.extend(latency.shortfalls());
-                if !usage.counters_agree() || usage.nodes_unheard > 0 {
+                if usage.nodes_unheard > 0 {
+                    objections.push(format!("{} nodes gave no counters", usage.nodes_unheard));
+                } else if !usage.counters_agree() {
                     objections.push("the nodes' counters do not bear out the kernel's".into());
                 }
             }
