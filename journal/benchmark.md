@@ -40,5 +40,5 @@ The full scale has not been tried.
 ## What an overloaded cluster looks like
 
 The first version of the engine could not carry the small scale's queries. With 512 out at once, nearly all took the whole timeout, and only
-2.4 a second ended within the 10 measured seconds; offered 20 a second, it answered all 20. So what a collapsed cluster "carried" understates
+2.4 a second ended within the 10 measured seconds; at rest, with 64 clients, it answered 133 a second. So what a collapsed cluster "carried" understates
 what it can do, and its MB/s mean little. Use `peak-queries`, or a lower `--queries-per-s`, to compare with such a version.
