@@ -4,6 +4,7 @@
 //! simulation can therefore run that same code on a disk that forgets what was not synced, and
 //! replay a failure from its seed. This crate must not know what the bytes mean.
 
+mod backlog;
 mod disk;
 mod local;
 mod memory;
@@ -13,6 +14,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use tokio_util::sync::CancellationToken;
 
+pub use backlog::{Admitted, Backlog};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};

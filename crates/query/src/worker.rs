@@ -7,7 +7,7 @@ use arrow::{
     compute::filter_record_batch,
     datatypes::TimestampMicrosecondType,
 };
-use tallyfold_host::Host;
+use tallyfold_host::{Admitted, Backlog, Host};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Coverage, Error, Result, Snapshot, Span, TimeSpan};
 use tallyfold_net::Net;
@@ -39,6 +39,8 @@ pub struct Worker {
     planner: Arc<Planner>,
     rollups: Arc<Rollups>,
     running: Semaphore,
+    /// The folds that no rollup serves.
+    scans: Backlog,
 }
 
 impl Worker {
@@ -59,9 +61,10 @@ impl Worker {
             config.rollups_budget_bytes,
         ));
         host.spawn(rollups.clone().keep_up(store.clone(), follower.clone()));
-        let running = Semaphore::new(config.most_running);
+        let (running, scans) = (Semaphore::new(config.most_running), Backlog::default());
         let tree = Tree { host, hedger: Hedger::new(net.clone()), config };
-        let worker = Arc::new(Self { tree, scanner, store, follower, planner, rollups, running });
+        let worker =
+            Arc::new(Self { tree, scanner, store, follower, planner, rollups, running, scans });
         let (folder, merger) = (worker.clone(), worker.clone());
         net.serve(move |_, request| folder.clone().fold(request));
         net.serve(move |_, request| merger.clone().merge(request));
@@ -77,6 +80,11 @@ impl Worker {
     fn admit(&self) -> Result<SemaphorePermit<'_>> {
         let full = format!("{} is running too many queries", self.tree.hedger.me());
         self.running.try_acquire().map_err(|_| Error::new(Code::Overloaded, full))
+    }
+
+    fn admit_scan(&self) -> Result<Admitted<'_>> {
+        let behind = || format!("{} is behind with its scans", self.tree.hedger.me());
+        self.scans.admit().ok_or_else(|| Error::new(Code::Overloaded, behind()))
     }
 
     fn compile(&self, fragment: &[u8]) -> Result<Arc<Plan>> {
@@ -108,9 +116,9 @@ impl Worker {
         let plan = self.compile(&fragment)?;
 
         let (mut draft, mut after) = (Draft::new(&plan)?, Snapshot::EMPTY);
-        if let Some(Taken { cells, through, edges }) =
-            self.rollups.take(&plan, shard, piece.through).await?
-        {
+        let taken = self.rollups.take(&plan, shard, piece.through).await?;
+        let _admitted = taken.is_none().then(|| self.admit_scan()).transpose()?;
+        if let Some(Taken { cells, through, edges }) = taken {
             (draft, after) = (Draft::from_cells(&plan, cells), through);
             for edge in edges {
                 draft = self.scan(&plan, draft, &reader, Span::through(after), Some(edge)).await?;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use tallyfold_host::Host;
+use tallyfold_host::{Backlog, Host};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{BatchId, Code, Error, Extent, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
@@ -52,6 +52,7 @@ struct Shared {
     ledger: Ledger,
     writer: Writer,
     budget: ByteBudget,
+    backlog: Backlog,
     stragglers: ByteBudget,
 }
 
@@ -65,6 +66,7 @@ impl Intake {
             writer: Writer::new(ledger.clone()),
             ledger,
             budget: ByteBudget::new(config.budget_bytes),
+            backlog: Backlog::default(),
             stragglers: ByteBudget::new(config.budget_bytes / 4),
         });
         let intake = Self(shared.clone());
@@ -80,7 +82,7 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
-        let Shared { config, ledger, budget, .. } = &*self.0;
+        let Shared { config, ledger, budget, backlog, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
             return Err(Error::new(Code::BadRequest, message));
@@ -90,6 +92,10 @@ impl Intake {
             return Err(Error::new(Code::TooLarge, message));
         }
         let _room = budget.admit(body.len())?;
+        let behind = || {
+            Error::new(Code::Overloaded, "earlier batches are still waiting; send this one again")
+        };
+        let _admitted = backlog.admit().ok_or_else(behind)?;
         let look_up = || ledger.catalog().table(table).cloned();
         let mut known = look_up();
         loop {

@@ -1,0 +1,59 @@
+//! Tells overload from a burst.
+//!
+//! A bound on the number or the bytes of requests keeps memory in check, but a slow machine within
+//! that bound still takes on more than it can finish, and then everything times out. A burst drains
+//! quickly, and a few large requests are simply slow. Only overload makes many old at once.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Longer than an election, during which requests wait for no lack of strength.
+const OLD: Duration = Duration::from_secs(3);
+const MOST_OLD: usize = 16;
+
+/// The work in hand, of one kind.
+#[derive(Default)]
+pub struct Backlog {
+    /// When each piece was admitted, in that order.
+    admitted: Mutex<BTreeMap<u64, Instant>>,
+}
+
+/// One piece of work, which is in hand until this is dropped.
+pub struct Admitted<'a>(&'a Backlog, u64);
+
+impl Backlog {
+    /// Takes on more work, unless too much of what it has is old.
+    pub fn admit(&self) -> Option<Admitted<'_>> {
+        let mut admitted = self.admitted.lock();
+        if admitted.values().nth(MOST_OLD - 1).is_some_and(|since| since.elapsed() >= OLD) {
+            return None;
+        }
+        let number = admitted.last_key_value().map_or(0, |(last, _)| last + 1);
+        admitted.insert(number, Instant::now());
+        Some(Admitted(self, number))
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.0.admitted.lock().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_much_old_work_closes_the_door() {
+        let backlog = Backlog::default();
+        let mut burst: Vec<_> = (0..1000).map(|_| backlog.admit().unwrap()).collect();
+        burst.truncate(MOST_OLD);
+        tokio::time::sleep(OLD).await;
+        assert!(backlog.admit().is_none());
+        burst.pop();
+        assert!(backlog.admit().is_some());
+    }
+}
