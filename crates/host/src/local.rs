@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Disk, File, Job, Lane, Machine};
 
@@ -40,16 +41,26 @@ fn make_folder(folder: &Path) -> Result<()> {
 impl Machine for LocalMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
         let cores = (lane == Lane::Compute).then(|| self.cores.clone());
-        Box::pin(async move {
+        let work = async move {
             let core = match cores {
                 Some(cores) => cores.acquire_owned().await.ok(),
                 None => None,
             };
-            let ended = tokio::task::spawn_blocking(move || {
+            let job = move || {
                 job();
                 drop(core);
-            });
-            if let Some(panic) = ended.await.err().and_then(|error| error.try_into_panic().ok()) {
+            };
+            tokio::task::spawn_blocking(job).await
+        };
+        Box::pin(async move {
+            // The wait for a core is a task of its own. A caller may put this future aside to await
+            // another job, and would then hold the very core that it is waiting for.
+            let abandoned = CancellationToken::new();
+            let _on_drop = abandoned.clone().drop_guard();
+            if let Ok(Some(Err(error))) =
+                tokio::spawn(abandoned.run_until_cancelled_owned(work)).await
+                && let Ok(panic) = error.try_into_panic()
+            {
                 std::panic::resume_unwind(panic);
             }
         })
@@ -122,5 +133,39 @@ impl File for fs::File {
 
     fn sync(&self) -> Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, time::Duration};
+
+    use futures::poll;
+
+    use super::*;
+    use crate::Host;
+
+    #[tokio::test]
+    async fn a_job_that_is_put_aside_does_not_keep_a_core() {
+        let machine = LocalMachine::new(std::env::temp_dir(), 1).unwrap();
+        let only_core = machine.cores.clone().acquire_owned().await.unwrap();
+        let host = Host::new(machine);
+        let mut put_aside = pin!(host.compute(|| 1));
+        assert!(poll!(&mut put_aside).is_pending());
+        drop(only_core);
+
+        let next = tokio::time::timeout(Duration::from_secs(30), host.compute(|| 2));
+        assert_eq!((next.await, put_aside.await), (Ok(2), 1));
+    }
+
+    #[tokio::test]
+    async fn a_job_that_is_dropped_while_it_waits_never_runs() {
+        let machine = LocalMachine::new(std::env::temp_dir(), 1).unwrap();
+        let _only_core = machine.cores.clone().acquire_owned().await.unwrap();
+        let (ran, has_run) = tokio::sync::oneshot::channel();
+        let mut job = machine.run(Lane::Compute, Box::new(|| ran.send(()).unwrap()));
+        assert!(poll!(&mut job).is_pending());
+        drop(job);
+        assert!(has_run.await.is_err());
     }
 }
