@@ -14,22 +14,24 @@ use super::{Budget, Matcher, bad, builder::ColumnBuilder, place_of, without_byte
 pub(super) fn read(table: &TableSpec, body: &[u8], mut budget: Budget) -> Result<Vec<ArrayRef>> {
     let mut builders: Vec<_> = table.columns.iter().map(ColumnBuilder::new).collect();
     let mut fields = Fields { rest: without_byte_order_mark(body) };
-    if !fields.rest.is_empty() {
-        let header = Header::read(table, &mut fields).map_err(|e| e.at("the header (line 1)"))?;
-        let mut row = 0;
-        while !fields.rest.is_empty() {
-            // Under a header of one column, a blank line is a NULL.
-            if header.present.len() > 1 && fields.take_line_end() {
-                continue;
-            }
-            row += 1;
-            let before = &body[..body.len() - fields.rest.len()];
-            budget.spend_rows(table, 1)?;
-            header.read_row(&mut fields, &mut builders, &mut budget).map_err(|error| {
-                let line = 1 + memchr_iter(b'\n', before).count();
-                error.at(format_args!("row {row} (line {line})"))
-            })?;
+    // Most likely the client has lost the body. Saving no rows would use up the batch's identity.
+    if fields.rest.is_empty() {
+        return Err(bad("the body is empty: a CSV batch needs at least its header"));
+    }
+    let header = Header::read(table, &mut fields).map_err(|e| e.at("the header (line 1)"))?;
+    let mut row = 0;
+    while !fields.rest.is_empty() {
+        // Under a header of one column, a blank line is a NULL.
+        if header.present.len() > 1 && fields.take_line_end() {
+            continue;
         }
+        row += 1;
+        let before = &body[..body.len() - fields.rest.len()];
+        budget.spend_rows(table, 1)?;
+        header.read_row(&mut fields, &mut builders, &mut budget).map_err(|error| {
+            let line = 1 + memchr_iter(b'\n', before).count();
+            error.at(format_args!("row {row} (line {line})"))
+        })?;
     }
     Ok(builders.into_iter().map(ColumnBuilder::finish).collect())
 }

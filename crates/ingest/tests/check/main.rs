@@ -132,7 +132,6 @@ fn a_batch_may_be_empty() {
     let none = sample().slice(0, 0);
     for (format, body) in [
         (Format::Csv, b"id\n".to_vec()),
-        (Format::Csv, Vec::new()),
         (Format::Ndjson, b"\n".to_vec()),
         (Format::Arrow, arrow_stream(std::slice::from_ref(&none), None)),
         (Format::Parquet, parquet_file(&none, Compression::SNAPPY, false)),

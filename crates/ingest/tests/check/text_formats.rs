@@ -68,7 +68,8 @@ fn a_blank_line_under_one_column_is_a_null() {
 
 #[test]
 fn a_bad_csv_row_is_named() {
-    let cases: [(&[u8], _); 10] = [
+    let cases: [(&[u8], _); 11] = [
+        (b"", "the body is empty"),
         (b"name\na\n", "the header (line 1): column \"id\": it is missing"),
         (b"id,nmae\n", "has no column \"nmae\""),
         (b"id,n,id\n", "column \"id\" is given twice"),
