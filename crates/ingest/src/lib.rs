@@ -34,7 +34,7 @@ pub struct Config {
     pub budget_bytes: usize,
     /// How long a worker may be down before its partitions are given to others.
     pub replace_after: Duration,
-    /// How fast a worker rereads its disk to find rot.
+    /// How fast a worker rereads its disk to find rot. With 0 it does not.
     pub scrub_bytes_per_second: u64,
 }
 

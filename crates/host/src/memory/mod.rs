@@ -39,6 +39,7 @@ struct State {
     switched_on: Instant,
     clock_offset_micros: i64,
     capacity_bytes: Option<u64>,
+    read_bytes: u64,
     syncs_fail: bool,
     steps_left: Option<u64>,
     steps_before_error: Option<u64>,
@@ -54,6 +55,7 @@ impl MemoryMachine {
             switched_on: Instant::now(),
             clock_offset_micros: 0,
             capacity_bytes: None,
+            read_bytes: 0,
             syncs_fail: false,
             steps_left: None,
             steps_before_error: None,
@@ -124,6 +126,11 @@ impl MemoryMachine {
     /// The size of all files together.
     pub fn used_bytes(&self) -> u64 {
         self.state.lock().volume.used_bytes()
+    }
+
+    /// How much has been read from the disk, in all lives.
+    pub fn read_bytes(&self) -> u64 {
+        self.state.lock().read_bytes
     }
 
     /// Sets or lifts a limit on [`Self::used_bytes`]. A write that passes it is cut short and fails.
@@ -228,7 +235,7 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let _state = self.machine.alive()?;
+        self.machine.alive()?.read_bytes += length as u64;
         let file = self.inode.lock();
         let bytes = file.seen.get(offset as usize..).and_then(|rest| rest.get(..length));
         bytes.map(Bytes::copy_from_slice).ok_or_else(|| ErrorKind::UnexpectedEof.into())

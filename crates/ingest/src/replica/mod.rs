@@ -71,7 +71,9 @@ impl Replica {
         replica.serve();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().repair_damage());
-        host.spawn(keep_scrubbing(replica.store.clone(), config.scrub_bytes_per_second));
+        if config.scrub_bytes_per_second > 0 {
+            host.spawn(keep_scrubbing(replica.store.clone(), config.scrub_bytes_per_second));
+        }
     }
 
     async fn put(&self, shard: Shard, attempt: Attempt, digest: Digest, copy: Bytes) -> Result<()> {
@@ -95,7 +97,7 @@ async fn keep_scrubbing(store: Store, bytes_per_second: u64) {
     loop {
         sleep(rest).await;
         let step = store.scrub().await;
-        rest = Duration::from_secs_f64(step.bytes as f64 / bytes_per_second.max(1) as f64);
+        rest = Duration::from_secs_f64(step.bytes as f64 / bytes_per_second as f64);
         if step.round_ended {
             rest += SCRUB_REST;
         }

@@ -1,0 +1,138 @@
+//! A whole cluster of real nodes in one thread, on machines and wires in memory.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use futures::TryStreamExt;
+use serde::Deserialize;
+use serde_json::Value;
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_ingest::{Format, Receipt};
+use tallyfold_ledger::Storage;
+use tallyfold_model::{BatchId, Member, NodeId, Result, Roles, Snapshot};
+use tallyfold_net::MemoryNetwork;
+use tallyfold_node::{Config, Front, Node, json};
+use tallyfold_query::Question;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How many nodes vote and are gateways. All are workers.
+const GATEWAYS: u32 = 3;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A shape of cluster. There is a partition for each node of a site.
+pub struct Setup {
+    pub name: &'static str,
+    pub nodes: u32,
+    pub sites: u32,
+    /// Changes the defaults, to force the paths that small tables would never take.
+    pub tune: fn(&mut Config),
+}
+
+/// Every test runs on each of these.
+pub const SETUPS: &[Setup] = &[
+    Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
+    Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
+    Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
+];
+
+/// What the others are compared with: one node that takes no shortcut, and folds every row.
+pub const PLAIN: Setup =
+    Setup { name: "plain", nodes: 1, sites: 1, tune: |it| it.query.rollups_budget_bytes = 0 };
+
+/// An answer, as a client reads it from JSON.
+#[derive(Debug, Deserialize)]
+pub struct Reply {
+    pub columns: Vec<Column>,
+    pub rows: Vec<Vec<Value>>,
+    pub snapshot: Snapshot,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Column {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub type_name: String,
+    pub exact: bool,
+    #[serde(default)]
+    pub bound: Value,
+}
+
+/// A value as text. Different doubles are written differently.
+pub fn text(value: &Value) -> String {
+    match value {
+        Value::Null => "NULL".into(),
+        Value::String(text) if text.is_empty() => "(empty)".into(),
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+pub struct Cluster {
+    pub setup: &'static Setup,
+    machines: Vec<MemoryMachine>,
+    fronts: Vec<Front>,
+    requests: AtomicUsize,
+}
+
+impl Cluster {
+    /// Returns once the cluster takes writes. Its clocks show 2027-01-01, a little after midnight.
+    pub async fn start(setup: &'static Setup) -> Self {
+        let member = |id| Member {
+            id: NodeId(id),
+            site: format!("s{}", id % setup.sites),
+            peer: format!("n{id}:1"),
+            roles: Roles { ledger: id < GATEWAYS, gateway: id < GATEWAYS, worker: true },
+            retiring: false,
+        };
+        let members: Vec<_> = (0..setup.nodes).map(member).collect();
+        let voters = members.iter().filter(|member| member.roles.ledger);
+        let seeds: Vec<_> = voters.map(|member| member.peer.clone()).collect();
+        let (wires, mut machines, mut nodes) = (MemoryNetwork::new(0), Vec::new(), Vec::new());
+        for member in &members {
+            let machine = MemoryMachine::new(member.id.0.into());
+            let host = Host::new(machine.clone());
+            let net = wires.attach(member, host.clone());
+            let mut config = Config::new(member.clone(), seeds.clone(), Storage::Plain);
+            // So that whatever is read from a disk is read for a query or a rollup.
+            config.ingest.scrub_bytes_per_second = 0;
+            (setup.tune)(&mut config);
+            nodes.push(Node::start(config, host, net).await.unwrap());
+            machines.push(machine);
+        }
+        nodes[0].ledger().unwrap().init(members).await.unwrap();
+        for node in &nodes {
+            timeout(PATIENCE, node.ready()).await.expect("a node never joins").unwrap();
+        }
+        let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
+        Self { setup, machines, fronts, requests: AtomicUsize::new(0) }
+    }
+
+    /// Each request goes to the next gateway.
+    fn front(&self) -> &Front {
+        &self.fronts[self.requests.fetch_add(1, Ordering::Relaxed) % self.fronts.len()]
+    }
+
+    pub async fn save(&self, table: &str, producer: &str, seq: u64, csv: &str) -> Result<Receipt> {
+        let batch = BatchId { producer: producer.into(), seq };
+        let save = self.front().intake.save(table, batch, Format::Csv, csv.to_owned().into());
+        timeout(PATIENCE, save).await.expect("a batch is never decided")
+    }
+
+    pub async fn ask(&self, sql: &str, as_of: Option<Snapshot>) -> Result<Reply> {
+        let answer = self.front().gateway.ask(Question { as_of, ..Question::new(sql) }).await?;
+        let body: Vec<u8> = json::answer(answer, Instant::now()).try_concat().await?;
+        Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+    }
+
+    /// What all nodes have read from their disks.
+    pub fn read_bytes(&self) -> u64 {
+        self.machines.iter().map(MemoryMachine::read_bytes).sum()
+    }
+}
+
+/// Waits until the rollups of every cluster hold every batch.
+pub async fn catch_up() {
+    sleep(Duration::from_secs(5)).await;
+}

@@ -1,0 +1,53 @@
+//! SQL from end to end, on clusters of real nodes in one thread.
+//!
+//! - `script::*` runs each file in `scripts/` on each of the [`SETUPS`].
+//! - `same_bits::*` gives every setup the same random batches in another order, and demands the
+//!   same exact results of all.
+//! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
+//!
+//! `SEEDS=100..200` runs other seeds than the usual ones.
+
+mod cluster;
+mod random;
+mod script;
+
+use std::ops::Range;
+
+use sqllogictest::harness::{Arguments, Trial, glob, run};
+
+use crate::{cluster::SETUPS, random::Postgres};
+
+fn main() {
+    let mut trials = Vec::new();
+    for file in glob("tests/sql/scripts/*.slt").unwrap().map(Result::unwrap) {
+        for setup in SETUPS {
+            let (file, stem) = (file.clone(), file.file_stem().unwrap().display());
+            let name = format!("script::{stem}::{}", setup.name);
+            trials.push(trial(name, async move || script::run(&file, setup).await));
+        }
+    }
+    for seed in seeds(0..4) {
+        let test = async move || random::run(seed, None).await;
+        trials.push(trial(format!("same_bits::seed_{seed}"), test));
+    }
+    for seed in seeds(4..68).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::run(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::seed_{seed}"), test));
+    }
+    run(&Arguments::from_args(), trials).exit();
+}
+
+/// A test on a clock that jumps ahead whenever every task waits.
+fn trial(name: String, test: impl AsyncFnOnce() -> anyhow::Result<()> + Send + 'static) -> Trial {
+    Trial::test(name, || {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let outcome = runtime.enable_time().start_paused(true).build()?.block_on(test());
+        outcome.map_err(|error| format!("{error:#}").into())
+    })
+}
+
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(range) = std::env::var("SEEDS") else { return usual };
+    let ends = range.split_once("..").and_then(|(a, b)| Some(a.parse().ok()?..b.parse().ok()?));
+    ends.expect("SEEDS is written 100..200")
+}
