@@ -73,6 +73,7 @@ impl VisitorMut for Dialect {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        super::precedence::mend(expr);
         flow(respell(std::mem::replace(expr, Expr::value(Value::Null))).map(|new| *expr = new))
     }
 }

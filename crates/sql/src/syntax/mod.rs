@@ -3,6 +3,7 @@
 mod columns;
 mod dialect;
 mod limits;
+mod precedence;
 
 pub(crate) use columns::shown_name;
 use datafusion::{
