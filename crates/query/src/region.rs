@@ -51,7 +51,7 @@ pub fn window(conjuncts: &[Expr], column: &str) -> (Option<TimeSpan>, Vec<Expr>)
 }
 
 /// The times that pass `time <op> literal`, where the time may be rounded down to a bucket.
-fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
+pub fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
     let (time, op, literal) = comparison(test)?;
     let grain = Grain::rounding(time, column)?;
     let at = match literal {

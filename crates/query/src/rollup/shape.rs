@@ -16,6 +16,7 @@ use tallyfold_sql::Planner;
 use crate::{
     fold::{CellTypes, Cells, Grouping, Selected, Selection},
     grain::Grain,
+    region::times_passing,
 };
 
 /// The last column of a rollup's table of keys: the number of the cell.
@@ -84,6 +85,19 @@ impl RollupShape {
 }
 
 impl Bucket {
+    /// Whether `expr` has the same value for every time in a bucket as for the bucket's start.
+    fn settles(&self, expr: &Expr) -> bool {
+        let is_coarser = |grain| self.grain.divides(grain);
+        let has_no_edges = |times| self.grain.cut(times).is_some_and(|(_, edges)| edges.is_empty());
+        match expr {
+            Expr::IsNull(time) | Expr::IsNotNull(time) => Grain::of(time, &self.column).is_some(),
+            _ => {
+                Grain::of(expr, &self.column).is_some_and(is_coarser)
+                    || times_passing(expr, &self.column).is_some_and(has_no_edges)
+            }
+        }
+    }
+
     /// The finest bucket in any of the keys, of the table's time column if there is a choice.
     fn among(keys: &[Expr], table: &Table) -> Option<Self> {
         let columns = &table.spec.columns;
@@ -92,7 +106,10 @@ impl Bucket {
             let mut grains = Vec::new();
             for key in keys {
                 let visit = key.apply(|part| {
-                    let grain = Grain::of(part, &column.name).inspect(|grain| grains.push(*grain));
+                    // A key such as `date_trunc('day', ts + …)` asks for no cell a microsecond.
+                    let is_meant = |grain: &Grain| grain.width > 1 || part == key;
+                    let grain = Grain::of(part, &column.name).filter(is_meant);
+                    grains.extend(grain);
                     Ok(grain.map_or(TreeNodeRecursion::Continue, |_| TreeNodeRecursion::Jump))
                 });
                 visit.ok()?;
@@ -112,9 +129,7 @@ fn over_cells(expr: &Expr, keys: &[Expr], bucket: Option<&Bucket>) -> Option<Exp
     let mut sees_rows = expr.is_volatile();
     let rewritten = expr.clone().transform_down(|part| {
         let whole = |part| Ok(Transformed::new(part, true, TreeNodeRecursion::Jump));
-        let is_coarser =
-            |b: &Bucket| Grain::of(&part, &b.column).is_some_and(|g| b.grain.divides(g));
-        if bucket.is_some_and(is_coarser) {
+        if bucket.is_some_and(|bucket| bucket.settles(&part)) {
             return whole(part);
         }
         let mut plain_keys = keys.iter().enumerate().skip(bucket.is_some().into());
