@@ -5,6 +5,7 @@
 
 mod postgres;
 mod query;
+mod scalar;
 mod table;
 mod verdict;
 
@@ -19,6 +20,7 @@ use crate::cluster::{Cluster, PLAIN, Reply, SETUPS, catch_up};
 const ROUNDS: usize = 3;
 const VIEWS: usize = 2;
 const QUERIES: usize = 24;
+const EXPRESSIONS: usize = 8;
 
 fn pick<T: Clone>(chance: &mut Chance, among: &[T]) -> T {
     among[chance.random_range(0..among.len())].clone()
@@ -28,7 +30,8 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
     let chance = &mut Chance::seed_from_u64(seed);
     let table = Table::draw(chance);
     let views: Vec<_> = (0..VIEWS).map(|_| Shape::view(chance, &table)).collect();
-    let queries: Vec<_> = (0..QUERIES).map(|_| query::draw(chance, &table, &views)).collect();
+    let mut queries: Vec<_> = (0..QUERIES).map(|_| query::draw(chance, &table, &views)).collect();
+    queries.extend((0..EXPRESSIONS).map(|_| scalar::query(chance)));
     let create_view =
         |(nth, view): (_, &Shape)| format!("CREATE MATERIALIZED VIEW v{nth} AS {view}");
     let mut schema = vec![format!("CREATE TABLE t ({}) WITH ({})", table.columns(), table.options)];
