@@ -8,6 +8,7 @@
 //! | --- | --- | --- |
 //! | `SAVE table producer seq` | CSV | saves a batch; gives `saved` or `duplicate` |
 //! | `SPREAD table producer` | CSV | saves each row as a batch of a producer of its own |
+//! | `FILL table producer` | a query | spreads its rows likewise, a thousand to a batch |
 //! | `CATCH UP` | | lets the rollups take in every batch |
 //! | `MARK name` | | names the newest snapshot |
 //! | `AS OF name` | a query | asks at that snapshot |
@@ -56,12 +57,14 @@ impl Side {
                 vec![vec![if receipt.duplicate { "duplicate" } else { "saved" }.into()]]
             }
             ["SPREAD", table, producer] => {
-                let (header, rows) = rest.split_once('\n').unwrap();
-                for (nth, row) in rows.lines().enumerate() {
-                    let (producer, csv) = (format!("{producer}{nth}"), format!("{header}\n{row}"));
-                    cluster.save(table, &producer, 0, &csv).await?;
-                }
-                Vec::new()
+                spread(cluster, table, producer, rest.lines().map(String::from).collect(), 1)
+                    .await?
+            }
+            ["FILL", table, producer] => {
+                let reply = cluster.ask(rest, None).await?;
+                let header = reply.columns.iter().map(|column| column.name.clone()).collect();
+                let csv = [header].into_iter().chain(rows(reply)).map(|row| row.join(","));
+                spread(cluster, table, producer, csv.collect(), 1000).await?
             }
             ["MARK", name] => {
                 self.marks.insert(name.into(), cluster.ask("SELECT 1", None).await?.snapshot);
@@ -72,6 +75,20 @@ impl Side {
             _ => rows(cluster.ask(step, None).await?),
         })
     }
+}
+
+async fn spread(
+    cluster: &Cluster,
+    table: &str,
+    producer: &str,
+    csv: Vec<String>,
+    rows_a_batch: usize,
+) -> Result<Rows> {
+    for (nth, rows) in csv[1..].chunks(rows_a_batch).enumerate() {
+        let batch = format!("{}\n{}", csv[0], rows.join("\n"));
+        cluster.save(table, &format!("{producer}{nth}"), 0, &batch).await?;
+    }
+    Ok(Vec::new())
 }
 
 fn rows(reply: Reply) -> Rows {
@@ -135,7 +152,7 @@ impl AsyncDB for Pair {
             ("FITS", queries) => self.compare(queries, self.is_caught_up).await?,
             _ => {
                 self.is_caught_up &=
-                    !["SAVE", "SPREAD", "CREATE"].iter().any(|it| step.starts_with(it));
+                    !["SAVE", "SPREAD", "FILL", "CREATE"].iter().any(|it| step.starts_with(it));
                 rows = self.both(step).await?;
             }
         }

@@ -1,4 +1,7 @@
 //! Random scalar expressions, from a grammar with few parentheses, so that precedence counts too.
+//!
+//! Left out, because PostgreSQL's results differ on purpose: −0 as text, `date_part` of seconds
+//! (which it rounds twice), and the last digits of a quotient of decimals.
 
 use rand::RngExt;
 
@@ -19,7 +22,7 @@ const GRAMMAR: &[(&str, &str, &str)] = &[
         "$I",
         "n; n; (id % 100)::int; 2; (-3); 0; NULL::int",
         "$I + $I; $I - $I; $I * n; $I / 2; $I / nullif($I, 0); $I % 3; - $I; abs($I); ($I); \
-         length($S); ($B)::int; (($D) % 50)::int; ($Y) - ($Y); coalesce($I, $I); nullif($I, $I); \
+         length($S); ($B)::int; (($D) % 50)::int; (($Y) - ($Y)); coalesce($I, $I); nullif($I, $I); \
          greatest($I, $I); CASE WHEN $B THEN $I ELSE $I END; CASE $S WHEN 'a' THEN $I END; \
          position('b' IN $S); octet_length($S); extract(isodow FROM $T)::int; \
          extract(week FROM $Y)::int; extract(doy FROM $T)::int; mod($I, 4); sign($I)::int",
@@ -37,13 +40,15 @@ const GRAMMAR: &[(&str, &str, &str)] = &[
         "$F + $F; $F - $D; $F * $I; $F / 4; $F / nullif($F, 0); - $F; abs($F); ($F); round($F); \
          floor($F); ceil($F); trunc($F); sqrt(abs($F)); ($D)::float8; greatest($F, $F); \
          least($F, $D); nullif($F, $F); coalesce($F, $I); CASE WHEN $B THEN $F ELSE $D END; \
-         date_part('epoch', $T); date_part('second', $T); date_part('epoch', ($T) - ($T))",
+         extract(epoch FROM $T)::float8; extract(second FROM $T)::float8; \
+         extract(epoch FROM ($T) - ($T))::float8",
     ),
     (
         "$S",
         "zone; zone; 'a'::text; ' ab '::text; ''::text; NULL::text",
         "$S || $S; $S || ($I); ($I)::text; ($B)::text; ($T)::text; ($Y)::text; amount::text; \
-         x::text; lower($S); trim($S); ltrim($S, 'a'); substr($S, $I); substring($S FROM $I FOR 2); \
+         (n / 3e4::float8)::text; (n * 3e14::float8)::text; \
+         lower($S); trim($S); ltrim($S, 'a'); substr($S, $I); substring($S FROM $I FOR 2); \
          left($S, $I); right($S, $I); replace($S, 'a', $S); reverse($S); lpad($S, 4, '*'); \
          split_part($S, ' ', 2); concat($S, $I); concat_ws('-', $S, $Y); md5($S); coalesce($S, $S); \
          nullif($S, $S); greatest($S, $S); to_char($T, 'YYYY-MM-DD HH24:MI Dy'); (($T) - ($T))::text",
