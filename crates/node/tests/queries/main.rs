@@ -19,7 +19,7 @@ use crate::{cluster::SETUPS, random::Postgres};
 
 fn main() {
     let mut trials = Vec::new();
-    for file in glob("tests/sql/scripts/*.slt").unwrap().map(Result::unwrap) {
+    for file in glob("tests/queries/scripts/*.slt").unwrap().map(Result::unwrap) {
         for setup in SETUPS {
             let (file, stem) = (file.clone(), file.file_stem().unwrap().display());
             let name = format!("script::{stem}::{}", setup.name);
