@@ -155,7 +155,8 @@ impl<'a> Reader<'a> {
         self.rest.split_off(..length).ok_or_else(|| Error::corrupt("the bytes end too soon"))
     }
 
-    pub(crate) fn afford(&self, count: usize, bytes_each: usize) -> Result<()> {
+    /// Refuses to go on if so many things of this size would pass the limit.
+    pub fn afford(&self, count: usize, bytes_each: usize) -> Result<()> {
         if count.saturating_mul(bytes_each) > self.limit_bytes {
             let limit = self.limit_bytes;
             return Err(Error::corrupt(format!("a column claims to be over {limit} bytes")));

@@ -64,7 +64,7 @@ impl Tree {
         while let Some((reply, share)) = asked.next().await {
             match reply {
                 Ok(Folded { coverage, states, bytes_below }) => {
-                    bytes_moved += bytes_below;
+                    bytes_moved = bytes_moved.saturating_add(bytes_below);
                     let plan = plan.clone();
                     let merge = move || partial.merge(Partial::decode(&plan, coverage, &states)?);
                     partial = self.host.compute(merge).await?;
@@ -108,7 +108,8 @@ impl Tree {
     {
         let (node, mut reply) = self.hedger.call(nodes, request, probe).await?;
         if node != self.hedger.me() {
-            reply.bytes_below += wire_bytes(request) + wire_bytes(&reply);
+            reply.bytes_below =
+                reply.bytes_below.saturating_add(wire_bytes(request) + wire_bytes(&reply));
         }
         Ok(reply)
     }

@@ -56,6 +56,8 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
             Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
             Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
             Arc::new(logical::push_down_limit::PushDownLimit::new()),
+            // A sort that is asked for its first 0 rows panics.
+            Arc::new(logical::eliminate_limit::EliminateLimit::new()),
         ])
         .with_physical_optimizer_rules(vec![
             Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),

@@ -6,8 +6,8 @@
 use arrow::{compute::SortOptions, datatypes::DataType};
 use bytes::Bytes;
 use datafusion::{
-    common::ScalarValue,
-    logical_expr::{Case, Expr, Like, Operator, binary_expr, lit},
+    common::{DFSchema, ScalarValue},
+    logical_expr::{Case, Expr, ExprSchemable, Like, Operator, binary_expr, lit},
     prelude::ident,
 };
 use tallyfold_codec::{Reader, Writer};
@@ -18,6 +18,7 @@ use crate::{
     names::FUNCTIONS,
     scalar,
     types::{INTERVAL, TIMESTAMP},
+    typing,
 };
 
 const VERSION: u8 = 1;
@@ -282,9 +283,7 @@ impl<'a> Decoder<'a> {
                 let like = Like::new(flags & 1 != 0, text, pattern, escape, flags & 2 != 0);
                 if flags & 4 != 0 { Expr::SimilarTo(like) } else { Expr::Like(like) }
             }
-            FUNCTION => {
-                FUNCTIONS.scalars.get(self.name()?).ok_or_else(malformed)?.call(self.list(depth)?)
-            }
+            FUNCTION => self.function(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {
                 (precision @ 1..=38, scale) if scale <= precision => {
                     self.literal(&DataType::Decimal128(precision, scale as i8))?
@@ -307,6 +306,21 @@ impl<'a> Decoder<'a> {
             tag @ LITERAL.. => self.literal(nth(&TYPES, tag - LITERAL)?)?,
             _ => return Err(malformed()),
         })
+    }
+
+    /// DataFusion's functions rely on the planner for what is checked here.
+    fn function(&mut self, depth: usize) -> Result<Expr> {
+        let function = FUNCTIONS.scalars.get(self.name()?).ok_or_else(malformed)?;
+        let arguments = self.list(depth)?;
+        typing::check_repeats(function.name(), &arguments).map_err(error_of)?;
+        if function.name() == "make_array" {
+            let rows = DFSchema::try_from(self.table.spec.arrow_schema()).map_err(error_of)?;
+            let types = arguments.iter().map(|element| element.get_type(&rows).map_err(error_of));
+            if types.collect::<Result<Vec<_>>>()?.windows(2).any(|pair| pair[0] != pair[1]) {
+                return Err(malformed());
+            }
+        }
+        Ok(function.call(arguments))
     }
 
     fn column(&self, at: usize) -> Result<Expr> {

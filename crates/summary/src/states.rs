@@ -249,6 +249,7 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()> {
+        reader.afford(groups, size_of::<S>())?;
         *self = Self::of(S::decode(groups, reader)?);
         Ok(())
     }

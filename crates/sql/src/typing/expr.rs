@@ -55,6 +55,21 @@ pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn Physical
     create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
 }
 
+/// Refuses a call that could make a short text into a huge one.
+pub(crate) fn check_repeats(name: &str, arguments: &[Expr]) -> Result<()> {
+    match (name, arguments.get(1)) {
+        (_, None | Some(Expr::Literal(ScalarValue::Int32(Some(..=MOST_REPEATS)), _))) => Ok(()),
+        (_, Some(Expr::Literal(ScalarValue::Int64(Some(n)), _))) if *n <= MOST_REPEATS.into() => {
+            Ok(())
+        }
+        ("repeat" | "lpad" | "rpad", _) => {
+            let rule = format!("a constant of at most {MOST_REPEATS}");
+            Err(unsupported(format!("the count given to \"{name}\" must be {rule}")))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn evaluate(constant: &Expr) -> Result<Expr> {
     let one_row = RecordBatchOptions::new().with_row_count(Some(1));
     let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &one_row)?;
@@ -306,16 +321,7 @@ impl<'a> Typer<'a> {
                 let text = |value| self.convert(value, &DataType::Utf8);
                 args = args.into_iter().map(text).collect::<Result<_>>()?;
             }
-            ("repeat" | "lpad" | "rpad", [_, times, ..])
-                if !matches!(
-                    times,
-                    Expr::Literal(ScalarValue::Int32(Some(..=MOST_REPEATS)), _)
-                ) =>
-            {
-                let rule = format!("a constant of at most {MOST_REPEATS}");
-                return Err(unsupported(format!("the count given to \"{name}\" must be {rule}")));
-            }
-            _ => {}
+            _ => check_repeats(name, &args)?,
         }
         if !scalar::is_builtin(&func) {
             let call = self.by_datafusion(Expr::ScalarFunction(ScalarFunction { func, args }))?;

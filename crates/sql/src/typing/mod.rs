@@ -22,7 +22,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
-pub(crate) use expr::{Typer, check_size, compile, fold};
+pub(crate) use expr::{Typer, check_repeats, check_size, compile, fold};
 
 use crate::error::{bad_sql, unsupported};
 

@@ -170,8 +170,10 @@ impl<V: Value> Summary for DistinctSketch<V> {
 
     fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
         let forms = reader.ints(groups)?;
-        let exact = forms.iter().filter(|&&form| form == IDS).count();
-        let mut exact = wire::read_sorted::<i64>(exact, reader)?.into_iter();
+        let count = |tag| forms.iter().filter(|&&form| form == tag).count();
+        // Registers that are all alike take a few bytes on the wire.
+        reader.afford(count(REGISTERS), coupon::SLOTS)?;
+        let mut exact = wire::read_sorted::<i64>(count(IDS), reader)?.into_iter();
         let state = |tag| {
             let mut form = Form::default();
             match tag {
