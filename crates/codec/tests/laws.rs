@@ -3,7 +3,13 @@
 use std::sync::Arc;
 
 use arrow::{array::*, compute::cast, datatypes::*};
-use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::Index,
+    strategy::ValueTree,
+    test_runner::{RngSeed, TestRunner},
+};
 use tallyfold_codec::{Reader, Writer, digest};
 
 /// Columns that favour each coding in turn.
@@ -115,31 +121,28 @@ proptest! {
             prop_assert_eq!(back, rows.project(wanted)?);
         }
     }
+}
 
-    #[test]
-    fn damaged_bytes_never_panic(
-        values in ints(),
-        null_each in 0..4usize,
-        damage in vec(any::<(Index, u8)>(), 24),
-    ) {
-        let rows = rows_from(&values, null_each);
-        let damaged = |bytes: Vec<u8>| damage.iter().flat_map(move |(at, byte)| {
-            let mut bytes = [&bytes[..], &[0]].concat();
-            // Most of what steers a decoder lies in the first few bytes.
-            let at = at.index(if byte % 2 == 0 { bytes.len() } else { bytes.len().min(24) });
-            bytes[at] = *byte;
-            [bytes[..at].to_vec(), bytes]
-        });
-        for bytes in damaged(written(|writer| writer.rows(&rows).unwrap())) {
-            let _ = Reader::with_limit(&bytes, 1 << 20).rows(&rows.schema(), None);
+#[test]
+fn damaged_bytes_never_panic() {
+    let mut runner = TestRunner::deterministic();
+    let sample = |at: usize| rows_from(&ints().new_tree(&mut runner).unwrap().current(), at % 4);
+    let samples: Vec<_> = (0..256).map(sample).collect();
+    tallyfold_mutate::for_cases(1000, 64 << 20, |mut mutator| {
+        let rows = mutator.pick(&samples);
+        let bytes = written(|writer| writer.rows(rows).unwrap());
+        for _ in 0..12 {
+            Reader::with_limit(&mutator.bytes(&bytes), 1 << 20).rows(&rows.schema(), None).ok();
         }
         for column in rows.columns() {
-            for bytes in damaged(written(|writer| writer.column(column).unwrap())) {
-                let back = Reader::with_limit(&bytes, 1 << 20).column(column.data_type(), column.len());
-                prop_assert!(back.is_err() || back?.len() == column.len());
+            let bytes = written(|writer| writer.column(column).unwrap());
+            for bytes in [(); 12].map(|()| mutator.bytes(&bytes)) {
+                let mut reader = Reader::with_limit(&bytes, 1 << 20);
+                let back = reader.column(column.data_type(), column.len());
+                assert!(back.ok().is_none_or(|back| back.len() == column.len()));
             }
         }
-    }
+    });
 }
 
 #[test]

@@ -57,6 +57,7 @@ pub struct MemoryNetwork(Arc<Mutex<Wires>>);
 struct Wires {
     chance: SmallRng,
     weather: Weather,
+    meddler: Box<dyn FnMut(Method, Bytes) -> Bytes + Send>,
     listeners: BTreeMap<Arc<str>, Life>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     isolated: BTreeSet<NodeId>,
@@ -89,6 +90,7 @@ impl MemoryNetwork {
         Self(Arc::new(Mutex::new(Wires {
             chance: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
+            meddler: Box::new(|_, body| body),
             listeners: BTreeMap::new(),
             cuts: BTreeSet::new(),
             isolated: BTreeSet::new(),
@@ -117,6 +119,11 @@ impl MemoryNetwork {
     /// Changes how messages fare from now on.
     pub fn set_weather(&self, weather: Weather) {
         self.0.lock().weather = weather;
+    }
+
+    /// Has every request and reply between two nodes pass through a function from now on.
+    pub fn set_meddler(&self, meddler: impl FnMut(Method, Bytes) -> Bytes + Send + 'static) {
+        self.0.lock().meddler = Box::new(meddler);
     }
 
     /// Silently drops all that `from` sends to `to`.
@@ -271,13 +278,14 @@ impl Exchange {
     async fn run(self, method: Method, body: Bytes) -> Option<Result<Bytes>> {
         let (network, from, to) = (&self.network, &self.caller.endpoint, &self.callee.endpoint);
         network.travel(from.id, to.id).await.then_some(())?;
+        let meddle = |body| (network.0.lock().meddler)(method, body);
         let cancelled = async {
             self.abandoned.cancelled().await;
             network.travel(from.id, to.id).await
         };
         let reply = tokio::select! { biased;
             () = self.callee.ended() => Err(Error::unavailable("connection reset")),
-            reply = to.handle(from.id, method.id, body).1 => Ok(reply),
+            reply = to.handle(from.id, method.id, meddle(body)).1 => Ok(meddle(reply)),
             true = cancelled, if method.cancellable => return None,
         };
         if let Ok(reply) = &reply {

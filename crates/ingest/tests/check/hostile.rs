@@ -4,7 +4,7 @@ use arrow::{
     array::{DictionaryArray, Int8Array, Int64Array, NullArray, StringArray},
     datatypes::Int8Type,
 };
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tallyfold_mutate::{excusing, for_cases};
 
 use super::*;
 
@@ -49,22 +49,15 @@ fn a_small_body_cannot_unpack_to_a_large_one() {
 
 #[test]
 fn mutated_bodies_give_rows_or_a_refusal() {
-    let huge_counts: [&[u8]; 3] =
-        [b"\xfe\xff\xff\xff\x07", b"\xfc\xff\xff\xff\xff\x07", b"\xff\xff\xff\xff\xff\x7f\0\0"];
-    let (mut random, table) = (SmallRng::seed_from_u64(1), every_type());
-    for (format, body) in sample_bodies() {
-        for _ in 0..1500 {
-            let mut body = body.clone();
-            let at = random.random_range(0..body.len());
-            match huge_counts.get(random.random_range(0..6)) {
-                Some(count) => body[at..].iter_mut().zip(*count).for_each(|(old, new)| *old = *new),
-                None => body[at] = random.random(),
-            }
-            if let Err(error) = read(&table, format, body) {
-                assert!(matches!(error.code, Code::BadRow | Code::TooLarge), "{error}");
-            }
+    let (table, bodies) = (every_type(), sample_bodies());
+    let is_in_a_library = |place: &str| !place.starts_with("crates");
+    for_cases(18_000, 16 * LIMIT_BYTES, |mut mutator| {
+        let (format, body) = mutator.pick(&bodies);
+        if let Err(error) = excusing(is_in_a_library, || read(&table, *format, mutator.bytes(body)))
+        {
+            assert!(matches!(error.code, Code::BadRow | Code::TooLarge), "{error}");
         }
-    }
+    });
 }
 
 #[test]

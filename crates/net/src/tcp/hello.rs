@@ -53,3 +53,27 @@ impl Hello {
         Ok((theirs, ours.len()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_mutated_hello_is_refused_unless_it_names_our_cluster() {
+        let ours = Hello { cluster: "ours".into(), node: NodeId(300), site: "north".into() };
+        let body = encode(&ours).unwrap();
+        let say = |body: &[u8]| [&MAGIC[..], &[VERSION], &Packets::default().seal(body)].concat();
+        let hear = |said: Vec<u8>| {
+            let mut stream = tokio::io::join(&said[..], tokio::io::sink());
+            ours.exchange(&mut stream).now_or_never().expect("the stream has ended")
+        };
+        hear(say(&body)).unwrap();
+        tallyfold_mutate::for_cases(2000, 1 << 20, |mut mutator| {
+            for said in [say(&mutator.bytes(&body)), mutator.bytes(&say(&body))] {
+                assert!(hear(said).ok().is_none_or(|(theirs, _)| theirs.cluster == ours.cluster));
+            }
+        });
+    }
+}

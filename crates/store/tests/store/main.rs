@@ -2,5 +2,6 @@
 
 mod crashes;
 mod damage;
+mod forgery;
 mod stories;
 mod world;

@@ -292,6 +292,10 @@ impl World {
     }
 }
 
+pub fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
 /// Runs a story for each seed, and names the seed that fails.
 pub fn for_seeds(seeds: u64, story: impl AsyncFn(World)) {
     struct Running(u64);
@@ -304,8 +308,6 @@ pub fn for_seeds(seeds: u64, story: impl AsyncFn(World)) {
     }
     for seed in 0..seeds {
         let _running = Running(seed);
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        runtime.block_on(async { story(World::new(seed).await).await });
+        runtime().block_on(async { story(World::new(seed).await).await });
     }
 }

@@ -1,10 +1,9 @@
 //! What states cost on the wire and in memory, and what hostile bytes can do to a decoder.
 
 use arrow::{array::Int64Array, datatypes::DataType};
-use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 use rand::RngExt;
 use rand_distr::LogNormal;
-use tallyfold_codec::Reader;
+use tallyfold_codec::{Reader, Writer};
 use tallyfold_summary::{Kind, States};
 
 use crate::{Random, data, empty, encode, finish, merge, random};
@@ -74,6 +73,26 @@ fn dropped_groups_give_their_memory_back() {
     }
 }
 
+#[test]
+fn a_few_bytes_cannot_claim_many_large_states() {
+    let decodes = |kind, groups, bytes: &[u8]| {
+        let mut reader = Reader::with_limit(bytes, 1 << 20);
+        States::decode(kind, &DataType::Int64, groups, &mut reader).is_ok()
+    };
+    let written = |states: States, times| {
+        let mut writer = Writer::new();
+        states.encode(&vec![0; times], &mut writer);
+        writer.into_bytes()
+    };
+    for (kind, rows, few, many) in
+        [(Kind::DistinctSketch, 50_000, 60, 70), (Kind::Moments, 0, 1000, 100_000)]
+    {
+        let states = grouped(kind, 1, rows, |random| random.random());
+        assert!(decodes(kind, few, &written(states.clone(), few)), "{kind:?}");
+        assert!(!decodes(kind, many, &written(states, many)), "{kind:?}");
+    }
+}
+
 /// Whatever decodes is then put to every use.
 fn decode_and_use(honest: &States, input: &DataType, bytes: &[u8]) {
     let mut reader = Reader::with_limit(bytes, 1 << 20);
@@ -89,37 +108,19 @@ fn decode_and_use(honest: &States, input: &DataType, bytes: &[u8]) {
     encode(&states);
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig {
-        cases: 1500,
-        rng_seed: RngSeed::Fixed(1),
-        failure_persistence: None,
-        ..ProptestConfig::default()
-    })]
-
-    #[test]
-    fn damaged_bytes_never_cause_a_panic(
-        kind in prop::sample::select(&KINDS[..]),
-        input: Index,
-        rows in prop::sample::select(&[1, 2, 3, 9, 9, 40, 40, 600, 9000][..]),
-        seed: u64,
-        damages in prop::collection::vec(any::<(Index, u8)>(), 12),
-    ) {
-        let input = input.get(&data::types(kind).collect::<Vec<_>>()).clone();
+#[test]
+fn damaged_bytes_never_cause_a_panic() {
+    tallyfold_mutate::for_cases(1500, 128 << 20, |mut mutator| {
+        let kind = *mutator.pick(&KINDS);
+        let input = mutator.pick(&data::types(kind).collect::<Vec<_>>()).clone();
+        let rows = *mutator.pick(&[1, 2, 3, 9, 9, 40, 40, 600, 9000]);
+        let values = data::column(&input, rows, &mut random(mutator.below(1 << 30) as u64));
         let mut honest = empty(kind, &input, 2);
         let groups: Vec<_> = (0..rows).map(|row| usize::from(row % 9 == 1)).collect();
-        honest.add(&groups, &data::column(&input, rows, &mut random(seed))).unwrap();
+        honest.add(&groups, &values).unwrap();
         let bytes = encode(&honest);
-        for (place, byte) in damages.into_iter().take(if rows > 600 { 2 } else { 12 }) {
-            let (mut damaged, place) = (bytes.clone(), place.index(bytes.len()));
-            match byte % 4 {
-                0 => damaged.truncate(place),
-                // A varint that runs on becomes a huge length or count.
-                1 => drop(damaged.splice(place..place, vec![0xfe; usize::from(byte) % 9 + 1])),
-                2 => damaged[place] ^= 1 << (byte / 32),
-                _ => damaged[place] = byte / 4,
-            }
-            decode_and_use(&honest, &input, &damaged);
+        for _ in 0..if rows > 600 { 2 } else { 12 } {
+            decode_and_use(&honest, &input, &mutator.bytes(&bytes));
         }
-    }
+    });
 }

@@ -1,0 +1,65 @@
+//! Requests and replies that are changed on their way.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
+
+use tallyfold_mutate::{Mutator, excusing, for_cases};
+use tallyfold_net::{Method, Purpose};
+
+use crate::{
+    MOST_BYTES, QUERIES,
+    cluster::{Cluster, runtime},
+};
+
+/// Changes one in four of the messages that are `chosen`.
+fn forge(
+    cluster: &Cluster,
+    mut mutator: Mutator,
+    chosen: impl Fn(Method) -> bool + Send + 'static,
+) {
+    cluster.network.set_meddler(move |method, body| {
+        if chosen(method) && mutator.below(4) == 0 { mutator.bytes(&body).into() } else { body }
+    });
+}
+
+#[test]
+fn forged_fragments_and_partials_are_run_merged_and_finished() {
+    let runtime = runtime();
+    let cluster = runtime.block_on(Cluster::filled());
+    let ask_all = || QUERIES.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
+    ask_all();
+    for_cases(300, MOST_BYTES, |mut mutator| {
+        let sql = *mutator.pick(&QUERIES);
+        forge(&cluster, mutator, |method| method.purpose == Purpose::Query);
+        runtime.block_on(cluster.ask(sql, None)).ok();
+    });
+    cluster.network.set_meddler(|_, body| body);
+    ask_all();
+}
+
+#[test]
+fn every_other_message_is_forged_in_the_life_of_a_cluster() {
+    let heard = Arc::new(Mutex::new(BTreeSet::new()));
+    runtime().block_on(async {
+        let (mut cluster, heard) = (Cluster::on_empty_disks().await, heard.clone());
+        cluster.network.set_meddler(move |method, body| {
+            heard.lock().unwrap().extend((method.purpose != Purpose::Query).then_some(method.id));
+            body
+        });
+        cluster.live().await.unwrap();
+    });
+    let methods = Vec::from_iter(heard.lock().unwrap().clone());
+    assert!(methods.len() >= 12, "the life has left out some methods: {methods:?}");
+    for_cases(24, MOST_BYTES, |mut mutator| {
+        let victim = *mutator.pick(&methods);
+        let life = async {
+            let mut cluster = Cluster::on_empty_disks().await;
+            forge(&cluster, mutator, move |method| method.id == victim);
+            cluster.live().await.ok();
+        };
+        // Raft cannot work among liars, and in a debug build its library asserts that none is near.
+        excusing(|place| place.contains("openraft"), || runtime().block_on(life));
+    });
+}

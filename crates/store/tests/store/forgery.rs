@@ -1,0 +1,68 @@
+//! Records and indexes with changed contents and true checksums. The rows may then be wrong, but
+//! the store must not panic, hang or ask for all of the memory.
+
+use crc32c::{crc32c, crc32c_append};
+use tallyfold_host::Host;
+use tallyfold_model::Span;
+use tallyfold_mutate::{Mutator, for_cases};
+use tallyfold_store::{Store, Wanted};
+
+use crate::world::*;
+
+/// Changes one of a log's frames, or the index with which a segment starts.
+fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
+    let mut bodies = Vec::new();
+    while let Some(&length) = rest.first_chunk()
+        && (bodies.is_empty() || path.ends_with(".log"))
+    {
+        let body;
+        (body, rest) = rest[12..].split_at(u32::from_le_bytes(length) as usize);
+        bodies.push(body.to_vec());
+    }
+    let victim = mutator.below(bodies.len());
+    bodies[victim] = mutator.bytes(&bodies[victim]);
+    let mut file = Vec::new();
+    for body in bodies {
+        let header = [body.len() as u32, crc32c(&body)].map(u32::to_le_bytes).concat();
+        let salt = crc32c_append(crc32c(path.as_bytes()), &(file.len() as u64).to_le_bytes());
+        file.extend([&header[..], &crc32c_append(salt, &header).to_le_bytes(), &body].concat());
+    }
+    [&file, rest].concat()
+}
+
+async fn story(mut mutator: Mutator) {
+    let mut world = World::new(0).await;
+    world.save(9).await;
+    rest().await;
+    world.save(2).await;
+    world.send(1).await;
+
+    let mut disk = world.machine.image();
+    let mut files: Vec<_> = disk.files.iter_mut().filter(|(_, file)| !file.is_empty()).collect();
+    let (path, file) = files.swap_remove(mutator.below(files.len()));
+    *file = forge(path, file, &mut mutator);
+    let host = Host::new(world.machine.restart_from(disk));
+    let Ok(store) = Store::open(host, tiny()).await else { return };
+    world.store = store;
+
+    for _ in 0..2 {
+        if let Ok(reader) = world.store.local_reader(SHARD) {
+            scanned(&reader, everything(Span::through(reader.through()))).ok();
+        }
+        let wanted = world.committed.iter().map(|copy| Wanted::from(&copy.entry)).collect();
+        world.store.read(SHARD, wanted, usize::MAX).await;
+        world.scrub().await;
+        world.save(3).await;
+        for copy in &world.committed {
+            copy.put(&world.store).await.ok();
+        }
+        rest().await;
+    }
+}
+
+#[test]
+fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
+    for_cases(400, 2 * tallyfold_codec::LARGEST_COLUMN_BYTES, |mutator| {
+        runtime().block_on(story(mutator));
+    });
+}
