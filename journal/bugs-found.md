@@ -18,3 +18,28 @@ were right, and the rollup could grow as large as the table. Found by reading; s
 
 **A test of time inside `OR` or `CASE` passed a rollup over,** as did `ts IS NOT NULL`, though no bucket
 straddles them. Found by demanding that a query which fits reads nothing from disk.
+
+## By mutating valid input
+
+How these tests work, and what they leave out, is in [testing](../docs/testing.md).
+
+| found by | what happened | cause | fix |
+| --- | --- | --- | --- |
+| SQL, once in 12,000 cases | `GROUP BY … ORDER BY … LIMIT 0` panicked at the gateway | DataFusion's top-k sort asserts k > 0, and we had left out the optimizer rule that removes such a limit | the rule is back |
+| fragments | a worker asked for 19 GB and aborted | only the planner held `lpad` to 1,000; the decoder believed any count | both apply the one rule |
+| fragments | `make_array` panicked on elements of two types | it relies on the planner's conversions | the decoder compares the types |
+| a query's messages, once in 6,000 cases | a sum overflowed, in a debug build | a peer's count of bytes moved was simply added | it saturates |
+| reading the decoder | a few bytes for each group could claim 16 KiB for each, without end | the limit counted columns of numbers, not the states made from them | the states and the registers count against it too |
+
+The first 3,000 forged messages between real nodes found neither bug in fragments. A fragment lies
+inside its message after its length, so any change of size is refused before it is looked at.
+Mutating fragments by themselves takes about 50 µs a case against 13 ms, and found both within
+seconds. A decoder inside another needs a test of its own.
+
+Forged Raft messages trip four debug assertions of openraft: entries that do not follow their
+predecessor or the log, a log that contradicts what is committed, and a leader with a higher vote
+than its own. We left that alone. No check at the door makes Raft safe among liars, and the
+packets' checksums keep accidents out.
+
+Coverage-guided fuzzing found nothing in 150 seconds for each target, unoptimised, on one core:
+238,906 batches, 60,770 copies and 64,399 states. That is a short run.
