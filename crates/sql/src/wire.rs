@@ -269,7 +269,10 @@ impl<'a> Decoder<'a> {
                 let otherwise = (parts.len() % 2 == 1).then(|| parts.next_back()).flatten();
                 let branches: Vec<_> =
                     std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
-                branches.first().ok_or_else(malformed)?;
+                let conditions = self.types(branches.iter().map(|(when, _)| &**when))?;
+                if conditions.is_empty() || conditions.iter().any(|it| *it != DataType::Boolean) {
+                    return Err(malformed());
+                }
                 Expr::Case(Case::new(None, branches, otherwise))
             }
             IN_LIST => {
@@ -312,15 +315,18 @@ impl<'a> Decoder<'a> {
     fn function(&mut self, depth: usize) -> Result<Expr> {
         let function = FUNCTIONS.scalars.get(self.name()?).ok_or_else(malformed)?;
         let arguments = self.list(depth)?;
-        typing::check_repeats(function.name(), &arguments).map_err(error_of)?;
-        if function.name() == "make_array" {
-            let rows = DFSchema::try_from(self.table.spec.arrow_schema()).map_err(error_of)?;
-            let types = arguments.iter().map(|element| element.get_type(&rows).map_err(error_of));
-            if types.collect::<Result<Vec<_>>>()?.windows(2).any(|pair| pair[0] != pair[1]) {
-                return Err(malformed());
-            }
+        typing::check_repeats(function.name(), &arguments).map_err(|_| malformed())?;
+        if function.name() == "make_array"
+            && self.types(&arguments)?.windows(2).any(|pair| pair[0] != pair[1])
+        {
+            return Err(malformed());
         }
         Ok(function.call(arguments))
+    }
+
+    fn types<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<DataType>> {
+        let rows = DFSchema::try_from(self.table.spec.arrow_schema()).map_err(error_of)?;
+        exprs.into_iter().map(|expr| expr.get_type(&rows).map_err(|_| malformed())).collect()
     }
 
     fn column(&self, at: usize) -> Result<Expr> {
