@@ -128,7 +128,8 @@ fn damaged_bytes_never_panic() {
     let mut runner = TestRunner::deterministic();
     let sample = |at: usize| rows_from(&ints().new_tree(&mut runner).unwrap().current(), at % 4);
     let samples: Vec<_> = (0..256).map(sample).collect();
-    tallyfold_mutate::for_cases(1000, 64 << 20, |mut mutator| {
+    // Whatever our limit, pco grants a dictionary and a window of up to 256 MiB each.
+    tallyfold_mutate::for_cases(1000, (512 + 64) << 20, |mut mutator| {
         let rows = mutator.pick(&samples);
         let bytes = written(|writer| writer.rows(rows).unwrap());
         for _ in 0..12 {

@@ -1,11 +1,12 @@
 //! A ledger's files with changed contents and true checksums.
 
 use crc32c::crc32c;
-use tallyfold_mutate::{Mutator, for_cases};
+use tallyfold_mutate::{Mutator, excusing, for_cases};
 
 use crate::{
     MOST_BYTES,
     cluster::{Cluster, runtime},
+    is_in_raft,
 };
 
 /// Changes one of a file's frames. Each is a length, its checksum, the body's checksum and the body.
@@ -35,6 +36,7 @@ fn a_node_starts_from_a_forged_log_ballot_checkpoint_index_or_card() {
     for_cases(24, MOST_BYTES, |mut mutator| {
         let (mut disks, &(path, file)) = (sound.clone(), mutator.pick(&files));
         disks[0].files.insert(path.clone(), forge(file, &mut mutator));
-        runtime().block_on(async { Cluster::on(disks).await?.work().await }).ok();
+        let life = async { Cluster::on(disks).await?.work().await };
+        excusing(is_in_raft, || runtime().block_on(life)).ok();
     });
 }

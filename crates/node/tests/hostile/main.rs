@@ -29,3 +29,8 @@ const QUERIES: [&str; 13] = [
     "SELECT max(coalesce(n, 0)) FROM t WHERE word ~ 'w[12]' AND x < (SELECT avg(x) FROM t)",
     "SELECT word, rank() OVER (ORDER BY sum(n)), lag(word, 1) OVER (ORDER BY word) FROM t GROUP BY 1",
 ];
+
+/// Raft cannot work among liars, and in a debug build its library asserts that none is near.
+fn is_in_raft(place: &str) -> bool {
+    place.contains("openraft") || place.contains("validit")
+}

@@ -11,6 +11,7 @@ use tallyfold_net::{Method, Purpose};
 use crate::{
     MOST_BYTES, QUERIES,
     cluster::{Cluster, runtime},
+    is_in_raft,
 };
 
 /// Changes one in four of the messages that are `chosen`.
@@ -59,7 +60,6 @@ fn every_other_message_is_forged_in_the_life_of_a_cluster() {
             forge(&cluster, mutator, move |method| method.id == victim);
             cluster.live().await.ok();
         };
-        // Raft cannot work among liars, and in a debug build its library asserts that none is near.
-        excusing(|place| place.contains("openraft"), || runtime().block_on(life));
+        excusing(is_in_raft, || runtime().block_on(life));
     });
 }
