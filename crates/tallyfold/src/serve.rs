@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_ledger::Storage;
-use tallyfold_model::Member;
+use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Node};
 use tokio::time::{Instant, sleep};
@@ -21,6 +21,7 @@ use crate::{
     settings::{Args, Settings},
 };
 
+const OWNER_FOLDER: &str = "owner";
 /// Threads that may wait for the disk at once. They exist only while there is such work.
 const DISK_THREADS: usize = 16;
 /// How long the requests in hand may take to finish once the node is told to stop.
@@ -55,6 +56,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let machine = LocalMachine::new(folder, settings.cores);
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
+    claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
     let (peers, clients) = (listen(&settings.peer).await?, listen(&settings.http).await?);
     let net = Net::over_tcp(&settings.cluster, &me, peers, host.clone());
 
@@ -101,6 +103,20 @@ async fn lock(folder: &Path) -> Result<()> {
     }
     std::mem::forget(lock);
     Ok(())
+}
+
+/// Refuses a folder that is another node's. A worker deletes the partitions that are not its own, so
+/// with disks or ids mixed up, a cluster would delete all its data. The owner's id is the name of an
+/// empty file, where no flipped bit of data can reach it.
+fn claim(host: &Host, me: NodeId) -> Result<()> {
+    let owners = host.list(OWNER_FOLDER)?;
+    if let Some(other) = owners.iter().find(|&owner| *owner != me.to_string()) {
+        bail!("it holds the data of {other}, and this node is {me}");
+    }
+    if owners.is_empty() {
+        host.create(&format!("{OWNER_FOLDER}/{me}"))?;
+    }
+    Ok(host.sync_folder(OWNER_FOLDER)?)
 }
 
 async fn listen(address: &str) -> Result<tokio::net::TcpListener> {

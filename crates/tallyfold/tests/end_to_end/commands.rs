@@ -52,6 +52,8 @@ async fn a_node_by_itself_is_a_whole_system_that_guards_its_folder() {
         let log = std::io::read_to_string(alone.0.stderr.take().unwrap()).unwrap();
         assert!(alone.0.wait().unwrap().success() && log.contains("one copy"), "{log}");
     }
+    let stranger = node(&folder, "data", port).args(["--id", "n1"]).output().unwrap();
+    assert!(text(&stranger.stderr).contains("it holds the data of n0, and this node is n1"));
 }
 
 #[tokio::test]
