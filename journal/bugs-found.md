@@ -45,3 +45,23 @@ keep accidents out. And a forged column made pco reserve 64 MiB for a dictionary
 
 Coverage-guided fuzzing found nothing in 150 seconds for each target, unoptimised, on one core:
 238,906 batches, 60,770 copies and 64,399 states. That is a short run.
+
+## By an independent check
+
+Its method and figures are in [independent-check.md](independent-check.md).
+
+**Nodes started on each other's disks deleted all their data.** A worker removes the shards of partitions that the ledger
+does not give to it, and a data folder did not say whose it was. Nine nodes ran for five seconds, each on the disk of the
+next in its site, and then on their own again: every copy of 480 committed batches was gone. No answer was
+wrong, since the ledger knew what was lacking. Every test had harmed a disk, and none had exchanged two. The hint was a
+node that came up happily on a copy of its neighbour's. A folder now names its owner, and any other id refuses to start.
+
+**A gateway that is also a worker could deadlock.** Several times a minute one gateway stalled, saves included, for
+3.0 s, with or without a fault. That was no timer of the node's but the clients' own timeout: only a cancelled query
+ended it. While a query waited for a core to merge one partial, it did not poll its other calls, and its own node's fold
+was among them. The semaphore handed the free core to that sleeping future. It took about as many queries at once as the
+node has cores, so it showed with two, and never in the simulation, whose machines do not count cores. The wait for a
+core is now a task of its own, which mends it for every caller. `a_job_that_is_put_aside_does_not_keep_a_core` tests it.
+
+**An empty body was saved as a CSV batch of no rows.** A client that had lost its body thereby used up the batch's
+identity, and its retry got a 409. CSV now needs at least its header.
