@@ -65,3 +65,6 @@ core is now a task of its own, which mends it for every caller. `a_job_that_is_p
 
 **An empty body was saved as a CSV batch of no rows.** A client that had lost its body thereby used up the batch's
 identity, and its retry got a 409. CSV now needs at least its header.
+
+**A window ranked −0 below 0.** Keys and comparisons on rows treated the two as one, but a −0 that came
+out of `min` or a percentile reached windows and `ORDER BY` as it was. One seed in 64 showed it.

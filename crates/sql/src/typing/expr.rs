@@ -379,6 +379,10 @@ impl<'a> Typer<'a> {
             let call = aggregate::resolve(call, self)?;
             (*function, params.args) = (call.func, call.params.args);
         }
+        let ordered = params.order_by.iter_mut().map(|key| &mut key.expr);
+        for key in params.partition_by.iter_mut().chain(ordered) {
+            *key = self.comparable(key.clone())?;
+        }
         self.by_datafusion(Expr::WindowFunction(Box::new(window)))
     }
 }

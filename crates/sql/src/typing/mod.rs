@@ -86,6 +86,12 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             let (skip, fetch) = (skip.map(count).transpose()?, fetch.map(count).transpose()?);
             Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
         }
+        LogicalPlan::Sort(mut sort) => {
+            for key in &mut sort.expr {
+                key.expr = typer.comparable(key.expr.clone())?;
+            }
+            Ok(LogicalPlan::Sort(sort))
+        }
         LogicalPlan::Union(union) => typed_union(union),
         LogicalPlan::Values(values) => typed_values(values, &typer),
         other => other.recompute_schema(),
