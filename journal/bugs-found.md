@@ -68,3 +68,30 @@ identity, and its retry got a 409. CSV now needs at least its header.
 
 **A window ranked −0 below 0.** Keys and comparisons on rows treated the two as one, but a −0 that came
 out of `min` or a percentile reached windows and `ORDER BY` as it was. One seed in 64 showed it.
+
+## Under faults
+
+How the simulation and the fault run work is in [fault tests](fault-tests.md). None of these gave a
+wrong answer; each cost service.
+
+**A voter that restarted could stay out for ever** (simulation, 3 of the first 600 seeds). It came
+back holding a ballot above the live leader's, from an election that it had lost by dying. The rule
+for returning voters has it bring the others to that ballot, and they refuse while their leader
+lives. The leader never heard of the ballot, since a suspect voter answered its appends with an
+error. The cluster ran on one voter short, and a second failure would have stopped it. Now even a
+suspect voter tells a leader that it is outvoted. The model check of the rule could not see this:
+it checks safety, and knows no leases.
+
+**Four voters could not lose a site** (simulation, 1 seed). Two of four always share one of three
+sites. Four willing nodes now get three seats, and the fourth stands by.
+
+**`refuse` and `partial` waited out their whole timeout at a gateway cut off from the ledger**
+(simulation, 16 seeds). The client had asked not to wait, and another gateway could have served it.
+Such a gateway now gives up after 4 s. The check was wrong here too: it demanded a partial answer
+of that gateway, which cannot know what the answer would lack. It now demands a prompt refusal.
+
+**Overload gave timeouts and not one 429** (fault run, debug build). Admission counted requests and
+bytes, and a slow machine drowns well within both limits: offered 86 requests a second where it
+carried 29, it failed 97 and stalled other clients for 26 s. Batches and scans are now also refused
+while 16 of those in hand are over 3 s old. With the same seed it shed 486 of 1,515 requests and
+failed none, and the stall was 6 s.

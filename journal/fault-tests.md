@@ -1,0 +1,75 @@
+# Testing the promises
+
+**The problem.** A wrong answer under a fault looks like any other number. And a failure that shows
+once in a thousand runs of real processes cannot be studied.
+
+## One history, one checker, two ways to break things
+
+The [clients](../crates/workload/src/faults/clients.rs) and the
+[checker](../crates/workload/src/faults/check/mod.rs) know only the public interface. The fault run
+gives them real processes and the simulation real nodes in one thread.
+
+A general search for a linearization was not needed. Every answer names its snapshot, and the closing
+listing names each batch's, so the cluster hands over the order that such a search would look for. The
+checker first holds that listing against what producers were told, and then recomputes every answer in
+one pass for each question. Rows are integers in disguise, drawn from the seed: a history holds no
+rows, and the recomputation shares nothing with the engine's summaries.
+
+Links are cut by relays that hold bytes back, so nobody needs root. The price is that a relay accepts
+a connection even for a dead node, and then closes it.
+
+## Replay
+
+turmoil and madsim were passed over, since disks and messages already go through two small traits.
+What stood in the way was tokio: it wakes the watchers of a channel in a random order, and seeding that
+takes `--cfg tokio_unstable`. Setting that for the whole workspace would change the real binary, so
+only `cargo simulate` has it. Of 30 seeds run twice, all gave the same history to the byte. The few
+seeds in `cargo test` run without the flag: their faults are fixed, but not every interleaving.
+
+## Can it fail?
+
+Eleven bugs are planted in a make-believe cluster, and each must break the right promise. Those are
+tests. These eight were planted in the real engine, once, by hand:
+
+| planted | seeds that failed |
+| --- | --- |
+| a gateway answers without asking the ledger for the newest snapshot | 100 of 100 |
+| uncommitted copies are collected without a fence | at least 87 of 100 |
+| the store does not sync | 31 of 100 |
+| a partial answer ignores the session | 16 of 100 |
+| the ledger does not sync its log | 15 of 100 |
+| a restarted voter takes part at once | 3 of 100 |
+| one copy is taken for a quorum | 1 of 100 |
+| a replaced replica is released before its successors are whole | **0 of 1,000** |
+
+The last loses data only if the replica that leaves holds the one copy of a batch, and the storms do
+not seem to get there. The steward's own tests cover the rule.
+
+## Figures
+
+Seeds 0 to 9,999 all passed: 857,072 batches and 1,445,714 answers, 6,047 of them partial. That took
+12 minutes in 16 threads on a machine so busy that they got about half of 16 cores; a seed takes about
+half a second of one. The profile is flat, with a fifth in allocating and copying.
+
+The fault run on nine processes, release build, on a machine with a load of about four times its 32
+cores: 28 faults, 7,888 batches and 9,761 answers, every promise kept. A stall is the longest time in
+which no batch was acknowledged, or no query answered.
+
+| fault | failed requests | longest stall |
+| --- | --- | --- |
+| a worker killed, paused, cut off, wiped, rewound, torn, rotten, replaced or retired | 0 | 0.1 to 0.4 s |
+| the leader killed, paused, cut off, muted, wiped or rewound | only at a dead gateway | 0.8 to 1.0 s |
+| the leader deafened | 0 | 1.7 s |
+| a site killed or cut off | only at a dead gateway | 0.1 to 0.9 s |
+| everything killed, and restarted after 3 s | all, meanwhile | 3.8 s |
+| overload: 566 requests a second, where 268 are carried | 379 got 429; the largest node took 834 MiB | 2.5 s |
+
+The flood aims at three times what is carried, but keeps no more than 900 requests open, and here
+reached 2.1 times. On three nodes it reached 2.9, with the same outcome.
+
+## What these do not show
+
+- In the simulation a pause holds back a node's messages while its timers run on, and the ledger's
+  index is a plain file. Only the fault run has real pauses, HTTP, TCP and the real index.
+- The fault run has no power loss, full disk or failing sync. Only the simulation has those.
+- Tables are not dropped under faults, and nothing expires.
