@@ -31,7 +31,9 @@ impl Client {
     pub fn new(address: &str) -> Self {
         let scheme = if address.contains("://") { "" } else { "http://" };
         // A proxy would put its own latency and failures into every measurement.
-        let http = reqwest::Client::builder().no_proxy().build();
+        // Fails only if it has been done before.
+        let _ = tokio_rustls::rustls::crypto::ring::default_provider().install_default();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
         Self {
             http: http.expect("a client without TLS has nothing that can fail"),
             url: format!("{scheme}{}", address.trim_end_matches('/')),
