@@ -1,13 +1,13 @@
 //! A replica as the rest of the node uses it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Result,
-    Shard, Snapshot, Span, TableId, TableSpec, WriterId,
+    Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -139,6 +139,11 @@ impl Ledger {
         self.0.state(|state| state.fences.clone())
     }
 
+    /// The tokens that clients may use.
+    pub fn tokens(&self) -> Arc<BTreeMap<TokenHash, Token>> {
+        self.0.state(|state| state.tokens.clone())
+    }
+
     /// The leader, unless this replica has not heard from one lately.
     pub fn leader(&self) -> Option<NodeId> {
         let leader = *self.0.leader.borrow();
@@ -242,6 +247,16 @@ impl Ledger {
             None if if_exists => Ok(newest),
             None => Err(Error::new(Code::UnknownTable, format!("there is no view {name:?}"))),
         }
+    }
+
+    /// Records a token, unless its name is taken.
+    pub async fn add_token(&self, hash: TokenHash, token: Token) -> Result<Snapshot> {
+        self.change(Change::AddToken(hash, token)).await
+    }
+
+    /// Forgets the token that has this name.
+    pub async fn revoke_token(&self, name: String) -> Result<Snapshot> {
+        self.change(Change::RevokeToken(name)).await
     }
 
     /// Marks a node as retiring. It loses its vote, and once removed it can never join again.

@@ -82,6 +82,10 @@ pub enum Code {
     Disk,
     /// Bytes from a disk or a socket fail their checks.
     Corrupt,
+    /// The request has no valid token.
+    Unauthenticated,
+    /// Its sender may not do that.
+    Forbidden,
     /// A bug.
     Internal,
 }
@@ -108,6 +112,8 @@ impl Code {
             Self::Timeout => "timeout",
             Self::Disk => "disk",
             Self::Corrupt => "corrupt",
+            Self::Unauthenticated => "unauthenticated",
+            Self::Forbidden => "forbidden",
             Self::Internal => "internal",
         }
     }

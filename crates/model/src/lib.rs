@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data. This crate must not know about disks, sockets, clocks or SQL.
 
+mod access;
 mod batch;
 mod catalog;
 mod coverage;
@@ -10,6 +11,7 @@ mod ids;
 mod layout;
 mod schema;
 
+pub use access::{Right, Rights, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Digest, Entry, Extent, KeySet, TimeSpan};
 pub use catalog::{Catalog, Table, View};
 pub use coverage::{Coverage, Overlap, Span};

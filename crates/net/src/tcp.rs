@@ -2,7 +2,7 @@
 //!
 //! From the bottom: [`frame`] is the bytes; [`outbox`] and [`inbox`] cut and join large messages;
 //! [`session`] matches replies to calls; [`connection`] runs a session over any stream; [`pool`]
-//! opens, chooses and replaces connections. Left out: authentication, which is the stream's job.
+//! opens, chooses and replaces connections; [`tls`] keeps strangers out.
 
 mod connection;
 mod frame;
@@ -13,6 +13,7 @@ mod pool;
 mod pulse;
 mod session;
 mod socket;
+mod tls;
 
 use std::sync::Arc;
 
@@ -21,14 +22,22 @@ use tallyfold_model::Member;
 use tokio::net::TcpListener;
 
 pub use socket::listen;
+pub use tls::PeerTls;
 
 use crate::{Net, endpoint::Endpoint};
 
 impl Net {
-    /// Takes calls on `listener` until `host` stops. Nodes of any other `cluster` are refused.
-    pub fn over_tcp(cluster: &str, me: &Member, listener: TcpListener, host: Host) -> Self {
+    /// Takes calls on `listener` until `host` stops. Nodes of any other `cluster` are refused, and
+    /// with `tls`, so is everyone who has no certificate from its authority.
+    pub fn over_tcp(
+        cluster: &str,
+        me: &Member,
+        listener: TcpListener,
+        tls: Option<PeerTls>,
+        host: Host,
+    ) -> Self {
         let endpoint = Endpoint::new(me, host);
-        let pool = pool::Pool::start(endpoint.clone(), cluster, listener);
+        let pool = pool::Pool::start(endpoint.clone(), cluster, listener, tls);
         Self::new(endpoint, Arc::new(pool))
     }
 }

@@ -6,6 +6,7 @@
 mod cluster;
 mod demo;
 mod http;
+mod security;
 mod serve;
 mod settings;
 mod sql;
@@ -38,6 +39,10 @@ enum Command {
     /// Start, inspect, change and stop a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Make the certificates for a secure cluster, or for more of its nodes
+    Certs(security::certs::Args),
+    /// Create, list and revoke a secure cluster's tokens
+    Token(security::tokens::Args),
     /// Ask a question
     Sql(sql::Args),
     /// Ask a question, and check the answer by recomputing it here from its rows
@@ -55,6 +60,8 @@ fn main() -> ExitCode {
         Command::Demo(args) => on_all_cores(demo::run(args)),
         Command::Node(args) => serve::run(args),
         Command::Cluster(command) => on_all_cores(command.run()),
+        Command::Certs(args) => security::certs::run(args),
+        Command::Token(args) => on_all_cores(security::tokens::run(args)),
         Command::Sql(args) => on_all_cores(sql::run(args)),
         Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId};
@@ -18,6 +18,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     http,
+    security::{Guard, certs},
     settings::{Args, Settings},
 };
 
@@ -53,12 +54,15 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(settings: &Settings) -> Result<()> {
     let told_to_stop = crate::told_to_stop()?;
     let (me, folder) = (settings.member()?, &settings.data_dir);
+    let load = |dir: &Path| certs::load(dir).with_context(|| format!("reading {}", dir.display()));
+    let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
     let machine = LocalMachine::new(folder, settings.cores);
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
-    let (peers, clients) = (listen(&settings.peer).await?, listen(&settings.http).await?);
-    let net = Net::over_tcp(&settings.cluster, &me, peers, host.clone());
+    let (peers, clients) =
+        (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
+    let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
 
     let node = Node::start(config(settings, me.clone()), host.clone(), net.clone()).await?;
     if settings.seeds.is_empty() {
@@ -67,8 +71,13 @@ async fn serve(settings: &Settings) -> Result<()> {
         }
         tracing::warn!("no seeds were given: on its own, this node keeps one copy of the data");
     }
-    let server = http::Server::start(clients, http::router(settings, node.clone(), net));
-    tracing::info!("{} serves http://{} and peers at {}", me.id, settings.http, settings.peer);
+    if settings.insecure {
+        tracing::warn!("insecure: whoever can reach this node may read and delete everything");
+    }
+    let guard = Guard::new(node.clone(), keys);
+    let router = http::router(settings, node.clone(), net, guard.clone());
+    let server = http::Server::start(clients, guard.tls(b"http/1.1"), router);
+    tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
 
     tokio::select! {
         () = told_to_stop => tracing::info!("told to stop"),
@@ -119,9 +128,14 @@ fn claim(host: &Host, me: NodeId) -> Result<()> {
     Ok(host.sync_folder(OWNER_FOLDER)?)
 }
 
-async fn listen(address: &str) -> Result<tokio::net::TcpListener> {
+async fn listen(settings: &Settings, address: &str) -> Result<tokio::net::TcpListener> {
     let listener = patiently(async || tallyfold_net::listen(address).await).await;
-    listener.with_context(|| format!("cannot listen on {address}"))
+    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    ensure!(
+        listener.local_addr()?.ip().is_loopback() || !settings.is_only_for_this_machine(),
+        "other machines can reach {address}: give --certs (see `tallyfold certs`), or --insecure"
+    );
+    Ok(listener)
 }
 
 /// Tries for a moment, since a process that was just killed may not have let go yet.

@@ -41,6 +41,13 @@ pub struct Args {
     /// The peer addresses of the ledger's voters; give them to every node, the voters too
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Option<Vec<String>>,
+    /// Its folder from `tallyfold certs`; it then speaks only TLS, and clients need tokens
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without --certs: whoever can reach the node may do anything
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    insecure: bool,
     #[command(flatten)]
     #[serde(skip)]
     tuning: Tuning,
@@ -89,6 +96,8 @@ pub struct Settings {
     pub advertise: Option<String>,
     pub http: String,
     pub seeds: Vec<String>,
+    pub certs: Option<PathBuf>,
+    pub insecure: bool,
     /// Threads for sockets and protocols.
     pub threads: usize,
     /// Scans, merges and checks of batches that may run at once.
@@ -122,6 +131,8 @@ impl Default for Settings {
             advertise: None,
             http: "127.0.0.1:7001".into(),
             seeds: Vec::new(),
+            certs: None,
+            insecure: false,
             threads: crate::cores().div_ceil(4).clamp(2, 8),
             cores: crate::cores(),
             max_batch_bytes: ingest.largest_batch_bytes,
@@ -159,6 +170,7 @@ impl Settings {
         );
         let is_plain = |c: char| c.is_alphanumeric() || "-_.".contains(c);
         ensure!(settings.site.chars().all(is_plain), "a site's name has letters, digits and -_.");
+        ensure!(settings.certs.is_none() || !settings.insecure, "choose certs or insecure");
         ensure!(settings.fan_in >= 2, "fan_in must be at least 2");
         ensure!(settings.threads > 0 && settings.cores > 0, "threads and cores must be at least 1");
         ensure!(
@@ -166,6 +178,11 @@ impl Settings {
             "max_batch_bytes must not be more than upload_budget_bytes"
         );
         Ok(settings)
+    }
+
+    /// Whether the node's only protection is that no other machine can reach it.
+    pub fn is_only_for_this_machine(&self) -> bool {
+        self.certs.is_none() && !self.insecure
     }
 
     /// This node as the others should know it.

@@ -6,7 +6,10 @@ use anyhow::{Result, anyhow};
 use comfy_table::{CellAlignment, Row, Table};
 use indicatif::DecimalBytes;
 use serde_json::Value;
-use tallyfold_workload::client::{Answer, Client, Column, Failure, Question};
+use tallyfold_workload::{
+    client::{Answer, Column, Failure, Question},
+    credentials::Credentials,
+};
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
 
@@ -18,6 +21,8 @@ pub struct Args {
     /// A gateway
     #[arg(long, env = "TALLYFOLD_URL", default_value = USUAL_URL)]
     url: String,
+    #[command(flatten)]
+    credentials: Credentials,
     /// Look back to an earlier snapshot
     #[arg(long, value_name = "SNAPSHOT")]
     as_of: Option<u64>,
@@ -39,7 +44,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     // A little longer than the gateway's, so that its reason for giving up is heard.
     let patience = Duration::from_millis(args.timeout_ms) + Duration::from_secs(5);
-    let answer = Client::new(&args.url).with_timeout(patience).ask(&question).await;
+    let answer = args.credentials.client(&args.url).with_timeout(patience).ask(&question).await;
     let answer = answer.map_err(|failure| match failure {
         Failure::Refused(refusal) => anyhow!("{} [{}]", refusal.message, refusal.code),
         failure => anyhow!("{}: {failure}", args.url),

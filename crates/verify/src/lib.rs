@@ -23,7 +23,10 @@ use chrono::Utc;
 pub use compare::Verdict;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use tallyfold_sql::{Planner, Statement};
-use tallyfold_workload::client::{Client, OnUnreachable, Question};
+use tallyfold_workload::{
+    client::{OnUnreachable, Question},
+    credentials::Credentials,
+};
 
 /// What to check.
 #[derive(clap::Args)]
@@ -34,6 +37,9 @@ pub struct Args {
     /// A gateway
     #[arg(long, env = "TALLYFOLD_URL", default_value = "http://127.0.0.1:7001")]
     pub url: String,
+    /// For a secure cluster.
+    #[command(flatten)]
+    pub credentials: Credentials,
     /// Ask at this snapshot, not at the newest
     #[arg(long)]
     pub snapshot: Option<u64>,
@@ -52,7 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Asks, recomputes and compares.
 pub async fn verify(args: &Args) -> Result<Verdict> {
-    let (client, planner) = (Client::new(&args.url), Planner::default());
+    let (client, planner) = (args.credentials.client(&args.url), Planner::default());
     let catalog = fetch::catalog(&client, &planner).await?;
     // Planned before it is sent, so that a check can never drop a table.
     let Statement::Query(query) = planner.plan(&args.sql, &catalog, 0)? else {

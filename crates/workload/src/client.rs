@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::credentials::Credentials;
 use crate::metrics::Metrics;
 
 /// Longer than the server's own default, so that its reason for giving up is heard.
@@ -27,18 +28,13 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client of the node at `address`: a URL, or `host:port`.
+    /// A client of the open node at `address`: a URL, or `host:port`. See also [`Credentials`].
     pub fn new(address: &str) -> Self {
-        let scheme = if address.contains("://") { "" } else { "http://" };
-        // A proxy would put its own latency and failures into every measurement.
-        // Fails only if it has been done before.
-        let _ = tokio_rustls::rustls::crypto::ring::default_provider().install_default();
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-        Self {
-            http: http.expect("a client without TLS has nothing that can fail"),
-            url: format!("{scheme}{}", address.trim_end_matches('/')),
-            timeout: None,
-        }
+        Credentials::default().client(address)
+    }
+
+    pub(crate) fn over(http: reqwest::Client, url: String) -> Self {
+        Self { http, url, timeout: None }
     }
 
     /// The same client, giving up on each request after `timeout`.

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Client;
+use crate::credentials::Credentials;
 
 /// A node listens for peers, HTTP and PostgreSQL clients.
 pub(crate) const PORTS_PER_NODE: usize = 3;
@@ -46,6 +47,8 @@ pub struct Node {
     pub peer: SocketAddr,
     /// Where clients reach it.
     pub http: SocketAddr,
+    #[serde(skip)]
+    credentials: Credentials,
 }
 
 impl Node {
@@ -54,9 +57,9 @@ impl Node {
         self.roles.iter().any(|own| own == role)
     }
 
-    /// A client of this node.
+    /// A client of this node, with every right.
     pub fn client(&self) -> Client {
-        Client::new(&self.http.to_string())
+        self.credentials.client(&self.http.to_string())
     }
 }
 
@@ -69,7 +72,9 @@ pub fn nodes_in(dir: &Path) -> Result<Vec<Node>> {
 
     let path = dir.join("cluster.json");
     let text = std::fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
-    Ok(serde_json::from_slice::<File>(&text).context("reading cluster.json")?.nodes)
+    let File { nodes } = serde_json::from_slice(&text).context("reading cluster.json")?;
+    let credentials = Credentials::of_cluster(dir)?;
+    Ok(nodes.into_iter().map(|node| Node { credentials: credentials.clone(), ..node }).collect())
 }
 
 /// A running cluster. Dropping it stops the nodes and deletes their data.

@@ -6,6 +6,7 @@
 pub mod bench;
 pub mod client;
 pub mod cluster;
+pub mod credentials;
 pub mod faults;
 pub mod gateways;
 pub mod meters;

@@ -12,6 +12,7 @@ mod layout;
 mod seats;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,7 +22,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, Catalog, Error, Layout, Member, NodeId, PartitionId, Result, Snapshot, TableId,
-    TableSpec, ViewId, WriterId,
+    TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub use batches::{Commit, Outcome, ShardStatus};
@@ -55,6 +56,8 @@ pub(crate) enum Change {
     DropTable(TableId),
     CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
     DropView(ViewId),
+    AddToken(TokenHash, Token),
+    RevokeToken(String),
     OpenWriter(NodeId),
     Join(Member),
     Retire(NodeId),
@@ -78,6 +81,7 @@ pub(crate) struct State {
     pub catalog: Arc<Catalog>,
     pub layout: Arc<Layout>,
     pub fences: Arc<Fences>,
+    pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
     /// How many tables and views were ever made: the next one's id.
     names_made: u32,
@@ -148,6 +152,8 @@ impl State {
                 self.create_view(at, name, table, select, if_not_exists)?;
             }
             Change::DropView(view) => self.drop_view(at, view),
+            Change::AddToken(hash, token) => self.add_token(hash, token)?,
+            Change::RevokeToken(name) => self.revoke_token(&name)?,
             Change::OpenWriter(node) => {
                 return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
             }

@@ -38,7 +38,8 @@ impl Hello {
         stream.read_exact(&mut preamble).await?;
         let [magic @ .., version] = preamble;
         if magic != MAGIC {
-            return Err(violation("the other side is not a Tallyfold node's peer port"));
+            let what = "the other side is no Tallyfold node, or only one of the two uses TLS";
+            return Err(violation(what));
         }
         if version != VERSION {
             let what = format!("the other node speaks version {version}, and this one {VERSION}");

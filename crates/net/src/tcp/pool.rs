@@ -25,6 +25,7 @@ use super::{
     inbox::Inbox,
     pulse::PATIENCE,
     socket::{self, Gauge},
+    tls::{End, PeerTls, Stream, socket_of},
 };
 use crate::{
     Method, Purpose, Traffic,
@@ -46,6 +47,7 @@ const INBOX_BUDGET_BYTES: usize = 512 << 20;
 pub struct Pool {
     endpoint: Arc<Endpoint>,
     hello: Hello,
+    tls: Option<PeerTls>,
     inbox_budget: Arc<Semaphore>,
     links: Mutex<BTreeMap<NodeId, Vec<Link>>>,
     /// Who last answered at each address that was called without a name.
@@ -73,18 +75,24 @@ impl Link {
 
 /// A socket over which hellos have been exchanged.
 struct Greeted {
-    stream: TcpStream,
+    stream: Stream,
     gauge: Gauge,
     peer: NodeId,
     site: Arc<str>,
 }
 
 impl Pool {
-    pub fn start(endpoint: Arc<Endpoint>, cluster: &str, listener: TcpListener) -> Arc<Self> {
+    pub fn start(
+        endpoint: Arc<Endpoint>,
+        cluster: &str,
+        listener: TcpListener,
+        tls: Option<PeerTls>,
+    ) -> Arc<Self> {
         let site = endpoint.site.to_string();
         let pool = Arc::new(Self {
             hello: Hello { cluster: cluster.into(), node: endpoint.id, site },
             endpoint,
+            tls,
             inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
             links: Mutex::default(),
             seeds: Mutex::default(),
@@ -102,7 +110,7 @@ impl Pool {
             };
             let pool = self.clone();
             self.endpoint.host.spawn(async move {
-                match pool.greet(async { Ok(stream) }).await {
+                match pool.greet(async { Ok(stream) }, End::Accepting).await {
                     Ok(greeted) => pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await,
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         tracing::warn!(%from, %error, "refused a connection");
@@ -117,10 +125,16 @@ impl Pool {
     async fn greet(
         &self,
         stream: impl Future<Output = io::Result<TcpStream>>,
+        end: End,
     ) -> io::Result<Greeted> {
         let greeting = async {
-            let mut stream = stream.await?;
-            let gauge = socket::prepare(&stream)?;
+            let socket = stream.await?;
+            let gauge = socket::prepare(&socket)?;
+            let mut stream = match &self.tls {
+                // Boxed, or every connection's task would be as large as a handshake.
+                Some(tls) => Box::pin(tls.handshake(socket, end)).await?,
+                None => Stream::Left(socket),
+            };
             let (theirs, sent_bytes) = self.hello.exchange(&mut stream).await?;
             let site = theirs.site.into();
             self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
@@ -147,7 +161,7 @@ impl Pool {
         };
         let (pool, dialled) = (self.clone(), connection.clone());
         self.endpoint.host.spawn(async move {
-            match pool.greet(socket::connect(&address)).await {
+            match pool.greet(socket::connect(&address), End::Dialling).await {
                 Ok(greeted) if greeted.peer == peer => pool.carry(dialled, greeted).await,
                 Ok(other) => {
                     pool.close(&dialled, violation(format!("{} is at {address}", other.peer)))
@@ -160,7 +174,7 @@ impl Pool {
 
     /// Finds out which node listens at an address.
     async fn identify(self: &Arc<Self>, address: &str) -> Result<NodeId> {
-        let greeted = self.greet(socket::connect(address)).await;
+        let greeted = self.greet(socket::connect(address), End::Dialling).await;
         let greeted = greeted.map_err(|error| Error::unavailable(error.to_string()))?;
         let (pool, peer) = (self.clone(), greeted.peer);
         let connection = self.add(peer, self.endpoint.id);
@@ -188,7 +202,7 @@ impl Pool {
         };
         if why.kind() == io::ErrorKind::TimedOut {
             // Or the kernel would go on sending requests whose callers were told that they failed.
-            stream.set_zero_linger().ok();
+            socket_of(&stream).set_zero_linger().ok();
         }
         self.close(&connection, why);
     }

@@ -18,7 +18,7 @@ struct Node {
 async fn node(cluster: &str, id: u32) -> Node {
     let listener = tallyfold_net::listen("127.0.0.1:0").await.unwrap();
     let (me, host) = (member(id, listener.local_addr().unwrap()), host());
-    let net = Net::over_tcp(cluster, &me, listener, host.clone());
+    let net = Net::over_tcp(cluster, &me, listener, None, host.clone());
     Node { me, host, waits: serve(&net), net }
 }
 

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tallyfold_model::{Code, Member, NodeId};
-use tallyfold_workload::client::{Client, Failure};
+use tallyfold_workload::{
+    client::{Client, Failure},
+    credentials::Credentials,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::http::Identity;
@@ -20,33 +23,34 @@ pub async fn identity(client: &Client, path: &str) -> Result<Identity> {
     Ok(serde_json::from_slice(&client.get(path).await?)?)
 }
 
-pub async fn init(addresses: &[String]) -> Result<()> {
-    ensure!(found(addresses).await?, "some of these nodes belong to a cluster already");
-    for address in addresses {
-        persist(std::slice::from_ref(address), async |node| node.get("/readyz").await).await?;
+pub async fn init(addresses: &[String], credentials: &Credentials) -> Result<()> {
+    let nodes: Vec<_> = addresses.iter().map(|address| credentials.client(address)).collect();
+    ensure!(found(&nodes).await?, "some of these nodes belong to a cluster already");
+    for node in &nodes {
+        persist(std::slice::from_ref(node), async |node| node.get("/readyz").await).await?;
     }
     println!("a cluster of {} is ready", super::count(addresses.len()));
     Ok(())
 }
 
-/// Creates a cluster of the nodes at these addresses. False if they have one already.
-pub async fn found(addresses: &[String]) -> Result<bool> {
-    let ask = async |address: &String| {
-        let identity = identity(&Client::new(address), "/healthz").await;
-        anyhow::Ok(identity.with_context(|| format!("asking {address} who it is"))?.member)
+/// Creates a cluster of these nodes. False if they have one already.
+pub async fn found(nodes: &[Client]) -> Result<bool> {
+    let ask = async |node: &Client| {
+        let identity = identity(node, "/healthz").await;
+        anyhow::Ok(identity.with_context(|| format!("asking {} who it is", node.url()))?.member)
     };
-    let founders: Vec<Member> = stream::iter(addresses).map(ask).buffered(64).try_collect().await?;
+    let founders: Vec<Member> = stream::iter(nodes).map(ask).buffered(64).try_collect().await?;
     let voter = founders.iter().position(|founder| founder.roles.ledger);
     let voter = voter.context("none of these nodes has the role ledger")?;
     let init = async |voter: &Client| match voter.post("/v1/cluster/init", &founders).await {
         Err(Failure::Refused(refusal)) if refusal.code == Code::AlreadyExists.name() => Ok(false),
         outcome => outcome.map(|_| true),
     };
-    persist(&addresses[voter..=voter], init).await.context("creating the cluster")
+    persist(&nodes[voter..=voter], init).await.context("creating the cluster")
 }
 
 /// Returns once the node has handed over all that it held, and is no longer a member.
-pub async fn retire(gateways: &[String], id: NodeId) -> Result<()> {
+pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
     ensure!(!gateways.is_empty(), "{id} is the only gateway");
     let path = format!("/v1/nodes/{id}/retire");
     loop {
@@ -59,18 +63,18 @@ pub async fn retire(gateways: &[String], id: NodeId) -> Result<()> {
     }
 }
 
-/// Tries the addresses in turn, until one gives an outcome that another try would not change.
+/// Tries the nodes in turn, until one gives an outcome that another try would not change.
 async fn persist<T>(
-    addresses: &[String],
+    nodes: &[Client],
     request: impl AsyncFn(&Client) -> Result<T, Failure>,
 ) -> Result<T> {
     let deadline = Instant::now() + PATIENCE;
-    for address in addresses.iter().cycle() {
-        match request(&Client::new(address)).await {
+    for node in nodes.iter().cycle() {
+        match request(node).await {
             Err(failure) if failure.is_retryable() && Instant::now() < deadline => {
                 sleep(PAUSE).await
             }
-            outcome => return outcome.context(address.clone()),
+            outcome => return outcome.context(node.url().to_owned()),
         }
     }
     bail!("there is no node to ask")

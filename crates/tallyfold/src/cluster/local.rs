@@ -41,8 +41,7 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
 
 async fn found(plan: &mut Plan) -> Result<()> {
     await_all(&plan.nodes, "/healthz").await?;
-    let addresses: Vec<_> = plan.nodes.iter().map(|node| node.http.clone()).collect();
-    admin::found(&addresses).await?;
+    admin::found(&plan.nodes.iter().map(Planned::client).collect::<Vec<_>>()).await?;
     plan.founded = true;
     plan.save()
 }
@@ -129,7 +128,7 @@ pub async fn retire(dir: &Path, id: NodeId) -> Result<()> {
     let plan = Plan::load(dir)?;
     let leaver = &plan.nodes[plan.position(id)?];
     let others = plan.with_role(Role::Gateway).filter(|gateway| gateway.id != leaver.id);
-    admin::retire(&others.map(|gateway| gateway.http.clone()).collect::<Vec<_>>(), id).await?;
+    admin::retire(&others.map(Planned::client).collect::<Vec<_>>(), id).await?;
 
     let _lock = plan::lock(dir)?;
     process::stop(leaver.folder()).await?;
@@ -174,5 +173,5 @@ pub async fn status(dir: &Path) -> Result<()> {
 }
 
 fn client(node: &Planned) -> Client {
-    Client::new(&node.http).with_timeout(Duration::from_secs(3))
+    node.client().with_timeout(Duration::from_secs(3))
 }

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! D/cluster.json   the nodes and the choices made when the cluster was created
+//! D/certs/         if it is secure, all that `tallyfold certs` makes
 //! D/n7/data/       the node's disk, which may be wiped or swapped while it is down
 //! D/n7/node.toml   its settings, written at each start
 //! D/n7/node.log    what it has said
@@ -14,10 +15,11 @@ mod local;
 mod plan;
 mod process;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use tallyfold_model::NodeId;
+use tallyfold_workload::credentials::Credentials;
 
 pub use local::{down, up};
 pub use plan::Shape;
@@ -50,6 +52,8 @@ pub enum Command {
         /// The HTTP address of every node that is to be a founder
         #[arg(required = true, value_name = "HOST:PORT")]
         nodes: Vec<String>,
+        #[command(flatten)]
+        credentials: Credentials,
     },
     /// Move a node's data to the others, and wait until it has left the cluster for good
     Retire {
@@ -59,6 +63,8 @@ pub enum Command {
         /// Or the HTTP address of a gateway that stays
         #[arg(long)]
         url: Option<String>,
+        #[command(flatten)]
+        credentials: Credentials,
         /// Such as n3
         #[arg(long, value_name = "ID")]
         node: NodeId,
@@ -80,9 +86,14 @@ impl Command {
                 println!("{} up; see {}", count(plan.nodes.len()), plan.file().display());
                 for gateway in plan.with_role(Role::Gateway) {
                     println!(
-                        "  gateway {} in {}: http://{}",
-                        gateway.id, gateway.site, gateway.http
+                        "  gateway {} in {}: {}",
+                        gateway.id,
+                        gateway.site,
+                        gateway.client().url()
                     );
+                }
+                if let Some(certs) = plan.certs().as_deref().map(Path::display) {
+                    println!("use it with --ca {certs}/ca.pem --token @{certs}/root.token");
                 }
                 Ok(())
             }
@@ -92,9 +103,11 @@ impl Command {
                 println!("{} stopped", count(down(&folder.dir).await?));
                 Ok(())
             }
-            Self::Init { nodes } => admin::init(&nodes).await,
+            Self::Init { nodes, credentials } => admin::init(&nodes, &credentials).await,
             Self::Retire { dir: Some(dir), node, .. } => local::retire(&dir, node).await,
-            Self::Retire { url, node, .. } => admin::retire(url.as_slice(), node).await,
+            Self::Retire { url, credentials, node, .. } => {
+                admin::retire(url.map(|url| credentials.client(&url)).as_slice(), node).await
+            }
         }
     }
 }

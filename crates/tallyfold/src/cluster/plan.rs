@@ -9,8 +9,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::NodeId;
+use tallyfold_workload::{client::Client, credentials::Credentials};
 
-use crate::settings::{Role, Settings, Tuning};
+use crate::{
+    security::certs,
+    settings::{Role, Settings, Tuning},
+};
 
 const FILE_NAME: &str = "cluster.json";
 /// For peers, HTTP and PostgreSQL clients.
@@ -30,8 +34,11 @@ pub struct Shape {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub gateways: Option<u32>,
     /// Node i listens on this port + 3i and the two after [default: 7000, or the next that is free]
-    #[arg(long, value_name = "PORT")]
+    #[arg(long, value_name = "PORT", env = "TALLYFOLD_BASE_PORT")]
     pub base_port: Option<u16>,
+    /// Make certificates and a root token in DIR/certs, and use them
+    #[arg(long)]
+    pub secure: bool,
     /// For tests: the others reach node i through a relay of yours, on this port + i
     #[arg(long, value_name = "PORT")]
     pub relay_base_port: Option<u16>,
@@ -48,6 +55,7 @@ pub struct Plan {
     pub founded: bool,
     /// Retired nodes included: an id is never used again.
     nodes_created: u32,
+    secure: bool,
     sites: u32,
     gateways: u32,
     base_port: u32,
@@ -71,9 +79,16 @@ pub struct Planned {
     pub pg: String,
     /// Where the others reach it.
     pub advertise: String,
+    #[serde(skip)]
+    credentials: Credentials,
 }
 
 impl Planned {
+    /// A client of this node, with every right.
+    pub fn client(&self) -> Client {
+        self.credentials.client(&self.http)
+    }
+
     /// Where its settings, log and process id are kept.
     pub fn folder(&self) -> &Path {
         self.data_dir.parent().expect("a data folder lies within its node's folder")
@@ -95,7 +110,7 @@ impl Plan {
         let mut plan: Self = serde_json::from_slice(&text).context("reading cluster.json")?;
         // The folder may have been moved or copied.
         plan.nodes.iter_mut().for_each(|node| node.data_dir = dir.join(&node.id).join("data"));
-        Ok(Self { dir, ..plan })
+        Self { dir, ..plan }.with_credentials()
     }
 
     /// The plan in `dir`, or a new one, with the nodes and settings that `shape` adds.
@@ -105,10 +120,22 @@ impl Plan {
         if shape.base_port.is_some_and(|port| u32::from(port) != plan.base_port) {
             eprintln!("note: this cluster keeps the ports that it has, from {}", plan.base_port);
         }
+        ensure!(plan.secure || !shape.secure, "--secure is only for a new cluster");
         plan.settings.extend(shape.tuning.assignments.iter().cloned());
         plan.grow(shape.nodes.unwrap_or(if is_new { 3 } else { 0 }))?;
         Settings::from_table(plan.settings.clone())?;
-        Ok(plan)
+        plan.with_credentials()
+    }
+
+    fn with_credentials(mut self) -> Result<Self> {
+        let credentials = Credentials::of_cluster(&self.dir).context("reading the certificates")?;
+        self.nodes.iter_mut().for_each(|node| node.credentials = credentials.clone());
+        Ok(self)
+    }
+
+    /// Where its certificates are, if it is secure.
+    pub fn certs(&self) -> Option<PathBuf> {
+        self.secure.then(|| self.dir.join("certs"))
     }
 
     fn new(dir: &Path, shape: &Shape) -> Result<Self> {
@@ -123,6 +150,7 @@ impl Plan {
             name: format!("local-{:08x}", rand::random::<u32>()),
             founded: false,
             nodes_created: 0,
+            secure: shape.secure,
             sites,
             gateways: shape.gateways.unwrap_or(sites.max(3)),
             base_port,
@@ -144,6 +172,9 @@ impl Plan {
                     "port {port}, which {id} needs, is not free; see --base-port"
                 );
             }
+            if let Some(dir) = self.certs() {
+                certs::issue(&dir, NodeId(index), &[])?;
+            }
             let address = |port: u32| format!("127.0.0.1:{port}");
             let relay = self.relay_base_port.map(|base| u32::from(base) + index);
             let [peer, http, pg] = ports.map(address);
@@ -159,6 +190,7 @@ impl Plan {
                 peer,
                 http,
                 pg,
+                credentials: Credentials::default(),
             });
             self.nodes_created += 1;
         }
@@ -194,6 +226,9 @@ impl Plan {
         settings.retain(|name, _| !matches!(name, "pid" | "pg"));
         settings.insert("cluster".into(), self.name.as_str().into());
         settings.insert("seeds".into(), toml::Value::try_from(seeds)?);
+        if let Some(dir) = self.certs() {
+            settings.insert("certs".into(), toml::Value::try_from(dir.join(&node.id))?);
+        }
         // Plain workers share the machine: a thousand of them must not each size for all of it.
         if node.roles == [Role::Worker] {
             let cores = (4 * crate::cores() / self.nodes.len()).max(2).min(crate::cores());

@@ -33,6 +33,8 @@ impl From<Error> for Failure {
             | Code::Unsupported
             | Code::BadValue
             | Code::Overflow => StatusCode::BAD_REQUEST,
+            Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
             Code::UnknownTable | Code::UnknownBatch => StatusCode::NOT_FOUND,
             Code::AlreadyExists | Code::Conflict => StatusCode::CONFLICT,
             Code::Expired => StatusCode::GONE,
@@ -57,7 +59,9 @@ impl IntoResponse for Failure {
         }
         let error =
             json!({"code": code.name(), "message": message, "retryable": code.is_retryable()});
-        (self.status, Json(json!({"error": error}))).into_response()
+        let challenge =
+            (code == Code::Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.status, challenge, Json(json!({"error": error}))).into_response()
     }
 }
 

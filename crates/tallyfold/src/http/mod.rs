@@ -1,5 +1,6 @@
 //! The HTTP interface. Handlers translate, bound and time requests, and decide nothing else.
 
+mod access;
 mod batches;
 mod body;
 mod cluster;
@@ -27,7 +28,7 @@ pub use cluster::Identity;
 pub use server::Server;
 
 use self::{body::Uploads, failure::Failure, metrics::Metrics};
-use crate::settings::Settings;
+use crate::{security::Guard, settings::Settings};
 
 /// The time allowed to a request that sets none of its own, once its body has arrived.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +36,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// What the handlers share.
 struct App {
     node: Node,
+    guard: Guard,
+    is_only_for_this_machine: bool,
     uploads: Uploads,
     metrics: Metrics,
 }
@@ -42,9 +45,11 @@ struct App {
 type Shared = State<Arc<App>>;
 type Reply<T = Response> = Result<T, Failure>;
 
-pub fn router(settings: &Settings, node: Node, net: Net) -> Router {
+pub fn router(settings: &Settings, node: Node, net: Net, guard: Guard) -> Router {
     let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes);
-    let app = Arc::new(App { node, uploads, metrics: Metrics::new(net) });
+    let is_only_for_this_machine = settings.is_only_for_this_machine();
+    let metrics = Metrics::new(net);
+    let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, metrics });
     Router::new()
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))
@@ -59,22 +64,31 @@ pub fn router(settings: &Settings, node: Node, net: Net) -> Router {
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))
+        .route("/v1/tokens", get(access::list).post(access::issue))
+        .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
         .with_state(app)
 }
 
-/// Surrounds every request: gives each error the one form, and counts the outcome.
-async fn attend(State(app): Shared, request: Request, next: Next) -> Response {
+/// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.
+async fn attend(State(app): Shared, mut request: Request, next: Next) -> Response {
     let (began, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
     let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let handling = async {
+        match access::admit(&app, &method, route, request.headers()).await {
+            Ok(rights) => request.extensions_mut().insert(rights),
+            Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
+        };
+        next.run(request).await
+    };
     // A library may panic on a client's SQL. That must cost one request, and not the gateway.
-    let response = match AssertUnwindSafe(next.run(request)).catch_unwind().await {
+    let response = match AssertUnwindSafe(handling).catch_unwind().await {
         Ok(response) => failure::in_our_form(response, &method, uri.path()).await,
         Err(_) => {
             Failure::new(Code::Internal, "this request met a bug; see the log").into_response()
         }
     };
-    let route = route.as_ref().map_or("other", MatchedPath::as_str);
     app.metrics.observe(route, response.status(), began.elapsed());
     response
 }

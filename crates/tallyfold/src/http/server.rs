@@ -10,16 +10,23 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
+    io::{AsyncWriteExt, copy, sink},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     task::JoinHandle,
+    time::timeout,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::{either::Either, sync::CancellationToken};
 
 const MAX_CONNECTIONS: usize = 8192;
 /// For the next request's headers. Longer than clients keep idle connections, so that they are the
 /// ones to close, and never send into a connection that is closing.
 const IDLE: Duration = Duration::from_secs(120);
+
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// What a connection may buffer, and so the most that a request's headers may take.
+const BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Server {
     closing: CancellationToken,
@@ -27,12 +34,12 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(listener: TcpListener, router: Router) -> Self {
+    pub fn start(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) -> Self {
         let closing = CancellationToken::new();
         let told_to_close = closing.clone();
         let serving = tokio::spawn(async move {
             let connections = GracefulShutdown::new();
-            told_to_close.run_until_cancelled(accept(listener, router, &connections)).await;
+            told_to_close.run_until_cancelled(accept(listener, tls, router, &connections)).await;
             connections.shutdown().await;
         });
         Self { closing, serving }
@@ -45,10 +52,15 @@ impl Server {
     }
 }
 
-async fn accept(listener: TcpListener, router: Router, connections: &GracefulShutdown) {
+async fn accept(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    connections: &GracefulShutdown,
+) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
     while let Ok(place) = places.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
             // Most likely out of file descriptors.
@@ -57,12 +69,33 @@ async fn accept(listener: TcpListener, router: Router, connections: &GracefulShu
         };
         prepare(&stream).ok();
         let service = TowerToHyperService::new(router.clone());
-        let connection = connections.watch(http.serve_connection(TokioIo::new(stream), service));
+        let (http, tls, watcher) = (http.clone(), tls.clone(), connections.watcher());
         tokio::spawn(async move {
-            connection.await.ok();
-            drop(place);
+            let _place = place;
+            let stream = match tls {
+                Some(tls) => Either::Right(timeout(HANDSHAKE, handshake(tls, stream)).await.ok()??),
+                None => Either::Left(stream),
+            };
+            watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await.ok()
         });
     }
+}
+
+/// A client that begins in plain HTTP is told so in plain HTTP.
+async fn handshake(tls: TlsAcceptor, mut stream: TcpStream) -> Option<Box<TlsStream<TcpStream>>> {
+    const REFUSAL: &str = "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\n\
+        connection: close\r\n\r\n{\"error\": {\"code\": \"bad_request\", \"retryable\": false, \
+        \"message\": \"this node is secure: use https://, with the cluster's ca.pem\"}}\n";
+    let mut first = [0];
+    stream.peek(&mut first).await.ok()?;
+    if !first[0].is_ascii_uppercase() {
+        return tls.accept(stream).await.ok().map(Box::new);
+    }
+    stream.write_all(REFUSAL.as_bytes()).await.ok()?;
+    stream.shutdown().await.ok()?;
+    // Closing with bytes unread would reset the connection, and might lose the reply.
+    copy(&mut stream, &mut sink()).await.ok();
+    None
 }
 
 fn prepare(stream: &TcpStream) -> std::io::Result<()> {

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::query::Mix;
 use crate::cluster::Spec;
+use crate::credentials::Credentials;
 use crate::meters::{Scale, Size, Variant};
 
 /// Runs the Brightwater benchmark, and checks its answers.
@@ -77,6 +78,10 @@ pub struct Args {
     #[arg(long, help_heading = CLUSTER, value_name = "URL", value_delimiter = ',')]
     #[arg(requires = "gateways")]
     pub node_urls: Vec<String>,
+    /// For a secure cluster on other machines.
+    #[command(flatten, next_help_heading = CLUSTER)]
+    #[serde(skip)]
+    pub credentials: Credentials,
     /// The table to create
     #[arg(long, help_heading = CLUSTER, default_value = "readings")]
     pub table: String,

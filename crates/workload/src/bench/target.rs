@@ -36,7 +36,8 @@ pub struct Storage {
 impl Target {
     pub fn open(args: &Args) -> Result<Self> {
         if !args.gateways.is_empty() {
-            let clients = |urls: &[String]| urls.iter().map(|url| Client::new(url)).collect();
+            let clients =
+                |urls: &[String]| urls.iter().map(|url| args.credentials.client(url)).collect();
             let (gateways, nodes): (_, Vec<_>) =
                 (clients(&args.gateways), clients(&args.node_urls));
             let (probe, node_count) = (Probe::new(&nodes, None), nodes.len());

@@ -1,0 +1,76 @@
+//! Mutual TLS: each side shows that the cluster's authority has made it a node.
+//!
+//! A certificate does not say which node, since every node is trusted with everything. So addresses
+//! may change freely, and only the hello tells nodes apart.
+
+use std::{io, sync::Arc};
+
+use tokio::net::TcpStream;
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector, TlsStream,
+    rustls::{
+        ClientConfig, RootCertStore, ServerConfig,
+        client::Resumption,
+        pki_types::{CertificateDer, PrivateKeyDer},
+        server::WebPkiClientVerifier,
+        version::TLS13,
+    },
+};
+use tokio_util::either::Either;
+
+/// A connection, with or without TLS.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// What a node shows to its peers, and demands of them.
+pub struct PeerTls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+/// Which end of a connection this node is.
+#[derive(Clone, Copy)]
+pub enum End {
+    Dialling,
+    Accepting,
+}
+
+impl PeerTls {
+    /// The name that every node's certificate must have.
+    pub const NAME: &str = "node.tallyfold.internal";
+
+    /// Shows `chain`, and believes only certificates that one of the `authorities` has signed.
+    pub fn new(
+        authorities: Vec<CertificateDer<'static>>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let mut roots = RootCertStore::empty();
+        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        let verifier = WebPkiClientVerifier::builder(roots.clone().into()).build()?;
+        let mut server = ServerConfig::builder_with_protocol_versions(&[&TLS13])
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let mut client = ClientConfig::builder_with_protocol_versions(&[&TLS13])
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        // Connections live long, so tickets for resuming them would only cost bytes.
+        (server.send_tls13_tickets, client.resumption) = (0, Resumption::disabled());
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+
+    pub(super) async fn handshake(&self, socket: TcpStream, end: End) -> io::Result<Stream> {
+        let name = Self::NAME.try_into().expect("it is a DNS name");
+        Ok(Either::Right(Box::new(match end {
+            End::Dialling => self.connector.connect(name, socket).await?.into(),
+            End::Accepting => self.acceptor.accept(socket).await?.into(),
+        })))
+    }
+}
+
+/// The socket beneath.
+pub fn socket_of(stream: &Stream) -> &TcpStream {
+    match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_ref().0,
+    }
+}

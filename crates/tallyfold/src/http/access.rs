@@ -1,0 +1,86 @@
+//! Which requests are let in, and the routes that manage tokens.
+//!
+//! An open node trusts whatever can reach loopback, and a browser can. A page from elsewhere might
+//! post to it, which the browser reveals in `Origin` or `Sec-Fetch-Site`; or point its own name at
+//! 127.0.0.1, which shows in `Host`. Other clients send none of these wrongly, and notice nothing.
+
+use std::net::IpAddr;
+
+use axum::{
+    Json,
+    extract::{Path, Request, State},
+    http::{HeaderMap, Method, header, uri::Authority},
+};
+use serde_json::{Value, json};
+use tallyfold_model::{Code, Error, Result, Right, Rights};
+
+use super::{App, Reply, Shared, TIMEOUT, within};
+use crate::security::tokens::{Issued, Listing};
+
+const NO_LEDGER: &str = "the ledger is out of reach; the change may or may not be made";
+
+/// The rights of a request's sender, if they suffice for its route. Outside `/v1` are only the
+/// node's health, its counters and the console's files, which hold no data and need no rights.
+pub async fn admit(app: &App, method: &Method, route: &str, headers: &HeaderMap) -> Result<Rights> {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let host = text(header::HOST.as_str());
+    if let Some(name) = host.filter(|host| app.is_only_for_this_machine && !is_fixed(host)) {
+        let why = format!("a node with neither --certs nor --insecure does not answer as {name:?}");
+        return Err(Error::new(Code::Forbidden, why));
+    }
+    if !route.starts_with("/v1/") {
+        return Ok(Vec::new().into());
+    }
+    let is_foreign = match (text("sec-fetch-site"), text("origin")) {
+        (Some(site), _) => !matches!(site, "same-origin" | "none"),
+        (None, Some(origin)) => origin.split_once("://").is_none_or(|(_, at)| Some(at) != host),
+        (None, None) => false,
+    };
+    if is_foreign {
+        return Err(Error::new(Code::Forbidden, "a page of another origin may not call this node"));
+    }
+    let credentials = text("authorization").and_then(|value| value.split_once(' '));
+    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let rights = app.guard.rights(token.map(|(_, token)| token.trim())).await?;
+    needed(method, route).map_or(Ok(()), |right| rights.require(right))?;
+    Ok(rights)
+}
+
+/// `None` if any token will do. A route that nobody has listed here is closed to all but admins.
+fn needed(method: &Method, route: &str) -> Option<Right> {
+    const BATCH: &str = "/v1/tables/{table}/batches/{producer}/{seq}";
+    match (method.as_str(), route) {
+        // Writers too need to know a table's columns.
+        ("GET", "/v1/tables") => None,
+        ("PUT", BATCH) => Some(Right::Write),
+        ("GET", BATCH | "/v1/tables/{table}/batches" | "/v1/cluster") => Some(Right::Read),
+        ("POST", "/v1/query") => Some(Right::Read),
+        _ => Some(Right::Admin),
+    }
+}
+
+/// Whether no DNS server has a say in where this host is.
+fn is_fixed(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+    })
+}
+
+pub async fn issue(State(app): Shared, request: Request) -> Reply<Json<Issued>> {
+    let token = app.uploads.json(request).await?;
+    Ok(Json(Issued { token: within(TIMEOUT, NO_LEDGER, app.guard.issue(token)).await? }))
+}
+
+pub async fn list(State(app): Shared) -> Reply<Json<Listing>> {
+    let ledger = app.node.ledger()?;
+    within(TIMEOUT, "the ledger is out of reach", ledger.newest()).await?;
+    let mut tokens: Vec<_> = ledger.tokens().values().cloned().collect();
+    tokens.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(Json(Listing { tokens }))
+}
+
+pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> Reply<Json<Value>> {
+    within(TIMEOUT, NO_LEDGER, app.guard.revoke(name.clone())).await?;
+    Ok(Json(json!({"name": name, "revoked": true})))
+}

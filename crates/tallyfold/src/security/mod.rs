@@ -1,0 +1,95 @@
+//! Who may come in, whatever protocol they speak.
+//!
+//! A node is open or secure, with nothing in between. An open one asks for nothing, and so stays on
+//! loopback. A secure one has a folder of certificates, speaks only TLS, and wants a token.
+//!
+//! Tokens are kept in the ledger, as hashes, and looked up in the gateway's own replica. So that a
+//! replica which lags cannot honour a revoked token, it is believed only for a [`LEASE`] after it
+//! was known to be current, and a change of tokens waits that long before it is acknowledged. The
+//! root token is the exception: it must work before there is a ledger, so its hash is in the folder.
+
+pub mod certs;
+pub mod tokens;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, Result, Rights, Token, TokenHash};
+use tallyfold_node::Node;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use self::certs::Keys;
+
+const LEASE: Duration = Duration::from_secs(1);
+/// Allows for clocks that run at different speeds.
+const LEASE_AND_SLACK: Duration = Duration::from_millis(1200);
+/// Longer than an election.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Stands at each of a node's doors for clients. Cheap to clone.
+#[derive(Clone)]
+pub struct Guard {
+    node: Node,
+    keys: Option<Arc<Keys>>,
+    /// The replica has every change that was made before then.
+    current_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Guard {
+    pub fn new(node: Node, keys: Option<Keys>) -> Self {
+        Self { node, keys: keys.map(Arc::new), current_at: Arc::default() }
+    }
+
+    /// On a secure node, the TLS that clients must use. `protocol` is its name in ALPN.
+    pub fn tls(&self, protocol: &[u8]) -> Option<TlsAcceptor> {
+        let mut config = self.keys.as_ref()?.for_clients.clone();
+        config.alpn_protocols = vec![protocol.into()];
+        Some(Arc::new(config).into())
+    }
+
+    /// What the bearer of a token may do. On an open node that is everything, for everyone.
+    pub async fn rights(&self, token: Option<&str>) -> Result<Rights> {
+        let Some(keys) = &self.keys else { return Ok(Rights::ALL) };
+        let refusal = |why| Error::new(Code::Unauthenticated, why);
+        // Only hashes are compared, so the time that it takes tells nothing about a secret.
+        let hash = hash(token.ok_or_else(|| refusal("this cluster wants a token"))?);
+        if hash == keys.root {
+            return Ok(Rights::ALL);
+        }
+        let (ledger, now) = (self.node.ledger()?, Instant::now());
+        if self.current_at.lock().is_none_or(|then| now > then + LEASE) {
+            let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
+            timeout(PATIENCE, ledger.newest()).await.map_err(cut_off)??;
+            let mut current_at = self.current_at.lock();
+            *current_at = current_at.max(Some(now));
+        }
+        let rights = ledger.tokens().get(&hash).map(|token| token.rights);
+        rights.ok_or_else(|| refusal("the token is unknown, or has been revoked"))
+    }
+
+    /// Gives a new token's secret, once every gateway honours it.
+    pub async fn issue(&self, token: Token) -> Result<String> {
+        let secret = new_secret();
+        self.node.ledger()?.add_token(hash(&secret), token).await?;
+        sleep(LEASE_AND_SLACK).await;
+        Ok(secret)
+    }
+
+    /// Returns once no gateway honours the token.
+    pub async fn revoke(&self, name: String) -> Result<()> {
+        let outcome = self.node.ledger()?.revoke_token(name).await;
+        // Even if there is no such token: an earlier try may have revoked it a moment ago.
+        sleep(LEASE_AND_SLACK).await;
+        outcome.map(drop)
+    }
+}
+
+/// 256 random bits are beyond guessing, so their hash needs no salt and need not be slow.
+fn new_secret() -> String {
+    format!("tf_{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())
+}
+
+fn hash(secret: &str) -> TokenHash {
+    blake3::hash(secret.as_bytes()).into()
+}
