@@ -16,4 +16,4 @@ pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};
 pub use net::Net;
 pub use request::{MAX_MESSAGE_BYTES, Method, Purpose, Request};
-pub use tcp::{PeerTls, listen};
+pub use tcp::{PeerTls, crypto, listen};

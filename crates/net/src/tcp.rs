@@ -22,7 +22,7 @@ use tallyfold_model::Member;
 use tokio::net::TcpListener;
 
 pub use socket::listen;
-pub use tls::PeerTls;
+pub use tls::{PeerTls, crypto};
 
 use crate::{Net, endpoint::Endpoint};
 

@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const HEADER_BYTES: usize = 12;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

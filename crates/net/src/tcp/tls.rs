@@ -11,6 +11,7 @@ use tokio_rustls::{
     rustls::{
         ClientConfig, RootCertStore, ServerConfig,
         client::Resumption,
+        crypto::{CryptoProvider, ring},
         pki_types::{CertificateDer, PrivateKeyDer},
         server::WebPkiClientVerifier,
         version::TLS13,
@@ -46,11 +47,13 @@ impl PeerTls {
     ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         let mut roots = RootCertStore::empty();
         authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
-        let verifier = WebPkiClientVerifier::builder(roots.clone().into()).build()?;
-        let mut server = ServerConfig::builder_with_protocol_versions(&[&TLS13])
-            .with_client_cert_verifier(verifier)
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone().into(), crypto());
+        let mut server = ServerConfig::builder_with_provider(crypto())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let mut client = ClientConfig::builder_with_protocol_versions(&[&TLS13])
+        let mut client = ClientConfig::builder_with_provider(crypto())
+            .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         // Connections live long, so tickets for resuming them would only cost bytes.
@@ -65,6 +68,12 @@ impl PeerTls {
             End::Accepting => self.acceptor.accept(socket).await?.into(),
         })))
     }
+}
+
+/// The ciphers of all that a node serves.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+pub fn crypto() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
 }
 
 /// The socket beneath.

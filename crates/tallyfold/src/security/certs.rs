@@ -135,7 +135,8 @@ pub fn load(folder: &Path) -> Result<(Keys, PeerTls)> {
 
     let peers = PeerTls::new(chain("ca.pem")?, chain("node.pem")?, key("node.key")?);
     let shown = if folder.join("public.pem").exists() { "public" } else { "node" };
-    let for_clients = ServerConfig::builder()
+    let for_clients = ServerConfig::builder_with_provider(tallyfold_net::crypto())
+        .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain(&format!("{shown}.pem"))?, key(&format!("{shown}.key"))?)?;
     let root = blake3::Hash::from_hex(read("root.hash")?.trim_ascii()).context("root.hash")?;
