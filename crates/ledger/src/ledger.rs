@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Result,
-    Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Member, NodeId, PartitionId,
+    Result, Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ use crate::{
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
-    rules::{Change, Command, Done, founding_layout},
+    rules::{Change, Command, Done, Stream, founding_layout},
     storage::View,
     ticks::{self, Ticks},
 };
@@ -183,6 +183,25 @@ impl Ledger {
             return Err(Error::unavailable(format!("this node has not reached snapshot {at}")));
         }
         self.0.suspect_index(read(&view))
+    }
+
+    /// The partition that a batch should go to, if there is any. Only a producer's first batch with
+    /// a `cluster_by` value has to ask the leader.
+    pub async fn home(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        extent: &Extent,
+        rows: u32,
+    ) -> Result<Option<PartitionId>> {
+        let (stream, seq) = (Stream::of(&batch.producer, extent), batch.seq);
+        if let Some(home) = self.0.state(|state| state.homes.get(&table)?.find(stream, seq)) {
+            return Ok(Some(home));
+        }
+        match self.command(Command::Claim { table, stream, seq, rows }).await? {
+            Done::Home(home) => Ok(home),
+            other => Err(unexpected(other)),
+        }
     }
 
     /// Asks that a batch count.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Commit, Outcome};
 use tallyfold_model::{
-    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, Result, Shard, Table,
+    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, Placement, Result, Shard,
+    Table,
 };
 
 use super::{Receipt, Shared, conflict, place::place};
@@ -32,13 +33,17 @@ pub struct Parcel {
 impl Shared {
     pub(super) async fn write(&self, table: &Table, parcel: Parcel) -> Result<Receipt> {
         let Parcel { batch, digest, rows, extent, copy } = parcel;
+        let home = match table.spec.placement {
+            Placement::Packed => self.ledger.home(table.id, &batch, &extent, rows).await?,
+            Placement::Scattered => None,
+        };
         let mut failures = BTreeMap::new();
         let mut last_error = Error::unavailable("the cluster kept changing under this batch");
         for tries in 0..MOST_TRIES {
             let attempt = self.writer.begin().await?;
             let layout = self.ledger.layout();
             let handicap = |id, it: &_| (!self.seems_reachable(it), failures.get(&id).copied());
-            let (id, partition) = place(&layout, table.spec.placement, &batch, handicap)
+            let (id, partition) = place(&layout, home, &batch, handicap)
                 .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
             let (shard, epoch) = (Shard { table: table.id, partition: id }, partition.epoch);
 

@@ -7,7 +7,7 @@ use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, TableId,
 };
 
-use super::{State, catalog::dropped};
+use super::{State, Stream, catalog::dropped};
 
 /// A request that a batch count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +98,9 @@ impl State {
             return Ok(Ok(outcome));
         }
 
+        if let Some(homes) = self.homes.get_mut(&shard.table) {
+            homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
+        }
         let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
         let status = statuses.entry(shard.partition).or_default();
         status.partition = shard.partition;

@@ -30,6 +30,7 @@ impl State {
         catalog.tables.remove(&table);
         catalog.views.retain(|_, view| view.table != table);
         self.shards.remove(&table);
+        self.homes.remove(&table);
     }
 
     pub(super) fn create_view(

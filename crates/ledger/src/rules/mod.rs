@@ -1,13 +1,14 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, and a fence only ever rises. Every other change
-//! carries a nonce, and the state remembers the answers that it gave lately.
+//! commit is recognised by its batch's identity, a fence only ever rises, and a home is claimed only
+//! once. Every other change carries a nonce, and the state remembers the answers that it gave lately.
 
 mod batches;
 mod catalog;
 mod fences;
 mod founding;
+mod homes;
 mod layout;
 mod seats;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use batches::{Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
+pub(crate) use homes::{Homes, Stream};
 pub(crate) use seats::{Health, choose_voters};
 
 /// How many changes may pass between a change's first try and its last.
@@ -46,6 +48,13 @@ pub(crate) enum Command {
         nonce: u64,
         basis: Snapshot,
         change: Change,
+    },
+    /// Asks where a batch should go, when its stream has no home yet.
+    Claim {
+        table: TableId,
+        stream: Stream,
+        seq: u64,
+        rows: u32,
     },
 }
 
@@ -73,6 +82,7 @@ pub(crate) enum Done {
     Commit(Outcome),
     Changed(Snapshot),
     Writer(WriterId),
+    Home(Option<PartitionId>),
 }
 
 /// All that the ledger knows, apart from its records of single batches. Cheap to clone.
@@ -83,6 +93,7 @@ pub(crate) struct State {
     pub fences: Arc<Fences>,
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
+    pub homes: BTreeMap<TableId, Homes>,
     /// How many tables and views were ever made: the next one's id.
     names_made: u32,
     /// Nodes that left for good.
@@ -114,6 +125,9 @@ impl State {
             }
             Command::Once { nonce, basis, change } => {
                 return Ok(self.once(at, nonce, basis, change));
+            }
+            Command::Claim { table, stream, seq, rows } => {
+                return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
             }
             Command::RaiseFloor(floor) => Arc::make_mut(&mut self.fences).raise(at, floor),
             Command::FenceWriter(writer) => {
