@@ -118,6 +118,11 @@ pub struct TableSpec {
 }
 
 impl TableSpec {
+    /// The name of the time column, if there is one.
+    pub fn time_column_name(&self) -> Option<&str> {
+        self.time_column.map(|at| self.columns[at].name.as_str())
+    }
+
     /// The shape of this table's rows in memory.
     pub fn arrow_schema(&self) -> SchemaRef {
         let field = |c: &Column| Field::new(&c.name, c.column_type.arrow(), c.nullable);

@@ -75,7 +75,7 @@ impl Node {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
                     intake: Intake::start(&ingest, host.clone(), net.clone(), ledger.clone()),
-                    gateway: Gateway::new(host.clone(), net, ledger.clone(), planner, query),
+                    gateway: Gateway::start(host.clone(), net, ledger.clone(), planner, query),
                     steward,
                     ledger: ledger.clone(),
                     host: host.clone(),

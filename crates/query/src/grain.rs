@@ -5,7 +5,10 @@
 //! taken to depend on every microsecond, which costs a scan and never a wrong answer.
 
 use arrow::datatypes::DataType;
-use datafusion::{logical_expr::Expr, scalar::ScalarValue};
+use datafusion::{
+    logical_expr::{Expr, ident},
+    scalar::ScalarValue,
+};
 use tallyfold_model::TimeSpan;
 
 const SECOND: i64 = 1_000_000;
@@ -66,7 +69,28 @@ impl Grain {
                     _ => None,
                 }
             }
-            // floor(extract(epoch FROM ts) / 3600), as Grafana writes it.
+            _ => Self::epoch_floor(expr, column),
+        }
+    }
+
+    /// The grain, if `expr` has one value for each bucket of `column`, and another for every other.
+    pub fn naming(expr: &Expr, column: &str) -> Option<Self> {
+        let direct = Self::rounding(expr, column).or_else(|| Self::epoch_floor(expr, column));
+        direct.or_else(|| match call(expr)? {
+            ("*", [bucket, factor]) if whole_number(factor)? > 0 => Self::naming(bucket, column),
+            ("to_timestamp", [bucket]) => Self::naming(bucket, column),
+            _ => None,
+        })
+    }
+
+    /// The start of the bucket that `column` lies in.
+    pub fn start_of(self, column: &str) -> Expr {
+        tallyfold_sql::date_bin(self.width, ident(column), self.origin)
+    }
+
+    /// `floor(extract(epoch FROM ts) / 3600)`, as Grafana writes it.
+    fn epoch_floor(expr: &Expr, column: &str) -> Option<Self> {
+        match call(expr)? {
             ("floor", [quotient]) => {
                 let ("/", [left, right]) = call(quotient)? else { return None };
                 let ("date_part", [unit, time]) = call(left)? else { return None };

@@ -7,7 +7,9 @@
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
+mod cell_shape;
 mod error;
+mod fingerprint;
 mod fold;
 mod gateway;
 mod grain;
@@ -16,12 +18,11 @@ mod messages;
 mod partial;
 mod plan;
 mod region;
-mod rollup;
-mod scan;
 mod tree;
 mod worker;
 
 pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
+pub use messages::Edge;
 pub use worker::Worker;
 
 /// The limits that a node's queries run under.
@@ -35,15 +36,21 @@ pub struct QueryConfig {
     pub groups_budget_bytes: usize,
     /// The most memory that a worker's rollups take. One that does not fit is not kept.
     pub rollups_budget_bytes: usize,
+    /// The most memory that a worker's lists of each column's values take.
+    pub lexicons_budget_bytes: usize,
+    /// The most memory that standing questions take, on a gateway and on a worker. 0 keeps none.
+    pub cache_budget_bytes: usize,
 }
 
 impl Default for QueryConfig {
     fn default() -> Self {
         Self {
-            fan_in: 16,
+            fan_in: 64,
             most_running: 256,
             groups_budget_bytes: 1 << 30,
             rollups_budget_bytes: 1 << 30,
+            lexicons_budget_bytes: 192 << 20,
+            cache_budget_bytes: 256 << 20,
         }
     }
 }

@@ -2,56 +2,111 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Coverage, PartitionId, Shard, Snapshot, Span};
+use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Purpose, Request};
 
-const fn method(id: u8) -> Method {
-    Method { id, purpose: Purpose::Query, cancellable: true }
+/// One life of the gateway that a question came from. The numbers that it gives to questions and
+/// directories mean something only together with this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    pub gateway: NodeId,
+    pub life: [u8; 8],
+}
+
+/// What is asked, of every partition alike.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub origin: Origin,
+    pub table: TableId,
+    pub fragment: Wording,
+    pub privacy: Privacy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Wording {
+    Spelled(Bytes),
+    /// A standing question, which a worker that has forgotten it can [`Recall`].
+    Numbered(u32),
+}
+
+/// How a worker can know that no other partition holds a value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Privacy {
+    /// No other partition has any rows for this question.
+    Alone,
+    /// In these columns, a value is private unless its directory lists it as a stray.
+    Proven(Vec<Proof>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    pub column: usize,
+    pub directory: u32,
 }
 
 /// One partition's part in a question, as the asker's ledger has it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub partition: PartitionId,
-    /// The partition's last commit in the question's snapshot. A worker that has followed the
-    /// ledger this far can answer, even if it has not heard of that snapshot.
-    pub through: Snapshot,
-    /// How many batches that makes. A worker that counts otherwise does not answer.
+    /// The asker has what came before. It ends at the partition's last commit, so a worker can
+    /// answer even if it has not heard of the question's own snapshot.
+    pub span: Span,
+    /// How many batches the partition has by then. A worker that counts otherwise does not answer.
     pub batches: u64,
+    /// One for each [`Proof`].
+    pub listings: Vec<Listing>,
 }
 
 impl Piece {
     pub fn coverage(&self) -> Coverage {
-        Coverage::of(self.partition, Span::through(self.through))
+        Coverage::of(self.partition, self.span)
     }
+}
 
-    pub fn is_in(&self, coverage: &Coverage) -> bool {
-        coverage.tiles().contains(&(self.partition, Span::through(self.through)))
-    }
+/// What a directory has on one partition. Its list of the partition's strays only ever grows, so a
+/// length names a version of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// It has all the values that the partition held at this snapshot.
+    pub registered: Snapshot,
+    /// The version that the asker's earlier partials were made with.
+    pub strays_before: u32,
+    pub strays: u32,
 }
 
 /// Fold your copy of this piece.
 #[derive(Serialize, Deserialize)]
-pub struct Fold {
-    pub shard: Shard,
-    pub piece: Piece,
-    pub fragment: Bytes,
-}
+pub struct Fold(pub Task, pub Piece);
 
-/// Gather these pieces and merge them. The reply leaves out any that could not be reached.
+/// Gather these pieces and merge them.
 #[derive(Serialize, Deserialize)]
-pub struct Merge {
-    pub pieces: Vec<Piece>,
-    pub fragment: Bytes,
-}
+pub struct Merge(pub Task, pub Vec<Piece>);
 
 /// A partial on the wire.
 #[derive(Serialize, Deserialize)]
 pub struct Folded {
     pub coverage: Coverage,
     pub states: Bytes,
-    /// What was moved further down the tree to make it.
-    pub bytes_below: u64,
+    /// The pieces that a merger could not reach.
+    pub left_out: Vec<PartitionId>,
+    /// Those that hold values which a directory has yet to see. Until it has, nothing is proven.
+    pub unregistered: Vec<PartitionId>,
+    pub rows_scanned: u64,
+    /// The calls further down the tree.
+    pub below: Vec<Edge>,
+}
+
+/// One call in a merge tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edge {
+    /// 1 for a call by the gateway, 2 for one by a node that the gateway called, and so on.
+    pub level: u8,
+    /// The node that asked.
+    pub parent: NodeId,
+    /// The node that answered. If it is the one that asked, nothing was moved.
+    pub child: NodeId,
+    /// The request and the reply together.
+    pub bytes: u64,
 }
 
 /// Sent while a reply is overdue, to tell a node that is busy from one that is stuck.
@@ -67,17 +122,50 @@ pub struct Pulse {
     pub progress: u16,
 }
 
-impl Request for Fold {
-    type Reply = Folded;
-    const METHOD: Method = method(64);
+/// Which values of this column did the shard first hold in this span?
+#[derive(Serialize, Deserialize)]
+pub struct Census {
+    pub shard: Shard,
+    pub column: usize,
+    pub span: Span,
+    pub batches: u64,
 }
 
-impl Request for Merge {
-    type Reply = Folded;
-    const METHOD: Method = method(65);
+/// The reply to a [`Census`], unless the values are too many to be worth listing. It may go on
+/// past the span's end, and list some that came before its start.
+#[derive(Serialize, Deserialize)]
+pub struct Values {
+    pub through: Snapshot,
+    pub fingerprints: Bytes,
 }
 
-impl Request for Probe {
-    type Reply = Pulse;
-    const METHOD: Method = method(66);
+/// From a worker to a gateway: the fingerprints of a partition's strays, from this position on.
+#[derive(Serialize, Deserialize)]
+pub struct Strays {
+    pub origin: Origin,
+    pub directory: u32,
+    pub partition: PartitionId,
+    pub from: u32,
+}
+
+/// From a worker to a gateway: the fragment of a standing question.
+#[derive(Serialize, Deserialize)]
+pub struct Recall(pub Origin, pub u32);
+
+macro_rules! requests {
+    ($($id:literal: $request:ty => $reply:ty,)*) => {$(
+        impl Request for $request {
+            type Reply = $reply;
+            const METHOD: Method = Method { id: $id, purpose: Purpose::Query, cancellable: true };
+        }
+    )*};
+}
+
+requests! {
+    64: Fold => Folded,
+    65: Merge => Folded,
+    66: Probe => Pulse,
+    67: Census => Option<Values>,
+    68: Strays => Bytes,
+    69: Recall => Bytes,
 }

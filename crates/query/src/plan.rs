@@ -2,13 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::{
+    array::RecordBatch,
+    compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch},
+    datatypes::{DataType, Field, Schema, SchemaRef},
+};
 use bytes::Bytes;
 use tallyfold_model::{Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
+use tallyfold_summary::States;
 
 use crate::{
-    fold::{CellTypes, Grouping, RowLimit, Selection},
+    error::OrModelError,
+    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of},
     region::Region,
 };
 
@@ -21,16 +27,23 @@ pub struct Plan {
     /// No row outside it passes the filter.
     pub region: Region,
     /// From a table's rows to the input of `target`.
-    pub selection: Selection,
+    pub selection: Arc<Selection>,
     pub target: Target,
-    /// The shape of the finished result.
+    /// The shape of the fragment's result.
     pub output: SchemaRef,
 }
 
 /// What rows are folded into.
 pub enum Target {
-    Groups(Grouping, CellTypes),
+    Groups(Arc<GroupPlan>),
     Rows(RowLimit),
+}
+
+pub struct GroupPlan {
+    pub grouping: Grouping,
+    pub types: CellTypes,
+    /// The shape of finished groups: the keys, then the statistics.
+    pub finished: SchemaRef,
 }
 
 impl Plan {
@@ -44,7 +57,12 @@ impl Plan {
                 let grouping = Grouping::new(keys, measures);
                 let selection = select(&grouping.inputs())?;
                 let types = grouping.cell_types(&selection.types);
-                (selection, Target::Groups(grouping, types))
+                let constant =
+                    keys.is_empty().then(|| Field::new("", DataType::Boolean, true).into());
+                let fields: Vec<_> =
+                    constant.into_iter().chain(output.fields().iter().cloned()).collect();
+                let finished = Arc::new(Schema::new(fields));
+                (selection, Target::Groups(Arc::new(GroupPlan { grouping, types, finished })))
             }
             Shape::Rows { columns, order, limit } => {
                 let wanted =
@@ -52,15 +70,49 @@ impl Plan {
                 (select(columns)?, Target::Rows(wanted))
             }
         };
-        let region = Region::of(&fragment.filter, &table.spec);
+        let (region, encoded) =
+            (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);
         Ok(Self {
-            encoded: fragment.encode(&table)?,
             table,
+            encoded,
             fragment,
             region,
-            selection,
+            selection: Arc::new(selection),
             target,
             output,
         })
+    }
+
+    pub fn groups(&self) -> Option<&Arc<GroupPlan>> {
+        match &self.target {
+            Target::Groups(groups) => Some(groups),
+            Target::Rows(_) => None,
+        }
+    }
+
+    /// The fragment's result, from all its finished rows. Groups come in the order of their keys,
+    /// so that ties under a `LIMIT` fall the same way however the answer was gathered.
+    pub fn present(&self, rows: &[RecordBatch]) -> Result<RecordBatch> {
+        let Some(groups) = self.groups() else {
+            return concat_batches(&self.output, rows).or_model();
+        };
+        let rows = concat_batches(&groups.finished, rows).or_model()?;
+        if groups.finished.fields().len() == self.output.fields().len() {
+            let keys = rows.columns()[..groups.types.keys.len()].iter();
+            let by: Vec<_> =
+                keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();
+            return take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model();
+        }
+        if rows.num_rows() > 0 {
+            return batch_of(&self.output, rows.columns()[1..].to_vec(), rows.num_rows());
+        }
+        // Without `GROUP BY` there is one group, even of no rows.
+        let of_nothing = groups.grouping.statistics.iter().map(|(statistic, state)| {
+            let (kind, input) = &groups.types.states[*state];
+            let mut nothing = States::new(*kind, input)?;
+            nothing.resize(1);
+            nothing.finish(statistic, &[0])
+        });
+        batch_of(&self.output, of_nothing.collect::<Result<_>>()?, 1)
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use datafusion::{
-    logical_expr::{BinaryExpr, Expr, Operator},
+    logical_expr::{BinaryExpr, Expr, Operator, ident, lit},
     scalar::ScalarValue,
 };
 use tallyfold_model::{ClusterKey, Column, Extent, KeySet, TableSpec, TimeSpan};
@@ -21,13 +21,29 @@ pub struct Region {
 
 impl Region {
     pub fn of(conjuncts: &[Expr], table: &TableSpec) -> Self {
-        let times = table.time_column.and_then(|at| window(conjuncts, &table.columns[at].name).0);
+        let times = table.time_column_name().and_then(|column| window(conjuncts, column).0);
         let keys = table.cluster_by.and_then(|at| {
             let allowed =
                 conjuncts.iter().filter_map(|test| keys_passing(test, &table.columns[at]));
             allowed.reduce(|some, others| &some & &others)
         });
         Self { times, keys: keys.map_or(KeySet::Any, KeySet::Only) }
+    }
+
+    /// A guess at the share of the rows within `extent` that lie in here, were they spread evenly.
+    pub fn share_of(&self, extent: &Extent) -> f64 {
+        let length = |times: TimeSpan| times.last as f64 - times.first as f64 + 1.0;
+        let times = self
+            .times
+            .zip(extent.times)
+            .map(|(ours, all)| length(ours.intersection(all)) / length(all));
+        let keys = match (&self.keys, &extent.keys) {
+            (KeySet::Only(ours), KeySet::Only(all)) => {
+                ours.intersection(all).count() as f64 / all.len() as f64
+            }
+            _ => 1.0,
+        };
+        if self.meets(extent) { times.unwrap_or(1.0) * keys } else { 0.0 }
     }
 
     /// Whether any row within `extent` may pass.
@@ -48,6 +64,25 @@ pub fn window(conjuncts: &[Expr], column: &str) -> (Option<TimeSpan>, Vec<Expr>)
         }
     }
     (window, others)
+}
+
+/// The inverse of [`window`], for a `TIMESTAMP` column.
+pub fn within(column: &str, times: TimeSpan) -> Vec<Expr> {
+    let at = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), None));
+    let mut tests = vec![ident(column).gt_eq(at(times.first))];
+    tests.extend((times.last < i64::MAX).then(|| ident(column).lt_eq(at(times.last))));
+    tests
+}
+
+/// The filter without the end of its window, if no row lies beyond that. `BETWEEN … AND now()` then
+/// does not cut the live bucket, and is the same question from one moment to the next.
+pub fn open_ended(conjuncts: &[Expr], table: &TableSpec, latest_row: Option<i64>) -> Vec<Expr> {
+    let passing = |test: &Expr| times_passing(test, table.time_column_name()?);
+    // The start of the window must stay to keep NULL times out.
+    let has_start = conjuncts.iter().filter_map(passing).any(|times| times.first > i64::MIN);
+    let is_idle =
+        |times: TimeSpan| has_start && times.first == i64::MIN && Some(times.last) >= latest_row;
+    conjuncts.iter().filter(|test| !passing(test).is_some_and(is_idle)).cloned().collect()
 }
 
 /// The times that pass `time <op> literal`, where the time may be rounded down to a bucket.
@@ -75,7 +110,7 @@ pub fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
 }
 
 /// The values of `column` that pass a test, if it names exactly those and looks at nothing else.
-pub fn keys_passing(test: &Expr, column: &Column) -> Option<BTreeSet<ClusterKey>> {
+fn keys_passing(test: &Expr, column: &Column) -> Option<BTreeSet<ClusterKey>> {
     let is_column = |expr: &Expr| expr.try_as_col().is_some_and(|c| c.name == column.name);
     let key = |literal: &ScalarValue| {
         let usable = !literal.is_null() && literal.data_type() == column.column_type.arrow();

@@ -5,18 +5,16 @@
 //! the same. Whatever a share comes back without, the node then fetches for itself, so a merger
 //! that dies costs only its own share.
 
-use std::sync::Arc;
-
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard};
+use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::Request;
 
 use crate::{
     QueryConfig,
     hedge::Hedger,
-    messages::{Fold, Folded, Merge, Piece, Probe},
+    messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task},
     partial::Partial,
     plan::Plan,
 };
@@ -37,81 +35,107 @@ pub struct Gathered {
     pub partial: Partial,
     /// Why each piece that is not in the partial is not.
     pub unreached: Vec<(PartitionId, Error)>,
-    pub bytes_moved: u64,
+    /// See [`Folded::unregistered`].
+    pub unregistered: Vec<PartitionId>,
+    pub rows_scanned: u64,
+    pub edges: Vec<Edge>,
 }
 
-impl Gathered {
-    pub fn nothing(plan: &Arc<Plan>) -> Result<Self> {
-        Ok(Self { partial: Partial::empty(plan)?, unreached: Vec::new(), bytes_moved: 0 })
-    }
+/// Whether an error says that a partition is out of reach, rather than that the question must end.
+/// A node that is merely busy is within reach, and is not helped by being asked again.
+pub fn is_out_of_reach(error: &Error) -> bool {
+    error.code.is_retryable() && error.code != Code::Overloaded
 }
 
 impl Tree {
-    /// Merges those of `pieces` that can be reached into what has been gathered so far.
+    pub fn empty_partial(&self, plan: &Plan) -> Result<Partial> {
+        Partial::empty(plan, self.config.groups_budget_bytes)
+    }
+
+    /// Merges those of `pieces` that can be reached.
     pub async fn gather(
         &self,
-        plan: &Arc<Plan>,
+        plan: &Plan,
+        task: &Task,
         layout: &Layout,
         pieces: &[Piece],
-        so_far: Gathered,
     ) -> Result<Gathered> {
-        let Gathered { mut partial, mut unreached, mut bytes_moved } = so_far;
-        let ask = |share: Vec<Piece>| {
-            async move { (self.ask(plan, layout, &share).await, share) }.boxed()
-        };
+        let mut partial = self.empty_partial(plan)?;
+        let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
+        let mut rows_scanned = 0u64;
+        let ask = |share| async move { (self.ask(task, layout, share).await, share) }.boxed();
         let shares = pieces.chunks(share_size(pieces.len(), self.config.fan_in));
-        let mut asked: FuturesUnordered<_> = shares.map(<[Piece]>::to_vec).map(ask).collect();
+        let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
         while let Some((reply, share)) = asked.next().await {
-            match reply {
-                Ok(Folded { coverage, states, bytes_below }) => {
-                    bytes_moved = bytes_moved.saturating_add(bytes_below);
-                    let plan = plan.clone();
-                    let merge = move || partial.merge(Partial::decode(&plan, coverage, &states)?);
-                    partial = self.host.compute(merge).await?;
+            let left_out = match reply {
+                Ok(reply) => {
+                    let Folded { coverage, states, .. } = reply;
+                    partial = self.host.compute(move || partial.absorb(&coverage, &states)).await?;
                     self.config.check_groups(partial.heap_bytes())?;
+                    rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
+                    unregistered.extend(reply.unregistered);
+                    edges.extend(reply.below);
+                    reply.left_out
                 }
-                Err(error) if !error.code.is_retryable() || error.code == Code::Overloaded => {
-                    return Err(error);
+                Err(error) if !is_out_of_reach(&error) => return Err(error),
+                Err(error) => {
+                    unreached.extend((share.len() == 1).then(|| (share[0].partition, error)));
+                    share.iter().map(|piece| piece.partition).collect()
                 }
-                Err(error) if share.len() == 1 => unreached.push((share[0].partition, error)),
-                Err(_) => {}
-            }
-            if share.len() > 1 {
-                let left_out = share.iter().filter(|piece| !piece.is_in(partial.coverage()));
-                asked.extend(left_out.map(|piece| ask(vec![*piece])));
-            }
+            };
+            let alone = share.chunks(1).filter(|piece| left_out.contains(&piece[0].partition));
+            asked.extend(alone.filter(|_| share.len() > 1).map(ask));
         }
-        Ok(Gathered { partial, unreached, bytes_moved })
+        Ok(Gathered { partial, unreached, unregistered, rows_scanned, edges })
     }
 
-    async fn ask(&self, plan: &Plan, layout: &Layout, share: &[Piece]) -> Result<Folded> {
-        let fragment = plan.encoded.clone();
-        let holders = |piece: &Piece| {
-            let partition = layout.partitions.get(&piece.partition);
-            self.hedger.rank(layout, partition.into_iter().flat_map(|p| p.holders()))
+    async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
+        let (mut reply, edge) = if let [piece] = share {
+            let shard = Shard { table: task.table, partition: piece.partition };
+            let fold = Fold(task.clone(), piece.clone());
+            self.ask_holder(layout, shard, piece.span.through, &fold).await?
+        } else {
+            let nearest =
+                share.iter().filter_map(|it| self.holders(layout, it.partition).first().copied());
+            let mut mergers = self.hedger.rank(layout, nearest.filter(|&n| n != self.hedger.me()));
+            mergers.truncate(MERGERS_TRIED);
+            self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?
         };
-        if let [piece] = *share {
-            let shard = Shard { table: plan.table.id, partition: piece.partition };
-            let probe = Probe(Some((shard, piece.through)));
-            return self.call(&holders(&piece), &Fold { shard, piece, fragment }, &probe).await;
-        }
-        let nearest = share.iter().filter_map(|piece| holders(piece).first().copied());
-        let mut mergers = self.hedger.rank(layout, nearest.filter(|&n| n != self.hedger.me()));
-        mergers.truncate(MERGERS_TRIED);
-        self.call(&mergers, &Merge { pieces: share.to_vec(), fragment }, &Probe(None)).await
+        reply.below.iter_mut().for_each(|edge| edge.level = edge.level.saturating_add(1));
+        reply.below.push(edge);
+        Ok(reply)
     }
 
-    /// Makes a hedged call, and adds its own bytes to those that were moved below it.
-    async fn call<R>(&self, nodes: &[NodeId], request: &R, probe: &Probe) -> Result<Folded>
-    where
-        R: Request<Reply = Folded>,
-    {
-        let (node, mut reply) = self.hedger.call(nodes, request, probe).await?;
-        if node != self.hedger.me() {
-            reply.bytes_below =
-                reply.bytes_below.saturating_add(wire_bytes(request) + wire_bytes(&reply));
-        }
-        Ok(reply)
+    /// Asks a node that holds all of a shard through some snapshot.
+    pub async fn ask_holder<R: Request>(
+        &self,
+        layout: &Layout,
+        shard: Shard,
+        through: Snapshot,
+        request: &R,
+    ) -> Result<(R::Reply, Edge)> {
+        self.call(&self.holders(layout, shard.partition), request, Probe(Some((shard, through))))
+            .await
+    }
+
+    /// A former replica gets no new batches, so it is the last resort.
+    fn holders(&self, layout: &Layout, partition: PartitionId) -> Vec<NodeId> {
+        let Some(partition) = layout.partitions.get(&partition) else { return Vec::new() };
+        let mut holders = self.hedger.rank(layout, partition.replicas.iter().copied());
+        holders.extend(&partition.leaving);
+        holders
+    }
+
+    async fn call<R: Request>(
+        &self,
+        nodes: &[NodeId],
+        request: &R,
+        probe: Probe,
+    ) -> Result<(R::Reply, Edge)> {
+        let (parent, (child, reply)) =
+            (self.hedger.me(), self.hedger.call(nodes, request, &probe).await?);
+        let bytes = if child == parent { 0 } else { wire_bytes(request) + wire_bytes(&reply) };
+        Ok((reply, Edge { level: 1, parent, child, bytes }))
     }
 }
 
@@ -128,6 +152,11 @@ fn share_size(pieces: usize, fan_in: usize) -> usize {
         size *= fan_in.max(2);
     }
     size
+}
+
+/// How many calls deep the tree over so many pieces is.
+pub fn levels(pieces: usize, fan_in: usize) -> u32 {
+    share_size(pieces, fan_in).ilog(fan_in.max(2)) + 1
 }
 
 #[cfg(test)]

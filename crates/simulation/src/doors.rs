@@ -64,7 +64,7 @@ impl Gateways for World {
         };
         let asking = async move |front: Front| {
             let now = Instant::now();
-            json::answer(front.gateway.ask(question).await?, now).try_concat().await
+            json::answer(front.gateway.ask(question).await?, now, false).try_concat().await
         };
         let text = self.visit(gateway, asking).await?;
         serde_json::from_slice(&text).map_err(|error| Failure::Malformed(error.to_string()))

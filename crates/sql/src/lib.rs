@@ -39,5 +39,6 @@ pub use fragment::{Fragment, Measure, Shape};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};
+pub use scalar::date_bin;
 pub use tallyfold_summary::Statistic;
 pub use types::type_name;

@@ -11,6 +11,10 @@
 //! So each state carries its *blur*, √Σw², and never lets it pass rows/350. That keeps ranks within
 //! 0.5% at over 99.5%, which leaves half the promised error unspent. Blurs add as squares while rows
 //! add plainly, so every merge and every new row earns room for the next thinning.
+//!
+//! The other half is spent on the wire, where a state is thinned until its blur is rows/175: about
+//! 175 values, however many rows there are. States that add up to N rows then have a blur of at
+//! most N/175 between them, which keeps 1% at over 99.5%.
 
 use std::mem;
 
@@ -31,6 +35,7 @@ use crate::{
 const MOST_EXACT_VALUES: usize = 8192;
 /// 2 exp(−2 · (0.005 · 350)²) = 0.44%.
 const ROWS_PER_BLUR: u64 = 350;
+const ROWS_PER_BLUR_ON_THE_WIRE: u64 = 175;
 /// Thinning further would spend much error to save little memory.
 const FEWEST_BLOCKS: u64 = 1024;
 
@@ -54,7 +59,7 @@ impl<V: Value> Quantiles<V> {
             let block_rows = (room.isqrt() as u64).min(rows / FEWEST_BLOCKS);
             // Unless the sample would halve, it is better to let it grow and earn more room.
             if block_rows > 0 && rows / block_rows <= entries.len() as u64 / 2 {
-                *entries = thin(mem::take(entries), rows, block_rows);
+                *entries = thin(mem::take(entries), rows, block_rows, 0);
                 *blur_rows = combine(*blur_rows, block_rows);
             }
         });
@@ -74,10 +79,10 @@ fn combine(a: u64, b: u64) -> u64 {
 
 /// One row from each block, with the block's weight. The first and the last row are blocks by
 /// themselves, so the least and the greatest value stay exact.
-fn thin<V: Value>(entries: Vec<Entry<V>>, rows: u64, block_rows: u64) -> Vec<Entry<V>> {
+fn thin<V: Value>(entries: Vec<Entry<V>>, rows: u64, block_rows: u64, salt: u64) -> Vec<Entry<V>> {
     // Draws come from the data: a run can be replayed, yet no two thinnings err in step.
     let mix = |seed, number: u64| xxh3_64_with_seed(&number.to_le_bytes(), seed);
-    let seed = entries.iter().fold(rows, |seed, (value, count)| {
+    let seed = entries.iter().fold(mix(salt, rows), |seed, (value, count)| {
         mix(seed.wrapping_add(*count), V::id(value.raw()) as u64)
     });
     let (mut start, mut end, mut drawn) = (0, 1, 0);
@@ -116,6 +121,27 @@ impl<V: Value> Summary for Quantiles<V> {
 
     fn heap_bytes(&self) -> usize {
         self.sample.heap_bytes()
+    }
+
+    fn rows(&self) -> u64 {
+        self.sample.rows()
+    }
+
+    /// A state that joins n rows in all may have a blur of √(rows · n)/175. The squares of those
+    /// still add up to no more than (n/175)², and a small addition to a large state is a few values.
+    fn lightened(&self, rows_once_merged: u64, salt: u64) -> Self {
+        let rows = self.sample.rows();
+        let allowed = u128::from(rows) * u128::from(rows.max(rows_once_merged));
+        let room =
+            (allowed / square(ROWS_PER_BLUR_ON_THE_WIRE)).saturating_sub(square(self.blur_rows));
+        let block_rows = (room.isqrt() as u64).min(rows);
+        let entries = if block_rows > 1 { self.sample.entries() } else { Vec::new() };
+        // Exact values are worth a third more bytes.
+        if entries.is_empty() || (rows / block_rows + 3) * 4 > entries.len() as u64 * 3 {
+            return self.clone();
+        }
+        let sample = Histogram::of(thin(entries, rows, block_rows, salt));
+        Self { sample, blur_rows: combine(self.blur_rows, block_rows) }
     }
 
     fn encode(states: &[&Self], writer: &mut Writer) {

@@ -92,6 +92,27 @@ impl States {
         Ok(())
     }
 
+    /// A copy of these groups to send, in which quantiles have spent the rest of their error on
+    /// being small. If the receiver will merge them into more that came from here before, `wholes`
+    /// has the states that result, one for each group; far less is then needed.
+    ///
+    /// `salt` must differ among states that will be merged, so that they do not err in step.
+    pub fn lightened(
+        &self,
+        groups: &[usize],
+        wholes: Option<(&Self, &[usize])>,
+        salt: u64,
+    ) -> Self {
+        let rows = |at: usize| wholes.map_or(0, |(whole, groups)| whole.column.rows(groups[at]));
+        let groups: Vec<_> =
+            groups.iter().enumerate().map(|(at, &group)| (group, rows(at))).collect();
+        Self {
+            kind: self.kind,
+            input: self.input.clone(),
+            column: self.column.lightened(&groups, salt),
+        }
+    }
+
     /// Writes these groups, in this order. Neither their number nor the kind is written.
     pub fn encode(&self, groups: &[usize], writer: &mut Writer) {
         self.column.encode(groups, writer);
@@ -167,6 +188,8 @@ trait AnyColumn: Send + Sync {
     fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
+    fn rows(&self, group: usize) -> u64;
+    fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
     fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()>;
     fn finish(&self, statistic: &Statistic, input: &DataType, groups: &[usize])
@@ -242,6 +265,17 @@ impl<S: Summary> AnyColumn for Column<S> {
             let theirs = other.part(theirs, kind).downcast_ref().expect("the kinds were checked");
             self.change(ours, |state| state.merge(theirs));
         }
+    }
+
+    fn rows(&self, group: usize) -> u64 {
+        self.states[group].rows()
+    }
+
+    fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn> {
+        let lighten = |&(group, rows): &(usize, u64)| {
+            self.states[group].lightened(rows, salt.wrapping_add(group as u64))
+        };
+        Box::new(Self::of(groups.iter().map(lighten).collect()))
     }
 
     fn encode(&self, groups: &[usize], writer: &mut Writer) {

@@ -35,6 +35,17 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
         self
     }
 
+    /// How many rows it stands for, if [`Self::lightened`] cares.
+    fn rows(&self) -> u64 {
+        0
+    }
+
+    /// A copy for the wire, which gives up what precision its bound can spare. See
+    /// [`crate::States::lightened`].
+    fn lightened(&self, _rows_once_merged: u64, _salt: u64) -> Self {
+        self.clone()
+    }
+
     /// Writes many groups at once, by column: like numbers stand together, and compress.
     fn encode(states: &[&Self], writer: &mut Writer);
 

@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result};
-use tallyfold_query::{Answer, Missing};
+use tallyfold_query::{Answer, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
 use tokio::time::Instant;
@@ -17,8 +17,12 @@ use tokio::time::Instant;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 
-/// The pieces of an answer's JSON. `asked` is when its question arrived.
-pub fn answer(answer: Answer, asked: Instant) -> impl Stream<Item = Result<Vec<u8>>> + Send {
+/// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
+pub fn answer(
+    answer: Answer,
+    asked: Instant,
+    trace: bool,
+) -> impl Stream<Item = Result<Vec<u8>>> + Send {
     let Answer { columns, rows, snapshot, missing, session, stats } = answer;
     let columns = Value::from_iter(columns.iter().map(column));
     let opening = format!(r#"{{"columns":{columns},"rows":["#);
@@ -31,7 +35,7 @@ pub fn answer(answer: Answer, asked: Instant) -> impl Stream<Item = Result<Vec<u
             "complete": missing.is_empty(),
             "missing": Value::from_iter(missing.iter().map(gap)),
             "session": session,
-            "stats": {"bytes_moved": stats.bytes_moved(), "elapsed_ms": elapsed_ms},
+            "stats": costs(&stats, elapsed_ms, trace),
         });
         Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())
     };
@@ -40,6 +44,21 @@ pub fn answer(answer: Answer, asked: Instant) -> impl Stream<Item = Result<Vec<u
         let was_going_well = std::mem::replace(going_well, piece.is_ok());
         std::future::ready(was_going_well.then_some(piece))
     })
+}
+
+fn costs(stats: &Stats, elapsed_ms: f64, trace: bool) -> Value {
+    let mut costs = json!({
+        "bytes_moved": stats.bytes_moved(),
+        "elapsed_ms": elapsed_ms,
+        "rows_scanned": stats.rows_scanned(),
+        "rows_covered": stats.rows_covered(),
+        "row_bytes": stats.row_bytes(),
+    });
+    let edge = |Edge { level, parent, child, bytes }| json!({"level": level, "parent": parent.to_string(), "child": child.to_string(), "bytes": bytes});
+    if trace {
+        costs["tree"] = stats.tree().into_iter().map(edge).collect();
+    }
+    costs
 }
 
 fn slices(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {

@@ -90,7 +90,7 @@ impl Cluster {
     pub async fn ask(&self, sql: &str, session: Option<String>) -> Result<Vec<u8>> {
         let question = Question { session, timeout: PATIENCE / 4, ..Question::new(sql) };
         let asking = async {
-            json::answer(self.front().gateway.ask(question).await?, Instant::now())
+            json::answer(self.front().gateway.ask(question).await?, Instant::now(), false)
                 .try_concat()
                 .await
         };

@@ -38,8 +38,16 @@ pub const SETUPS: &[Setup] = &[
 ];
 
 /// What the others are compared with: one node that takes no shortcut, and folds every row.
-pub const PLAIN: Setup =
-    Setup { name: "plain", nodes: 1, sites: 1, tune: |it| it.query.rollups_budget_bytes = 0 };
+pub const PLAIN: Setup = Setup {
+    name: "plain",
+    nodes: 1,
+    sites: 1,
+    tune: |it| {
+        it.query.rollups_budget_bytes = 0;
+        it.query.lexicons_budget_bytes = 0;
+        it.query.cache_budget_bytes = 0;
+    },
+};
 
 /// An answer, as a client reads it from JSON.
 #[derive(Debug, Deserialize)]
@@ -121,8 +129,12 @@ impl Cluster {
     }
 
     pub async fn ask(&self, sql: &str, as_of: Option<Snapshot>) -> Result<Reply> {
-        let answer = self.front().gateway.ask(Question { as_of, ..Question::new(sql) }).await?;
-        let body: Vec<u8> = json::answer(answer, Instant::now()).try_concat().await?;
+        self.put(Question { as_of, ..Question::new(sql) }).await
+    }
+
+    pub async fn put(&self, question: Question) -> Result<Reply> {
+        let answer = self.front().gateway.ask(question).await?;
+        let body: Vec<u8> = json::answer(answer, Instant::now(), false).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
     }
 

@@ -12,6 +12,7 @@
 //! | `CATCH UP` | | lets the rollups take in every batch |
 //! | `MARK name` | | names the newest snapshot |
 //! | `AS OF name` | a query | asks at that snapshot |
+//! | `AFRESH` | a query | asks without the cache |
 //! | `COLUMNS` | a query | gives the name, type and bound of each column |
 //! | `COMPARE` | a query a line | asks each, and demands some rows |
 //! | `FITS` | a query a line | the same; once caught up, a rollup must answer without the disk |
@@ -21,6 +22,7 @@ use std::{collections::BTreeMap, future::ready, path::Path};
 use anyhow::anyhow;
 use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 use tallyfold_model::{Result, Snapshot};
+use tallyfold_query::Question;
 
 use crate::cluster::{Cluster, Column, PLAIN, Reply, Setup, catch_up, text};
 
@@ -71,6 +73,9 @@ impl Side {
                 Vec::new()
             }
             ["AS", "OF", name] => rows(cluster.ask(rest, Some(self.marks[name])).await?),
+            ["AFRESH"] => {
+                rows(cluster.put(Question { cache: false, ..Question::new(rest) }).await?)
+            }
             ["COLUMNS"] => cluster.ask(rest, None).await?.columns.iter().map(describe).collect(),
             _ => rows(cluster.ask(step, None).await?),
         })
@@ -124,10 +129,12 @@ impl Pair {
     async fn compare(&mut self, queries: &str, must_spare_the_disk: bool) -> Result<(), Failure> {
         for query in queries.lines() {
             let fail = |why: &str| Failure(format!("{why}: {query}"));
-            let before = self.tested.cluster.read_bytes();
             if self.both(query).await.map_err(|Failure(why)| fail(&why))?.is_empty() {
                 return Err(fail("no rows to compare"));
             }
+            // Without the cache, which reads the batches since the last asking and not a rollup.
+            let before = self.tested.cluster.read_bytes();
+            self.both(&format!("AFRESH\n{query}")).await.map_err(|Failure(why)| fail(&why))?;
             if must_spare_the_disk && self.tested.cluster.read_bytes() > before {
                 return Err(fail("not answered from a rollup"));
             }

@@ -1,11 +1,10 @@
 //! A table of groups: for each key, one state of each kind that the question needs.
 
 use arrow::{array::ArrayRef, datatypes::DataType};
-use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Error, Result};
+use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
-use super::keys::Keys;
+use super::{Keys, Members};
 
 /// The types of a table of groups. Both ends of the wire derive it from the question.
 #[derive(Clone, Debug)]
@@ -14,89 +13,110 @@ pub struct CellTypes {
     pub states: Vec<(Kind, DataType)>,
 }
 
+/// One state for each group.
+pub enum StateColumn {
+    Summaries(States),
+    /// Stands in for either kind of distinct count, on a worker.
+    Members(Members),
+}
+
+impl StateColumn {
+    /// # Panics
+    /// On a worker's members, which only that worker's export may turn into summaries.
+    pub fn summaries(&self) -> &States {
+        match self {
+            Self::Summaries(states) => states,
+            Self::Members(_) => unreachable!("members stay on their worker"),
+        }
+    }
+}
+
 /// Groups and their states, by column.
 pub struct Cells {
     keys: Keys,
-    states: Vec<States>,
+    states: Vec<StateColumn>,
 }
 
 impl Cells {
-    pub fn new(types: &CellTypes) -> Result<Self> {
-        let states = types.states.iter().map(|(kind, input)| States::new(*kind, input));
-        let mut cells =
-            Self { keys: Keys::new(&types.keys)?, states: states.collect::<Result<_>>()? };
-        cells.fit_states();
-        Ok(cells)
+    /// No groups yet. The states for which `is_numbered` holds are kept as [`Members`].
+    pub fn new(types: &CellTypes, is_numbered: impl Fn(usize) -> bool) -> Result<Self> {
+        let states = types.states.iter().enumerate().map(|(at, (kind, input))| {
+            Ok(match is_numbered(at) {
+                true => StateColumn::Members(Members::default()),
+                false => StateColumn::Summaries(States::new(*kind, input)?),
+            })
+        });
+        Ok(Self { keys: Keys::new(&types.keys)?, states: states.collect::<Result<_>>()? })
     }
 
     pub fn keys(&self) -> &Keys {
         &self.keys
     }
 
-    pub fn states(&self) -> &[States] {
+    pub fn states(&self) -> &[StateColumn] {
         &self.states
     }
 
+    pub fn states_mut(&mut self) -> &mut [StateColumn] {
+        &mut self.states
+    }
+
     pub fn heap_bytes(&self) -> usize {
-        self.keys.heap_bytes() + self.states.iter().map(States::heap_bytes).sum::<usize>()
+        let states = self.states.iter().map(|column| match column {
+            StateColumn::Summaries(states) => states.heap_bytes(),
+            StateColumn::Members(members) => members.heap_bytes(),
+        });
+        self.keys.heap_bytes() + states.sum::<usize>()
     }
 
-    fn fit_states(&mut self) {
-        self.states.iter_mut().for_each(|states| states.resize(self.keys.len()));
-    }
-
-    fn number(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<usize>> {
-        let groups = self.keys.number(keys, rows)?;
-        self.fit_states();
+    /// The group of each row's key. Groups that are new have seen no rows.
+    pub fn number(&mut self, keys: &[ArrayRef]) -> Result<Vec<usize>> {
+        let groups = self.keys.number(keys)?;
+        self.states.iter_mut().for_each(|column| match column {
+            StateColumn::Summaries(states) => states.resize(self.keys.len()),
+            StateColumn::Members(members) => members.grow(self.keys.len()),
+        });
         Ok(groups)
     }
 
     /// Folds rows in: one column for each key, and then one for each state.
-    pub fn add(&mut self, columns: &[ArrayRef], rows: usize) -> Result<()> {
+    pub fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let (keys, arguments) = columns.split_at(columns.len() - self.states.len());
-        let groups = self.number(keys, rows)?;
-        self.states
-            .iter_mut()
-            .zip(arguments)
-            .try_for_each(|(ours, values)| ours.add(&groups, values))
-    }
-
-    /// Merges in some groups of other states, each under the key in the matching row of `keys`.
-    pub fn merge_under<'a>(
-        &mut self,
-        keys: &[ArrayRef],
-        theirs: impl IntoIterator<Item = &'a States>,
-        their_groups: &[usize],
-    ) -> Result<()> {
-        let ours = self.number(keys, their_groups.len())?;
-        let pairs: Vec<_> = their_groups.iter().copied().zip(ours).collect();
-        self.states.iter_mut().zip(theirs).try_for_each(|(ours, theirs)| ours.merge(theirs, &pairs))
-    }
-
-    /// Merges in another table of the same types.
-    pub fn merge(&mut self, other: &Self) -> Result<()> {
-        let groups: Vec<usize> = (0..other.keys.len()).collect();
-        self.merge_under(&other.keys.columns(&groups)?, &other.states, &groups)
-    }
-
-    pub fn encode(&self, out: &mut Writer) -> Result<()> {
-        let groups = self.keys.sorted();
-        out.varint(groups.len() as u64);
-        self.keys.columns(&groups)?.iter().try_for_each(|column| out.column(column))?;
-        self.states.iter().for_each(|states| states.encode(&groups, out));
+        let groups = self.number(keys)?;
+        for (column, values) in self.states.iter_mut().zip(arguments) {
+            match column {
+                StateColumn::Summaries(states) => states.add(&groups, values)?,
+                StateColumn::Members(members) => members.add(&groups, values),
+            }
+        }
         Ok(())
     }
 
-    pub fn decode(types: &CellTypes, input: &mut Reader) -> Result<Self> {
-        let count = input.varint()? as usize;
-        let columns = types.keys.iter().map(|key| input.column(key, count));
-        let columns = columns.collect::<Result<Vec<_>>>()?;
-        let mut keys = Keys::new(&types.keys)?;
-        keys.number(&columns, count.min(columns.first().map_or(1, |column| column.len())))?;
-        if keys.len() != count {
-            return Err(Error::corrupt("a partial has the same group twice"));
+    /// Merges in some groups of other states, each under the key in the matching row of `keys`.
+    /// Says which of our groups each went into.
+    pub fn merge_under<'a>(
+        &mut self,
+        keys: &[ArrayRef],
+        theirs: impl IntoIterator<Item = &'a StateColumn>,
+        their_groups: &[usize],
+    ) -> Result<Vec<usize>> {
+        let our_groups = self.number(keys)?;
+        let pairs: Vec<_> = their_groups.iter().copied().zip(our_groups.iter().copied()).collect();
+        for columns in self.states.iter_mut().zip(theirs) {
+            match columns {
+                (StateColumn::Members(ours), StateColumn::Members(theirs)) => {
+                    pairs.iter().for_each(|&(from, into)| ours.include(into, theirs.of(from)));
+                }
+                (StateColumn::Summaries(ours), theirs) => ours.merge(theirs.summaries(), &pairs)?,
+                _ => unreachable!("members are merged only with members"),
+            }
         }
-        let states = types.states.iter().map(|(kind, of)| States::decode(*kind, of, count, input));
-        Ok(Self { keys, states: states.collect::<Result<_>>()? })
+        Ok(our_groups)
+    }
+
+    /// Merges in another table of the same types, and says where each of its groups went.
+    pub fn merge(&mut self, other: &Self) -> Result<Vec<usize>> {
+        let groups: Vec<usize> = (0..other.keys.len()).collect();
+        self.merge_under(&other.keys.columns(&groups)?, &other.states, &groups)
     }
 }

@@ -30,6 +30,10 @@ impl FirstRows {
         Self { wanted: wanted.clone(), batches: Vec::new(), rows: 0 }
     }
 
+    pub fn schema(&self) -> SchemaRef {
+        self.wanted.schema.clone()
+    }
+
     /// Whether no further row could be better than those it has.
     pub fn is_full(&self) -> bool {
         self.wanted.order.is_empty() && self.rows >= self.wanted.limit

@@ -1,12 +1,12 @@
-//! From the statistics that a question names to the states that it needs, and back.
+//! From the statistics that a question names to the states that it needs.
 
-use arrow::{array::ArrayRef, datatypes::DataType};
-use datafusion::logical_expr::Expr;
-use tallyfold_model::Result;
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::{Expr, lit};
+use tallyfold_model::{ColumnType, TableSpec};
 use tallyfold_sql::Measure;
 use tallyfold_summary::{Kind, Statistic};
 
-use super::{CellTypes, Cells};
+use super::CellTypes;
 
 /// One state to keep for each group.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,15 +20,38 @@ impl Need {
     pub fn includes(&self, other: &Self) -> bool {
         self.kind.includes(other.kind) && self.argument == other.argument
     }
+
+    /// The column whose distinct values it counts, if that is what it does. A `FILTER` is no bar.
+    pub fn counted_column(&self, table: &TableSpec) -> Option<usize> {
+        let value = match &self.argument {
+            Expr::Case(filter) if filter.else_expr.is_none() => match &filter.when_then_expr[..] {
+                [(_, value)] => value,
+                _ => return None,
+            },
+            value => value,
+        };
+        let is_distinct = matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch);
+        identifying_column(value, table).filter(|_| is_distinct)
+    }
+}
+
+/// The column that `expr` is, if values of its type could name something, such as a meter.
+pub fn identifying_column(expr: &Expr, table: &TableSpec) -> Option<usize> {
+    let name = &expr.try_as_col()?.name;
+    let at = table.columns.iter().position(|column| column.name == *name)?;
+    let is_measured =
+        matches!(table.columns[at].column_type, ColumnType::Double | ColumnType::Timestamp);
+    (!is_measured).then_some(at)
 }
 
 /// A `GROUP BY` and its aggregates. `sum(x)`, `avg(x)` and `var_samp(x)` share one state.
 #[derive(Clone)]
 pub struct Grouping {
+    /// Never none: a question without `GROUP BY` is grouped by a constant.
     pub keys: Vec<Expr>,
     pub needs: Vec<Need>,
     /// Each statistic, with the position of its state in `needs`.
-    statistics: Vec<(Statistic, usize)>,
+    pub statistics: Vec<(Statistic, usize)>,
 }
 
 impl Grouping {
@@ -45,7 +68,8 @@ impl Grouping {
                 None => needs.push(need),
             }
         }
-        Self { keys: keys.to_vec(), needs, statistics }
+        let keys = if keys.is_empty() { vec![lit(true)] } else { keys.to_vec() };
+        Self { keys, needs, statistics }
     }
 
     /// What must be computed from each row: the keys, then an argument for each state.
@@ -58,14 +82,5 @@ impl Grouping {
         let (keys, arguments) = inputs.split_at(self.keys.len());
         let kinds = self.needs.iter().map(|need| need.kind);
         CellTypes { keys: keys.to_vec(), states: kinds.zip(arguments.iter().cloned()).collect() }
-    }
-
-    /// The keys of some groups, and then their statistics.
-    pub fn finish(&self, cells: &Cells, groups: &[usize]) -> Result<Vec<ArrayRef>> {
-        let mut columns = cells.keys().columns(groups)?;
-        for (statistic, state) in &self.statistics {
-            columns.push(cells.states()[*state].finish(statistic, groups)?);
-        }
-        Ok(columns)
     }
 }

@@ -4,6 +4,7 @@ mod cells;
 mod first_rows;
 mod grouping;
 mod keys;
+mod members;
 mod selection;
 
 use arrow::{
@@ -12,9 +13,11 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
-pub use cells::{CellTypes, Cells};
+pub use cells::{CellTypes, Cells, StateColumn};
 pub use first_rows::{FirstRows, RowLimit};
-pub use grouping::Grouping;
+pub use grouping::{Grouping, Need, identifying_column};
+pub use keys::Keys;
+pub use members::Members;
 pub use selection::{Selected, Selection};
 
 use crate::error::OrModelError;

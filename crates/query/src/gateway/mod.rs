@@ -1,50 +1,131 @@
 //! A gateway's side of a question: from SQL text to an answer that names its snapshot.
 
+mod cache;
+mod directory;
+mod explain;
+mod gathering;
 mod question;
 mod run;
 mod session;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use arrow::{
+    array::{RecordBatch, StringArray},
+    datatypes::DataType,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
-use tallyfold_sql::{Planner, Query, Statement, error_of};
+use tallyfold_sql::{Accuracy, Fragment, OutputColumn, Planner, Query, Statement, error_of};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
-use self::{run::Run, session::Session};
-use crate::{QueryConfig, hedge::Hedger, tree::Tree};
+use self::{cache::Cache, directory::Directories, run::Run, session::Session};
+use crate::{
+    QueryConfig,
+    error::OrModelError,
+    hedge::Hedger,
+    messages::{Origin, Recall, Strays},
+    plan::Plan,
+    region::open_ended,
+    tree::Tree,
+};
 
 /// Answers clients' questions. Cheap to clone.
 #[derive(Clone)]
-pub struct Gateway {
+pub struct Gateway(Arc<Shared>);
+
+struct Shared {
+    origin: Origin,
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
     running: Arc<Semaphore>,
+    directories: Directories,
+    cache: Cache,
 }
 
 impl Gateway {
-    /// A gateway on a node that has a copy of the ledger.
-    pub fn new(
+    /// Starts a gateway on a node that has a copy of the ledger.
+    pub fn start(
         host: Host,
         net: Net,
         ledger: Ledger,
         planner: Arc<Planner>,
         config: QueryConfig,
     ) -> Self {
-        let running = Arc::new(Semaphore::new(config.most_running));
-        Self { ledger, tree: Tree { host, hedger: Hedger::new(net), config }, planner, running }
+        let shared = Arc::new(Shared {
+            origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
+            running: Arc::new(Semaphore::new(config.most_running)),
+            directories: Directories::default(),
+            cache: Cache::new(config.cache_budget_bytes),
+            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
+            ledger,
+            planner,
+        });
+        host.spawn(directory::upkeep::run(shared.clone()));
+        let [lister, recaller] = [(); 2].map(|()| shared.clone());
+        net.serve(move |_, request: Strays| {
+            std::future::ready(
+                lister.check(request.origin).and_then(|()| lister.directories.strays(request)),
+            )
+        });
+        net.serve(move |_, Recall(origin, number)| {
+            std::future::ready(recaller.check(origin).and_then(|()| recaller.cache.recall(number)))
+        });
+        Self(shared)
     }
 
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
     pub async fn ask(&self, question: Question) -> Result<Answer> {
+        self.0.ask(question).await
+    }
+}
+
+impl Shared {
+    fn check(&self, origin: Origin) -> Result<()> {
+        (origin == self.origin)
+            .then_some(())
+            .ok_or_else(|| Error::unavailable("the gateway has restarted"))
+    }
+
+    fn compile(
+        &self,
+        catalog: &Catalog,
+        snapshot: Snapshot,
+        fragment: &Fragment,
+    ) -> Result<Arc<Plan>> {
+        let table = catalog.tables[&fragment.table].clone();
+        if snapshot < table.created {
+            let message =
+                format!("there was no table {:?} at snapshot {snapshot}", table.spec.name);
+            return Err(Error::new(Code::UnknownTable, message));
+        }
+        let fragment = self.open_ended(&table, snapshot, fragment)?;
+        Plan::compile(&self.planner, table, fragment).map(Arc::new)
+    }
+
+    fn open_ended(
+        &self,
+        table: &Table,
+        snapshot: Snapshot,
+        fragment: &Fragment,
+    ) -> Result<Fragment> {
+        let shards = self.ledger.shards(table.id, snapshot)?;
+        let latest_row = shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max();
+        Ok(Fragment {
+            filter: open_ended(&fragment.filter, &table.spec, latest_row),
+            ..fragment.clone()
+        })
+    }
+
+    async fn ask(self: &Arc<Self>, question: Question) -> Result<Answer> {
         let full = |_| Error::new(Code::Overloaded, "this gateway is running too many queries");
         let running = self.running.clone().try_acquire_owned().map_err(full)?;
         let deadline = Instant::now() + question.timeout.min(LONGEST_TIMEOUT);
@@ -73,16 +154,34 @@ impl Gateway {
             Statement::Query(query) => {
                 self.answer(&query, &question, catalog, newest, session, deadline).await?
             }
+            Statement::Explain { analyze, query } => {
+                let mut lines = explain::plan(self, &catalog, newest, query.clone())?;
+                let mut answer = Answer::without_rows(newest, session.to_string());
+                if analyze {
+                    answer =
+                        self.answer(&query, &question, catalog, newest, session, deadline).await?;
+                    let count = answer
+                        .rows
+                        .by_ref()
+                        .try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
+                    let rows =
+                        timeout_at(deadline, count).await.map_err(|_| too_late(&question))??;
+                    lines.extend(explain::costs(&answer.stats, rows));
+                }
+                let (name, data_type) = ("QUERY PLAN", DataType::Utf8);
+                let lines =
+                    RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(lines)) as _)]);
+                answer.columns =
+                    vec![OutputColumn { name: name.into(), data_type, bound: Accuracy::Exact }];
+                answer.rows = stream::iter([lines.or_model()]).boxed();
+                answer
+            }
             change => {
                 let snapshot = timeout_at(deadline, self.change_catalog(change)).await;
-                Answer {
-                    columns: Vec::new(),
-                    rows: stream::empty().boxed(),
-                    snapshot: snapshot.map_err(|_| too_late(&question))??,
-                    missing: Vec::new(),
-                    session: session.to_string(),
-                    stats: Stats::default(),
-                }
+                Answer::without_rows(
+                    snapshot.map_err(|_| too_late(&question))??,
+                    session.to_string(),
+                )
             }
         };
         // The question keeps its place, and its deadline, until the last row has been taken.
@@ -96,7 +195,7 @@ impl Gateway {
     }
 
     async fn answer(
-        &self,
+        self: &Arc<Self>,
         query: &Query,
         question: &Question,
         catalog: Arc<Catalog>,
@@ -113,6 +212,7 @@ impl Gateway {
             gateway: self,
             catalog,
             snapshot,
+            may_cache: question.cache && question.as_of.is_none(),
             on_unreachable: question.on_unreachable,
             stats: Stats::default(),
             left_out: BTreeSet::new(),
@@ -123,6 +223,7 @@ impl Gateway {
         let rows = timeout_at(deadline, run.query(query)).await;
         let rows =
             rows.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
+        let snapshot = run.snapshot;
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let (missing, session) = if question.as_of.is_some() || run.tables.is_empty() {
             (run.missing(&Session::default())?, session)
@@ -150,9 +251,7 @@ impl Gateway {
                 ledger.create_view(name, table, select, if_not_exists).await
             }
             Statement::DropView { name, if_exists } => ledger.drop_view(&name, if_exists).await,
-            Statement::Query(_) | Statement::Explain { .. } => {
-                Err(Error::new(Code::Unsupported, "EXPLAIN is not supported"))
-            }
+            Statement::Query(_) | Statement::Explain { .. } => unreachable!("these change nothing"),
         }
     }
 }

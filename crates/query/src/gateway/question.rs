@@ -1,18 +1,15 @@
 //! What a client asks and is told, whatever protocol carries it.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Extent, PartitionId, Result, Snapshot, Table};
 use tallyfold_sql::OutputColumn;
+
+use crate::Edge;
 
 /// One SQL statement, and how to run it.
 #[derive(Clone, Debug)]
@@ -27,6 +24,8 @@ pub struct Question {
     pub on_unreachable: OnUnreachable,
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
+    /// Whether it may use what earlier questions left behind, and leave something for later ones.
+    pub cache: bool,
 }
 
 impl Question {
@@ -38,6 +37,7 @@ impl Question {
             as_of: None,
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
+            cache: true,
         }
     }
 }
@@ -71,6 +71,20 @@ pub struct Answer {
     pub stats: Stats,
 }
 
+impl Answer {
+    pub(crate) fn without_rows(snapshot: Snapshot, session: String) -> Self {
+        let (columns, missing, stats) = Default::default();
+        Self {
+            columns,
+            rows: Box::pin(futures::stream::empty()),
+            snapshot,
+            missing,
+            session,
+            stats,
+        }
+    }
+}
+
 /// The batches of one table in one partition that a partial answer leaves out.
 #[derive(Clone, Debug)]
 pub struct Missing {
@@ -90,15 +104,53 @@ pub struct Missing {
 
 /// What a question has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<AtomicU64>);
+pub struct Stats(Arc<Mutex<Costs>>);
+
+#[derive(Debug, Default)]
+pub(crate) struct Costs {
+    pub edges: Vec<Edge>,
+    pub rows_scanned: u64,
+    pub open_groups: usize,
+    pub rows_covered: u64,
+    pub row_bytes: u64,
+}
+
+impl Costs {
+    pub fn note_round(&mut self, edges: Vec<Edge>, rows_scanned: u64, open_groups: usize) {
+        self.edges.extend(edges);
+        self.rows_scanned = self.rows_scanned.saturating_add(rows_scanned);
+        self.open_groups += open_groups;
+    }
+}
 
 impl Stats {
-    /// The bytes of requests and partials that went from one node to another.
+    /// The bytes of requests and partials that went from one node to another. Where questions share
+    /// a wave, the one that set it off pays for all.
     pub fn bytes_moved(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
     }
 
-    pub(crate) fn add_bytes_moved(&self, bytes: u64) {
-        self.0.fetch_add(bytes, Ordering::Relaxed);
+    /// The calls that moved them.
+    pub fn tree(&self) -> Vec<Edge> {
+        self.costs().edges.clone()
+    }
+
+    /// The rows that workers read, rather than took from a rollup or from memory.
+    pub fn rows_scanned(&self) -> u64 {
+        self.costs().rows_scanned
+    }
+
+    /// About how many rows lie in the partitions and times that the question spans.
+    pub fn rows_covered(&self) -> u64 {
+        self.costs().rows_covered
+    }
+
+    /// About what the columns that it reads take in those rows, unencoded.
+    pub fn row_bytes(&self) -> u64 {
+        self.costs().row_bytes
+    }
+
+    pub(crate) fn costs(&self) -> MutexGuard<'_, Costs> {
+        self.0.lock()
     }
 }

@@ -2,25 +2,33 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use arrow::array::RecordBatch;
 use datafusion::{
     execution::SendableRecordBatchStream, physical_plan::stream::RecordBatchStreamAdapter,
 };
-use tallyfold_model::{
-    Catalog, Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span, TableId,
-};
+use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, Query};
 
-use super::{Gateway, Missing, OnUnreachable, Stats, session::Session};
-use crate::{messages::Piece, plan::Plan, tree::Gathered};
+use super::{
+    Missing, OnUnreachable, Shared, Stats,
+    cache::Served,
+    gathering::{Gathering, Reached},
+    session::Session,
+};
+use crate::{plan::Plan, region::within};
 
+/// What a value of text is taken to weigh.
+const TEXT_BYTES: usize = 8;
 /// The pause before a partition that was out of reach is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// What all fragments of a query share.
 pub struct Run<'a> {
-    pub gateway: &'a Gateway,
+    pub gateway: &'a Arc<Shared>,
     pub catalog: Arc<Catalog>,
+    /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
+    pub may_cache: bool,
     pub on_unreachable: OnUnreachable,
     pub stats: Stats,
     /// The partitions that a partial answer does without, in every fragment alike.
@@ -60,41 +68,83 @@ impl Run<'_> {
     }
 
     async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
-        let Gateway { ledger, tree, planner, .. } = self.gateway;
-        let table = self.catalog.tables[&fragment.table].clone();
-        if self.snapshot < table.created {
-            let message =
-                format!("there was no table {:?} at snapshot {}", table.spec.name, self.snapshot);
-            return Err(Error::new(Code::UnknownTable, message));
-        }
-        self.tables.insert(table.id);
-        let plan = Arc::new(Plan::compile(planner, table, fragment.clone())?);
-        let mut gathered = Gathered::nothing(&plan)?;
-        let expected = loop {
-            let shards = ledger.shards(plan.table.id, self.snapshot)?.into_iter();
-            let pieces: Vec<Piece> = shards
-                .filter(|shard| plan.region.meets(&shard.extent))
-                .filter(|shard| !self.left_out.contains(&shard.partition))
-                .map(|shard| Piece {
-                    partition: shard.partition,
-                    through: shard.changed,
-                    batches: shard.batches,
-                })
-                .collect();
-            let lacking = pieces.iter().filter(|piece| !piece.is_in(gathered.partial.coverage()));
-            let lacking: Vec<Piece> = lacking.copied().collect();
-            gathered = tree.gather(&plan, &ledger.layout(), &lacking, gathered).await?;
-            if gathered.unreached.is_empty() {
-                let whole = |all: Coverage, piece: &Piece| all.join(&piece.coverage());
-                break pieces.iter().try_fold(Coverage::default(), whole)?;
+        let mut plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+        let is_first = self.tables.is_empty();
+        self.tables.insert(fragment.table);
+        let rows = match self.cached(fragment, &plan, is_first).await? {
+            Some(rows) => rows,
+            None => {
+                plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+                self.gathered(&plan).await?
             }
-            self.react(std::mem::take(&mut gathered.unreached)).await?;
         };
-        self.counted.extend(expected.tiles().iter().map(|(partition, _)| *partition));
-        self.stats.add_bytes_moved(gathered.bytes_moved);
-        let batches = tree.host.compute(move || gathered.partial.finish(&expected)).await?;
-        let batches = futures::stream::iter(batches.into_iter().map(Ok));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.output.clone(), batches)))
+        self.note_covered(&plan)?;
+        let schema = plan.output.clone();
+        let rows = self.gateway.tree.host.compute(move || plan.present(&rows)).await?;
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, futures::stream::iter([Ok(rows)]))))
+    }
+
+    /// The fragment's groups from a standing question, and from rows where its window cuts a bucket.
+    async fn cached(
+        &mut self,
+        fragment: &Fragment,
+        plan: &Arc<Plan>,
+        or_later: bool,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let gateway = self.gateway;
+        if !self.may_cache || !self.left_out.is_empty() {
+            return Ok(None);
+        }
+        let served =
+            gateway.cache.serve(gateway, plan, self.snapshot, or_later, &self.stats).await?;
+        let Some(Served { snapshot, rows, edges }) = served else { return Ok(None) };
+        // The end of the window was dropped as idle, which at a later snapshot it may not be.
+        let is_opened = plan.fragment.filter.len() < fragment.filter.len();
+        if is_opened && gateway.open_ended(&plan.table, snapshot, fragment)? != plan.fragment {
+            return Ok(None);
+        }
+        self.snapshot = snapshot;
+        self.counted.extend(gateway.ledger.layout().partitions.keys());
+        let mut rows = vec![rows];
+        for (edge, column) in
+            edges.into_iter().zip(plan.table.spec.time_column_name().into_iter().cycle())
+        {
+            let mut fragment = plan.fragment.clone();
+            fragment.filter.extend(within(column, edge));
+            rows.extend(
+                self.gathered(&gateway.compile(&self.catalog, snapshot, &fragment)?).await?,
+            );
+        }
+        Ok(Some(rows))
+    }
+
+    async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {
+        let mut gathering = Gathering::new(self.gateway, plan.clone(), None)?;
+        loop {
+            let wanted = |partition| !self.left_out.contains(&partition);
+            match gathering.reach(self.gateway, self.snapshot, wanted, &self.stats).await? {
+                Reached::Short(unreached) => self.react(unreached).await?,
+                Reached::Whole { rows, .. } => {
+                    self.counted.extend(gathering.partitions());
+                    return Ok(rows);
+                }
+            }
+        }
+    }
+
+    fn note_covered(&self, plan: &Plan) -> Result<()> {
+        let shards = self.gateway.ledger.shards(plan.table.id, self.snapshot)?;
+        let rows =
+            shards.iter().map(|shard| shard.rows as f64 * plan.region.share_of(&shard.extent));
+        let rows = rows.sum::<f64>() as u64;
+        let read =
+            plan.selection.reads.iter().map(|&at| plan.table.spec.columns[at].column_type.arrow());
+        let width: usize =
+            read.map(|data_type| data_type.primitive_width().unwrap_or(TEXT_BYTES)).sum();
+        let mut costs = self.stats.costs();
+        (costs.rows_covered, costs.row_bytes) =
+            (costs.rows_covered + rows, costs.row_bytes + rows * width as u64);
+        Ok(())
     }
 
     async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {

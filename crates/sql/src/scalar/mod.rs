@@ -74,6 +74,14 @@ pub(crate) fn call(name: &str, arguments: Vec<Expr>) -> Expr {
     function.expect("the name of a builtin").call(arguments)
 }
 
+/// `date_bin(width, time, origin)`, with the width and the origin in microseconds.
+pub fn date_bin(width_micros: i64, time: Expr, origin_micros: i64) -> Expr {
+    let (days, micros) = (width_micros / calendar::DAY, width_micros % calendar::DAY);
+    let width = ScalarValue::new_interval_mdn(0, days as i32, micros * 1000);
+    let origin = ScalarValue::TimestampMicrosecond(Some(origin_micros), None);
+    call("date_bin", vec![Expr::Literal(width, None), time, Expr::Literal(origin, None)])
+}
+
 /// `CAST(value AS to)`. The type travels as a NULL of that type.
 pub(crate) fn cast(value: Expr, to: &DataType) -> Result<Expr> {
     Ok(call("cast", vec![value, Expr::Literal(ScalarValue::try_from(to)?, None)]))

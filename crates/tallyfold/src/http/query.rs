@@ -23,9 +23,11 @@ struct Asked {
     as_of: Option<Snapshot>,
     on_unreachable: Option<OnUnreachable>,
     timeout_ms: Option<u64>,
-    /// `false` forbids using what earlier queries left behind. As yet they leave nothing.
-    #[serde(rename = "cache")]
-    _cache: Option<bool>,
+    /// `false` forbids using what earlier queries left behind.
+    cache: Option<bool>,
+    /// Whether to list the calls of the merge tree among the stats.
+    #[serde(default)]
+    trace: bool,
 }
 
 /// If the client hangs up, this future or its stream is dropped, which stops the query everywhere.
@@ -37,10 +39,15 @@ pub async fn ask(State(app): Shared, request: Request) -> Reply {
         as_of: asked.as_of,
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
         timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
+        cache: asked.cache.unwrap_or(true),
         ..Question::new(asked.sql)
     };
     let answer = app.node.front()?.gateway.ask(question).await?;
-    Ok(body::respond("application/json", tallyfold_node::json::answer(answer, arrived)).await?)
+    Ok(body::respond(
+        "application/json",
+        tallyfold_node::json::answer(answer, arrived, asked.trace),
+    )
+    .await?)
 }
 
 pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {

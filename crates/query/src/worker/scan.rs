@@ -10,7 +10,7 @@ use tallyfold_host::Host;
 use tallyfold_model::Result;
 
 /// A few milliseconds of work.
-const ROWS_PER_STEP: usize = 200_000;
+const ROWS_PER_STEP: u64 = 200_000;
 
 /// Whether a fold wants more rows.
 pub enum Appetite {
@@ -34,27 +34,29 @@ impl Scanner {
         self.steps.load(Ordering::Relaxed)
     }
 
+    /// The state, and how many rows it was given.
     pub async fn fold<State, Rows, Add>(
         &self,
         mut state: State,
         mut rows: Rows,
         mut add: Add,
-    ) -> Result<State>
+    ) -> Result<(State, u64)>
     where
         State: Send + 'static,
         Rows: Iterator<Item = Result<RecordBatch>> + Send + 'static,
         Add: FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
     {
+        let mut seen = 0;
         loop {
             let step = self.host.compute(move || {
-                let appetite = step(&mut state, &mut rows, &mut add);
-                (state, rows, add, appetite)
+                let appetite = step(&mut state, &mut rows, &mut add, &mut seen);
+                (state, rows, add, seen, appetite)
             });
             let appetite;
-            (state, rows, add, appetite) = step.await;
+            (state, rows, add, seen, appetite) = step.await;
             self.steps.fetch_add(1, Ordering::Relaxed);
             if let Appetite::Enough = appetite? {
-                return Ok(state);
+                return Ok((state, seen));
             }
         }
     }
@@ -64,13 +66,14 @@ fn step<State>(
     state: &mut State,
     rows: impl Iterator<Item = Result<RecordBatch>>,
     mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite>,
+    seen: &mut u64,
 ) -> Result<Appetite> {
-    let mut seen = 0;
+    let pause = *seen + ROWS_PER_STEP;
     for batch in rows {
         let batch = batch?;
-        seen += batch.num_rows();
+        *seen += batch.num_rows() as u64;
         match add(state, batch)? {
-            Appetite::More if seen < ROWS_PER_STEP => {}
+            Appetite::More if *seen < pause => {}
             appetite => return Ok(appetite),
         }
     }

@@ -1,0 +1,200 @@
+//! One question whose answer a gateway keeps, and brings up to date when it is next needed.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_model::{Code, ColumnType, Error, Result, Snapshot};
+use tallyfold_sql::{Fragment, Shape};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::sheet::Sheet;
+use crate::{
+    cell_shape::{Bucket, CellShape},
+    fold::Keys,
+    gateway::{
+        Shared, Stats,
+        gathering::{Gathering, Reached},
+    },
+    grain::Grain,
+    plan::{GroupPlan, Plan},
+    region::{window, within},
+};
+
+/// After a partition was out of reach, questions go their own way for this long. Each has its own
+/// partitions, and its own idea of what to do.
+const TROUBLED_FOR: Duration = Duration::from_secs(1);
+
+/// A question as it is kept: by the start of each bucket of time, over whole buckets only. Every
+/// way of writing the bucket, and every window that slides over it, then has the same `family`.
+pub struct Normal {
+    pub family: Fragment,
+    pub fragment: Fragment,
+    pub bucket: Option<Bucket>,
+}
+
+impl Normal {
+    pub fn of(plan: &Plan) -> Self {
+        let as_it_is = || Self {
+            family: plan.fragment.clone(),
+            fragment: plan.fragment.clone(),
+            bucket: None,
+        };
+        Self::by_bucket(plan).unwrap_or_else(as_it_is)
+    }
+
+    fn by_bucket(plan: &Plan) -> Option<Self> {
+        let time = &plan.table.spec.columns[plan.table.spec.time_column?];
+        let (column, mut family) = (time.name.clone(), plan.fragment.clone());
+        let Shape::Groups { keys, .. } = &mut family.shape else { return None };
+        let (at, grain) =
+            (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, &column)?)))?;
+        keys.remove(at);
+        keys.insert(0, grain.start_of(&column));
+
+        let times;
+        (times, family.filter) = window(&family.filter, &column);
+        let mut fragment = family.clone();
+        if let Some(times) = times {
+            fragment.filter.extend(within(&column, grain.cut(times)?.0));
+        }
+        (time.column_type == ColumnType::Timestamp).then_some(Self {
+            family,
+            fragment,
+            bucket: Some(Bucket { column, grain }),
+        })
+    }
+}
+
+pub struct Standing {
+    pub number: u32,
+    pub family: Fragment,
+    pub plan: Arc<Plan>,
+    pub shape: CellShape,
+    pub status: Mutex<Status>,
+    groups: Arc<GroupPlan>,
+    /// Held for a wave, so that all the questions that wait share the next one.
+    work: Arc<tokio::sync::Mutex<Work>>,
+}
+
+/// The partial, and the numbers of the sheet's rows. `None` before the first wave, and after a failure.
+type Work = Option<(Gathering, Keys)>;
+
+#[derive(Clone)]
+pub struct Status {
+    pub sheet: Option<Arc<Sheet>>,
+    pub heap_bytes: usize,
+    pub made: Instant,
+    /// When it last answered anything, and when it last answered a question of its own family.
+    pub used: Instant,
+    pub wanted: Instant,
+    pub askings: u64,
+    troubled: Option<Instant>,
+}
+
+impl Standing {
+    pub fn new(gateway: &Shared, number: u32, question: &Plan, normal: Normal) -> Result<Self> {
+        let Normal { family, fragment, bucket } = normal;
+        let plan = Arc::new(Plan::compile(&gateway.planner, question.table.clone(), fragment)?);
+        let groups = plan.groups().expect("only groups are kept").clone();
+        let shape = CellShape::new(
+            &plan.fragment.filter,
+            &groups.grouping.keys,
+            &groups.types.keys,
+            bucket,
+        );
+        let now = Instant::now();
+        let status = Status {
+            sheet: None,
+            heap_bytes: 0,
+            made: now,
+            used: now,
+            wanted: now,
+            askings: 0,
+            troubled: None,
+        };
+        Ok(Self {
+            number,
+            family,
+            plan,
+            shape,
+            status: status.into(),
+            groups,
+            work: Arc::default(),
+        })
+    }
+
+    /// The groups at a snapshot or, if `or_later`, at any that is no older. `None` if they are
+    /// better had some other way.
+    pub async fn sheet(
+        self: &Arc<Self>,
+        gateway: &Arc<Shared>,
+        snapshot: Snapshot,
+        or_later: bool,
+        stats: &Stats,
+    ) -> Result<Option<Arc<Sheet>>> {
+        let will_do = |sheet: &Arc<Sheet>| {
+            sheet.snapshot == snapshot || or_later && sheet.snapshot > snapshot
+        };
+        let ready = || self.status.lock().sheet.clone().filter(will_do);
+        if let Some(sheet) = ready() {
+            return Ok(Some(sheet));
+        }
+        let mut work = self.work.clone().lock_owned().await;
+        let target = if or_later { gateway.ledger.applied().max(snapshot) } else { snapshot };
+        let is_past = work.as_ref().is_some_and(|(gathering, _)| gathering.furthest > target);
+        let is_troubled = self.status.lock().troubled.is_some_and(|at| at.elapsed() < TROUBLED_FOR);
+        if is_past || is_troubled || ready().is_some() {
+            return Ok(ready());
+        }
+
+        let is_first = work.is_none();
+        let (standing, shared, stats) = (self.clone(), gateway.clone(), stats.clone());
+        let wave = async move { standing.wave(&shared, &mut work, target, &stats).await };
+        if is_first {
+            return wave.await;
+        }
+        // A wave is short, and goes on if its asker hangs up: to lose it would cost a first asking.
+        let (done, sheet) = oneshot::channel();
+        gateway.tree.host.spawn(async move { drop(done.send(wave.await)) });
+        sheet.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+
+    async fn wave(
+        self: Arc<Self>,
+        gateway: &Shared,
+        work: &mut Work,
+        target: Snapshot,
+        stats: &Stats,
+    ) -> Result<Option<Arc<Sheet>>> {
+        let no_keys = || Keys::new(&self.groups.types.keys);
+        let (mut gathering, keys) = match work.take() {
+            Some(work) => work,
+            None => (Gathering::new(gateway, self.plan.clone(), Some(self.number))?, no_keys()?),
+        };
+        let (rows, is_anew) = match gathering.reach(gateway, target, |_| true, stats).await {
+            Ok(Reached::Whole { rows, is_anew }) => (rows, is_anew),
+            Ok(Reached::Short(_)) => {
+                (self.status.lock().troubled, *work) =
+                    (Some(Instant::now()), Some((gathering, keys)));
+                return Ok(None);
+            }
+            Err(error) => {
+                *work = (error.code == Code::Overloaded).then_some((gathering, keys));
+                return Err(error);
+            }
+        };
+        let earlier = self.status.lock().sheet.clone();
+        let (earlier, mut keys) = if is_anew { (None, no_keys()?) } else { (earlier, keys) };
+        let standing = self.clone();
+        let patch = move || {
+            let plan = (&*standing.groups, &standing.shape);
+            let sheet = Sheet::patched(earlier.as_deref(), &mut keys, plan, &rows, target);
+            sheet.map(|sheet| (Arc::new(sheet), keys))
+        };
+        let (sheet, keys) = gateway.tree.host.compute(patch).await?;
+        let mut status = self.status.lock();
+        status.heap_bytes = gathering.heap_bytes() + keys.heap_bytes() + sheet.heap_bytes();
+        (status.sheet, *work) = (Some(sheet.clone()), Some((gathering, keys)));
+        Ok(Some(sheet))
+    }
+}

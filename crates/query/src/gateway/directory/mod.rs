@@ -1,0 +1,219 @@
+//! Key directories: proof that a value is held by one partition only.
+//!
+//! A meter nearly always reports through one collector, and so lives in one partition. But some
+//! roam, and an engine that *assumes* they do not gives wrong answers. So each gateway keeps, for
+//! the columns that matter, a register of which partition holds which value. Those held by more than
+//! one are *strays*, and all others are *private*: a group with a private key is finished where it
+//! is, and private values are counted where they are.
+//!
+//! "Private" is proven only once every partition asked has registered all that it was asked about.
+//! Workers say in their replies when they have not, and the gateway then takes a census of those
+//! and asks again. Each value crosses the network once, and a directory can always be made again.
+
+mod register;
+pub mod upkeep;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tallyfold_ledger::{Ledger, ShardStatus};
+use tallyfold_model::{
+    Code, Error, KeySet, PartitionId, Placement, Result, Shard, Snapshot, Span, Table, TableId,
+};
+use tallyfold_summary::Kind;
+
+use self::register::Register;
+use super::Stats;
+use crate::{
+    fingerprint,
+    fold::identifying_column,
+    messages::{Census, Strays},
+    plan::Plan,
+    tree::{Tree, is_out_of_reach},
+};
+
+const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
+const CENSUSES_AT_ONCE: usize = 32;
+/// A directory is made for a question only if that spans this share of some partition's rows,
+/// since a census reads them all.
+const LEAST_SHARE_OF_ROWS: f64 = 0.2;
+
+pub struct Directory {
+    pub id: u32,
+    pub column: usize,
+    table: TableId,
+    pub register: Mutex<Register>,
+    /// One census at a time, or every waiting question would take its own.
+    counting: tokio::sync::Mutex<()>,
+}
+
+impl Directory {
+    /// Whether a partition has never registered, so that asking it first would be wasted.
+    pub fn lacks(&self, partition: PartitionId) -> bool {
+        self.register.lock().registered(partition) == Snapshot::EMPTY
+    }
+
+    /// Registers the values of those shards that have changed since they last did. Returns those
+    /// that are out of reach, and fails with `Conflict` if the directory is not worth keeping.
+    pub async fn take_census(
+        self: &Arc<Self>,
+        tree: &Tree,
+        ledger: &Ledger,
+        shards: &[&ShardStatus],
+        stats: &Stats,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        let is_behind =
+            |shard: &&ShardStatus| self.register.lock().registered(shard.partition) < shard.changed;
+        if !shards.iter().any(is_behind) {
+            return Ok(Vec::new());
+        }
+        let _counting = self.counting.lock().await;
+        let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
+        // Two partitions are enough to show that values are everywhere, before all have sent theirs.
+        let first = if self.register.lock().counts().0 == 0 { behind.len().min(2) } else { 0 };
+        let mut unreached = Vec::new();
+        for some in [&behind[..first], &behind[first..]] {
+            let count = |shard: ShardStatus| async move {
+                (shard.partition, self.count(tree, ledger, shard, stats).await)
+            };
+            let mut counted =
+                stream::iter(some.to_vec()).map(count).buffer_unordered(CENSUSES_AT_ONCE);
+            while let Some((partition, outcome)) = counted.next().await {
+                match outcome {
+                    Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
+                    outcome => outcome?,
+                }
+            }
+        }
+        Ok(unreached)
+    }
+
+    async fn count(
+        self: &Arc<Self>,
+        tree: &Tree,
+        ledger: &Ledger,
+        status: ShardStatus,
+        stats: &Stats,
+    ) -> Result<()> {
+        let ShardStatus { partition, changed, batches, .. } = status;
+        let span = Span { after: self.register.lock().registered(partition), through: changed };
+        let shard = Shard { table: self.table, partition };
+        let census = Census { shard, column: self.column, span, batches };
+        let (values, edge) = tree.ask_holder(&ledger.layout(), shard, changed, &census).await?;
+        stats.costs().edges.push(edge);
+        let not_worthwhile = || Error::new(Code::Conflict, "a directory would not pay");
+        let (values, directory) = (values.ok_or_else(not_worthwhile)?, self.clone());
+        let note = move || {
+            let fingerprints = fingerprint::decode(&values.fingerprints)?.into_iter().collect();
+            let mut register = directory.register.lock();
+            register.note(partition, values.through.max(changed), fingerprints);
+            register.is_worthwhile().then_some(()).ok_or_else(not_worthwhile)
+        };
+        tree.host.compute(note).await
+    }
+
+    /// The ledger knows the `cluster_by` values of each shard, while they are few.
+    fn read_ledger(&self, shards: &[ShardStatus]) {
+        let mut register = self.register.lock();
+        for ShardStatus { partition, changed, extent, .. } in shards {
+            if let KeySet::Only(keys) = &extent.keys
+                && register.registered(*partition) < *changed
+            {
+                register.note(*partition, *changed, keys.iter().map(fingerprint::of_key).collect());
+            }
+        }
+    }
+}
+
+/// All of one gateway's directories.
+#[derive(Default)]
+pub struct Directories(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    by_column: BTreeMap<(TableId, usize), Slot>,
+    made: u32,
+}
+
+enum Slot {
+    InUse(Arc<Directory>),
+    /// When the table had this many rows. It is tried again once they have doubled.
+    GivenUp(u64),
+}
+
+impl Directories {
+    /// The directories that could spare a question some bytes. `shards` are all of its table's.
+    pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
+        let (table, Some(groups)) = (&plan.table, plan.groups()) else { return Vec::new() };
+        let share = |shard: &ShardStatus| plan.region.share_of(&shard.extent);
+        let is_broad = shards.iter().any(|shard| share(shard) >= LEAST_SHARE_OF_ROWS);
+        let keys =
+            groups.grouping.keys.iter().filter_map(|key| identifying_column(key, &table.spec));
+        let keys = keys.map(|column| (column, is_broad || Some(column) == table.spec.cluster_by));
+        // A sketch is smaller than a census, so only a rollup's standing need pays for one.
+        let counts = groups.grouping.needs.iter().filter_map(|need| {
+            Some((need.counted_column(&table.spec)?, is_broad && need.kind == Kind::DistinctValues))
+        });
+        let wanted = keys
+            .chain(counts)
+            .filter_map(|(column, may_make)| self.get(table, column, shards, may_make));
+        let by_id: BTreeMap<_, _> =
+            wanted.take(MOST_DIRECTORIES_PER_QUESTION).map(|it| (it.id, it)).collect();
+        by_id.into_values().collect()
+    }
+
+    pub fn get(
+        &self,
+        table: &Table,
+        column: usize,
+        shards: &[ShardStatus],
+        may_make: bool,
+    ) -> Option<Arc<Directory>> {
+        let Kept { by_column, made } = &mut *self.0.lock();
+        let directory = match by_column.get(&(table.id, column)) {
+            Some(Slot::InUse(directory)) => directory.clone(),
+            Some(Slot::GivenUp(rows)) if total_rows(shards) < rows * 2 => return None,
+            _ if !may_make || table.spec.placement == Placement::Scattered => return None,
+            _ => {
+                *made += 1;
+                let (register, counting) = Default::default();
+                let directory =
+                    Arc::new(Directory { id: *made, column, table: table.id, register, counting });
+                by_column.insert((table.id, column), Slot::InUse(directory.clone()));
+                directory
+            }
+        };
+        if Some(column) == table.spec.cluster_by {
+            directory.read_ledger(shards);
+        }
+        Some(directory)
+    }
+
+    pub fn give_up(&self, directory: &Directory, shards: &[ShardStatus]) {
+        let given_up = Slot::GivenUp(total_rows(shards).max(1));
+        self.0.lock().by_column.insert((directory.table, directory.column), given_up);
+    }
+
+    pub fn retain(&self, exists: impl Fn(TableId) -> bool) {
+        self.0.lock().by_column.retain(|&(table, _), _| exists(table));
+    }
+
+    /// A worker's request for its list.
+    pub fn strays(&self, Strays { directory, partition, from, .. }: Strays) -> Result<Bytes> {
+        let found = self.0.lock().by_column.values().find_map(|slot| match slot {
+            Slot::InUse(kept) if kept.id == directory => Some(kept.clone()),
+            _ => None,
+        });
+        let found =
+            found.ok_or_else(|| Error::new(Code::Conflict, "a directory has been given up"))?;
+        Ok(fingerprint::encode(
+            found.register.lock().strays(partition).iter().copied().skip(from as usize),
+        ))
+    }
+}
+
+fn total_rows(shards: &[ShardStatus]) -> u64 {
+    shards.iter().map(|shard| shard.rows).sum()
+}

@@ -1,0 +1,87 @@
+//! Which partitions hold which values of one column.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringBitmap;
+use tallyfold_model::{PartitionId, Snapshot};
+
+/// So few strays cost nothing to list, whatever share of the values they are.
+const FEW_STRAYS: u64 = 1000;
+/// About 2 B each in memory.
+const MOST_VALUES: u64 = 128 << 20;
+
+/// Fingerprints are only ever added, so a value that is a stray stays one.
+#[derive(Default)]
+pub struct Register {
+    values: RoaringBitmap,
+    strays: RoaringBitmap,
+    holders: BTreeMap<PartitionId, Holder>,
+}
+
+#[derive(Default)]
+struct Holder {
+    registered: Snapshot,
+    values: RoaringBitmap,
+    /// Those of its values that another partition holds too, in the order they were found.
+    strays: Vec<u32>,
+}
+
+impl Register {
+    /// Takes in values that a partition holds, which with the earlier ones are all that it held at
+    /// a snapshot. Told twice, or told of more than that, it is none the worse.
+    pub fn note(&mut self, partition: PartitionId, through: Snapshot, values: RoaringBitmap) {
+        let holder = self.holders.entry(partition).or_default();
+        let new = values - &holder.values;
+        let shared = &new & &self.values;
+        holder.registered = holder.registered.max(through);
+        holder.strays.extend(&shared);
+
+        let first_shared = shared - &self.strays;
+        for other in self.holders.values_mut().filter(|_| !first_shared.is_empty()) {
+            other.strays.extend(&other.values & &first_shared);
+        }
+        self.holders.entry(partition).or_default().values |= &new;
+        self.strays |= first_shared;
+        self.values |= new;
+    }
+
+    /// The snapshot through which all of a partition's values are here.
+    pub fn registered(&self, partition: PartitionId) -> Snapshot {
+        self.holders.get(&partition).map_or(Snapshot::EMPTY, |holder| holder.registered)
+    }
+
+    pub fn strays(&self, partition: PartitionId) -> &[u32] {
+        self.holders.get(&partition).map_or(&[], |holder| &holder.strays)
+    }
+
+    /// How many values there are, and how many of them are strays.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.values.len(), self.strays.len())
+    }
+
+    /// Where most values stray, a directory proves little and costs much.
+    pub fn is_worthwhile(&self) -> bool {
+        let (values, strays) = self.counts();
+        values <= MOST_VALUES && strays <= FEW_STRAYS.max(values / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_in_two_partitions_is_a_stray_of_both_and_is_listed_once() {
+        let mut register = Register::default();
+        let mut note = |partition, values: &[u32]| {
+            register.note(PartitionId(partition), Snapshot(1), values.iter().copied().collect());
+        };
+        note(0, &[1, 2, 3]);
+        note(0, &[3, 4]);
+        note(1, &[3, 5]);
+        note(1, &[3, 5]);
+        note(2, &[3, 1, 6]);
+        let strays = [0, 1, 2].map(|partition| register.strays(PartitionId(partition)));
+        assert_eq!(strays, [&[3, 1][..], &[3], &[1, 3]]);
+    }
+}

@@ -1,0 +1,120 @@
+//! `EXPLAIN`: what is pruned, taken from a rollup, finished locally, cached and merged.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyfold_model::{Catalog, Result, Snapshot};
+use tallyfold_sql::{Fragment, Query};
+
+use super::{Shared, Stats, gathering::Scope};
+use crate::{fold::identifying_column, plan::Plan, tree::levels, worker::RollupPlan};
+
+/// The plan of a query, a line at a time.
+pub fn plan(
+    gateway: &Shared,
+    catalog: &Catalog,
+    snapshot: Snapshot,
+    mut query: Query,
+) -> Result<Vec<String>> {
+    let mut fragments = Vec::new();
+    while let Some(first) = query.take_prerequisite() {
+        fragments.extend(first.fragments);
+    }
+    let mut lines = Vec::new();
+    for fragment in fragments.iter().chain(&query.fragments) {
+        lines.push(format!("fold {}: {fragment}", catalog.tables[&fragment.table].spec.name));
+        let steps = steps(gateway, catalog, snapshot, fragment)?;
+        lines.extend(steps.into_iter().map(|(name, text)| format!("  {name}: {text}")));
+    }
+    let rest: Vec<_> = query.steps().into_iter().rev().collect();
+    lines.extend((!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", "))));
+    Ok(lines)
+}
+
+/// What running it cost.
+pub fn costs(stats: &Stats, rows: usize) -> Vec<String> {
+    let mut levels: BTreeMap<u8, (usize, u64)> = BTreeMap::new();
+    for edge in stats.tree() {
+        let (calls, bytes) = levels.entry(edge.level).or_default();
+        (*calls, *bytes) = (*calls + 1, bytes.saturating_add(edge.bytes));
+    }
+    let (moved, scanned, open) =
+        (stats.bytes_moved(), stats.rows_scanned(), stats.costs().open_groups);
+    let mut lines = vec![format!(
+        "ran: {rows} rows in the answer, {scanned} scanned, {open} groups merged, {moved} bytes moved"
+    )];
+    lines.extend(
+        levels.iter().map(|(level, (calls, bytes))| {
+            format!("  level {level}: {calls} calls, {bytes} bytes")
+        }),
+    );
+    lines
+}
+
+fn steps(
+    gateway: &Shared,
+    catalog: &Catalog,
+    snapshot: Snapshot,
+    fragment: &Fragment,
+) -> Result<Vec<(&'static str, String)>> {
+    let Ok(plan) = gateway.compile(catalog, snapshot, fragment) else {
+        return Ok(vec![("planned", "once its subqueries have been answered".into())]);
+    };
+    let scope = Scope::of(gateway, &plan, snapshot, |_| true)?;
+    let (asked, all) = (scope.asked.len(), scope.all.len());
+    let cached = match gateway.cache.describe(gateway, &plan) {
+        Some((standing, at)) => {
+            format!("at snapshot {at}, as {}; only what is newer is asked for", standing.fragment)
+        }
+        None => "no".into(),
+    };
+    let depth = levels(asked, gateway.tree.config.fan_in);
+    Ok(vec![
+        ("pruned", format!("{} of {all} partitions", all - asked)),
+        ("rollup", rollup(gateway, catalog, &plan)),
+        ("finished locally", locality(&plan, &scope)),
+        ("cached", cached),
+        ("merged", format!("{asked} partials, through a tree of depth {depth}")),
+    ])
+}
+
+fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
+    let spec = &plan.table.spec;
+    let fitting = catalog.views_of(plan.table.id).filter_map(|view| {
+        let rollup = RollupPlan::new(&gateway.planner, view, &plan.table).ok()?;
+        let (fit, _) = rollup.fit(&gateway.planner, plan, |(_, had), (_, need)| {
+            let are_counts = had.counted_column(spec).and(need.counted_column(spec)).is_some();
+            had.includes(need) || are_counts && had.argument == need.argument
+        })?;
+        Some((fit.edges.len(), &view.name))
+    });
+    match fitting.min() {
+        Some((0, name)) => name.clone(),
+        Some((_, name)) => format!("{name}, with a scan where the window cuts a bucket"),
+        None => "none fits, so rows are scanned".into(),
+    }
+}
+
+fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
+    let (spec, Some(groups)) = (&plan.table.spec, plan.groups()) else { return "the LIMIT".into() };
+    if scope.asked.len() == 1 {
+        return "every group, since one partition has all the rows".into();
+    }
+    let proofs = scope.directories.iter().map(|directory| {
+        let name = &spec.columns[directory.column].name;
+        let is_key = groups
+            .grouping
+            .keys
+            .iter()
+            .any(|key| identifying_column(key, spec) == Some(directory.column));
+        let what = if is_key { format!("groups by {name}") } else { format!("counts of {name}") };
+        match directory.register.lock().counts() {
+            (0, _) => format!("{what}, after a census"),
+            (values, strays) => format!(
+                "{what}, but for {strays} of {values} values that are in several partitions"
+            ),
+        }
+    });
+    Some(proofs.collect::<Vec<_>>().join("; "))
+        .filter(|it| !it.is_empty())
+        .unwrap_or("nothing".into())
+}

@@ -1,0 +1,160 @@
+//! States together with the batches that went into them.
+//!
+//! The states are private to this module, and every way to change them also takes the coverage of
+//! what is added. So nothing can be counted twice, and nothing can be finished that has a gap.
+
+pub mod finished;
+mod open;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Code, Coverage, Error, Result};
+
+use self::open::OpenGroups;
+pub use self::open::{Outgoing, Tally};
+use crate::{
+    fold::FirstRows,
+    plan::{GroupPlan, Plan, Target},
+};
+
+/// The states of exactly the batches in its coverage.
+pub struct Partial {
+    coverage: Coverage,
+    body: Body,
+    /// What one decoded column may take, should a forged partial claim more than it has.
+    limit_bytes: usize,
+}
+
+enum Body {
+    Groups {
+        plan: Arc<GroupPlan>,
+        open: OpenGroups,
+        /// As their workers wrote them, oldest first. A merger has no reason to read them.
+        finished: Vec<Bytes>,
+    },
+    Rows(FirstRows),
+}
+
+/// The wire form of some groups.
+pub fn encode_groups(open: &Outgoing, finished: &[Bytes]) -> Result<Bytes> {
+    let mut out = Writer::new();
+    open.write(&mut out)?;
+    finished.iter().for_each(|groups| out.bytes(groups));
+    Ok(out.into_bytes().into())
+}
+
+/// The wire form of some plain rows.
+pub fn encode_rows(first: &FirstRows) -> Result<Bytes> {
+    let mut out = Writer::new();
+    out.rows(&first.best()?)?;
+    Ok(out.into_bytes().into())
+}
+
+impl Partial {
+    /// The partial of no batches.
+    pub fn empty(plan: &Plan, limit_bytes: usize) -> Result<Self> {
+        let body = match &plan.target {
+            Target::Groups(plan) => Body::Groups {
+                plan: plan.clone(),
+                open: OpenGroups::new(plan)?,
+                finished: Vec::new(),
+            },
+            Target::Rows(wanted) => Body::Rows(FirstRows::new(wanted)),
+        };
+        Ok(Self { coverage: Coverage::default(), body, limit_bytes })
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match &self.body {
+            Body::Groups { open, finished, .. } => {
+                open.heap_bytes() + finished.iter().map(Bytes::len).sum::<usize>()
+            }
+            Body::Rows(first) => first.heap_bytes(),
+        }
+    }
+
+    /// How many groups travelled as states.
+    pub fn open_groups(&self) -> usize {
+        match &self.body {
+            Body::Groups { open, .. } => open.len(),
+            Body::Rows(_) => 0,
+        }
+    }
+
+    /// Takes in batches that have no row for this question.
+    pub fn pass_over(&mut self, coverage: &Coverage) -> Result<()> {
+        self.coverage = self.coverage.join(coverage)?;
+        Ok(())
+    }
+
+    /// Merges in a partial from the wire. Fails if the two have a batch in common.
+    pub fn absorb(mut self, coverage: &Coverage, bytes: &[u8]) -> Result<Self> {
+        self.pass_over(coverage)?;
+        let mut input = Reader::with_limit(bytes, self.limit_bytes);
+        match &mut self.body {
+            Body::Groups { open, finished, .. } => {
+                open.absorb(&mut input)?;
+                while input.remaining() > 0 {
+                    finished.push(Bytes::copy_from_slice(input.bytes()?));
+                }
+            }
+            Body::Rows(first) => {
+                let rows = input.rows(&first.schema(), None)?;
+                first.add(rows.columns().to_vec(), rows.num_rows())?;
+            }
+        }
+        input.finish().map(|()| self)
+    }
+
+    /// Merges in a partial that was gathered later. Fails if the two have a batch in common.
+    pub fn merge(mut self, later: Self) -> Result<Self> {
+        self.pass_over(&later.coverage)?;
+        match (&mut self.body, later.body) {
+            (
+                Body::Groups { open, finished, .. },
+                Body::Groups { open: more, finished: news, .. },
+            ) => {
+                open.merge(more)?;
+                finished.extend(news);
+            }
+            (Body::Rows(ours), Body::Rows(theirs)) => {
+                let theirs = theirs.best()?;
+                ours.add(theirs.columns().to_vec(), theirs.num_rows())?;
+            }
+            _ => unreachable!("only partials of one plan are merged"),
+        }
+        Ok(self)
+    }
+
+    pub fn encode(&self, salt: u64) -> Result<Bytes> {
+        match &self.body {
+            Body::Groups { open, finished, .. } => encode_groups(&open.outgoing(salt)?, finished),
+            Body::Rows(first) => encode_rows(first),
+        }
+    }
+
+    /// The finished rows that have changed since the last call, provided that the partial covers
+    /// exactly what the ledger expects. A later row of a group replaces an earlier one.
+    pub fn take_changes(&mut self, expected: &Coverage) -> Result<Vec<RecordBatch>> {
+        if self.coverage != *expected {
+            let message = format!("a result covers {:?}, not {expected:?}", self.coverage);
+            return Err(Error::new(Code::Internal, message));
+        }
+        match &mut self.body {
+            Body::Groups { plan, open, finished } => {
+                let read = |bytes: Bytes| {
+                    finished::read(plan, Reader::with_limit(&bytes, self.limit_bytes))
+                };
+                finished.drain(..).map(read).chain([open.take_changes()]).collect()
+            }
+            Body::Rows(first) => Ok(vec![first.best()?]),
+        }
+    }
+}

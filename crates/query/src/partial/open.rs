@@ -1,0 +1,171 @@
+//! Groups that several partitions may hold, and so must travel as states.
+//!
+//! Their distinct counts come in two parts where a directory allows. Values that only one partition
+//! holds are counted there, and the counts add. Only the strays go into a set or a sketch.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, RecordBatch},
+    datatypes::Int64Type,
+};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Error, PartitionId, Result};
+use tallyfold_summary::States;
+
+use crate::{
+    fold::{Cells, StateColumn, batch_of},
+    plan::GroupPlan,
+};
+
+/// How many private values each partition has in one group. A partition's new count replaces its
+/// old one, since a value that was private may have become a stray.
+pub type Tally = Vec<(PartitionId, u64)>;
+
+/// Some open groups, in the order in which they are sent.
+pub struct Outgoing {
+    pub keys: Vec<ArrayRef>,
+    pub states: Vec<States>,
+    /// For each state, a tally for each group, or none at all.
+    pub tallies: Vec<Vec<Tally>>,
+}
+
+impl Outgoing {
+    pub fn write(&self, out: &mut Writer) -> Result<()> {
+        let groups: Vec<usize> = (0..self.keys[0].len()).collect();
+        out.varint(groups.len() as u64);
+        if groups.is_empty() {
+            return Ok(());
+        }
+        self.keys.iter().try_for_each(|column| out.column(column))?;
+        for (states, tallies) in self.states.iter().zip(&self.tallies) {
+            states.encode(&groups, out);
+            out.u8(u8::from(!tallies.is_empty()));
+            let counts = || tallies.iter().flatten();
+            out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
+            out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
+            out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
+        }
+        Ok(())
+    }
+}
+
+/// Open groups, merged.
+pub struct OpenGroups {
+    plan: Arc<GroupPlan>,
+    cells: Cells,
+    tallies: Vec<Vec<Tally>>,
+    /// The groups that have changed since they were last finished, some more than once.
+    changed: Vec<usize>,
+}
+
+impl OpenGroups {
+    pub fn new(plan: &Arc<GroupPlan>) -> Result<Self> {
+        let tallies = vec![Vec::new(); plan.types.states.len()];
+        let cells = Cells::new(&plan.types, |_| false)?;
+        Ok(Self { plan: plan.clone(), cells, tallies, changed: Vec::new() })
+    }
+
+    pub fn len(&self) -> usize {
+        self.cells.keys().len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        const TALLY_BYTES: usize = 96;
+        self.cells.heap_bytes() + self.tallies.iter().map(Vec::len).sum::<usize>() * TALLY_BYTES
+    }
+
+    /// Merges in what [`Outgoing::write`] wrote.
+    pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
+        let count = input.count()?;
+        if count == 0 {
+            return Ok(());
+        }
+        let keys = self.plan.types.keys.iter().map(|key| input.column(key, count));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let (mut states, mut tallies) = (Vec::new(), Vec::new());
+        for (kind, of) in &self.plan.types.states {
+            states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
+            tallies.push(read_tallies(count, input)?);
+        }
+        let groups = self.cells.merge_under(&keys, &states, &(0..count).collect::<Vec<_>>())?;
+        self.note(groups, tallies);
+        Ok(())
+    }
+
+    /// Merges in groups whose tallies, for any partition that both have, are the later ones.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        if self.len() == 0 {
+            *self = other;
+        } else {
+            let groups = self.cells.merge(&other.cells)?;
+            self.note(groups, other.tallies);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, groups: Vec<usize>, tallies: Vec<Vec<Tally>>) {
+        for (ours, theirs) in self.tallies.iter_mut().zip(tallies) {
+            if !(ours.is_empty() && theirs.is_empty()) {
+                ours.resize(self.cells.keys().len(), Tally::new());
+            }
+            for (&group, tally) in groups.iter().zip(theirs) {
+                ours[group].retain(|(old, _)| tally.iter().all(|(new, _)| new != old));
+                ours[group].extend(tally);
+            }
+        }
+        self.changed.extend(groups);
+    }
+
+    /// All the groups, to be sent on up the tree.
+    pub fn outgoing(&self, salt: u64) -> Result<Outgoing> {
+        let groups = self.cells.keys().sorted();
+        let states =
+            self.cells.states().iter().map(|it| it.summaries().lightened(&groups, None, salt));
+        let pick =
+            |tallies: &Vec<Tally>| groups.iter().filter_map(|&g| tallies.get(g).cloned()).collect();
+        Ok(Outgoing {
+            keys: self.cells.keys().columns(&groups)?,
+            states: states.collect(),
+            tallies: self.tallies.iter().map(pick).collect(),
+        })
+    }
+
+    /// The groups that have changed since the last call, finished.
+    pub fn take_changes(&mut self) -> Result<RecordBatch> {
+        let mut groups = std::mem::take(&mut self.changed);
+        groups.sort_unstable();
+        groups.dedup();
+        let mut columns = self.cells.keys().columns(&groups)?;
+        for (statistic, state) in &self.plan.grouping.statistics {
+            let mut column = self.cells.states()[*state].summaries().finish(statistic, &groups)?;
+            if let Some(strays) = column.as_primitive_opt::<Int64Type>()
+                && let tallies @ [_, ..] = &self.tallies[*state][..]
+            {
+                let total = |(&group, &strays): (&usize, &i64)| {
+                    tallies[group]
+                        .iter()
+                        .fold(strays, |sum, &(_, n)| sum.saturating_add_unsigned(n))
+                };
+                column = Arc::new(Int64Array::from_iter_values(
+                    groups.iter().zip(strays.values()).map(total),
+                ));
+            }
+            columns.push(column);
+        }
+        batch_of(&self.plan.finished, columns, groups.len())
+    }
+}
+
+fn read_tallies(groups: usize, input: &mut Reader) -> Result<Vec<Tally>> {
+    let lengths = match input.u8()? {
+        0 => return Ok(Vec::new()),
+        _ => input.ints(groups)?,
+    };
+    let total =
+        lengths.iter().try_fold(0usize, |sum, &length| sum.checked_add(length.try_into().ok()?));
+    let total = total.ok_or_else(|| Error::corrupt("a tally has an impossible length"))?;
+    let partitions = input.ints(total)?.into_iter().map(|number| PartitionId(number as u32));
+    let mut counts = partitions.zip(input.ints(total)?.into_iter().map(|count| count as u64));
+    Ok(lengths.iter().map(|&length| counts.by_ref().take(length as usize).collect()).collect())
+}

@@ -1,0 +1,148 @@
+//! From a worker's cells to the fewest bytes that tell the asker what is new.
+//!
+//! | a group is | if | and is sent as |
+//! | --- | --- | --- |
+//! | finished | no other partition can hold it | its statistics, which replace any sent before |
+//! | open | another may | the states of its new rows, to be merged in |
+//!
+//! An open group's distinct count is sent as the number of its private values, and the strays among
+//! them. Its quantiles are sent as a sample.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tallyfold_model::{PartitionId, Result};
+use tallyfold_summary::States;
+
+use super::{folder::Folder, strays::StraySet};
+use crate::{
+    fingerprint,
+    fold::{Cells, Members, StateColumn},
+    partial::{Outgoing, Tally, encode_groups, finished},
+};
+
+/// What a worker has been told of the other partitions.
+#[derive(Default)]
+pub struct Known {
+    pub is_alone: bool,
+    /// Positions among the group's keys, each with the values that others hold too.
+    pub keys: Vec<(usize, Arc<StraySet>)>,
+    /// Positions among the states, each with its strays and the version that the asker has used.
+    pub counts: Vec<(usize, Arc<StraySet>, u32)>,
+}
+
+impl Known {
+    /// Whether anything will be sent that replaces, and so must be worked out from all the rows.
+    pub fn needs_whole(&self) -> bool {
+        self.is_alone || !self.keys.is_empty() || !self.counts.is_empty()
+    }
+}
+
+pub struct Export {
+    pub folder: Folder,
+    pub known: Known,
+    pub partition: PartitionId,
+    pub salt: u64,
+}
+
+impl Export {
+    /// For an asker that has nothing yet, or to whom nothing is sent that replaces.
+    pub fn all(&self, cells: &Cells) -> Result<Bytes> {
+        self.write(cells, cells.keys().len(), None)
+    }
+
+    /// For an asker that has all of `whole` but `news`.
+    pub fn changes(&self, mut news: Cells, whole: &Cells) -> Result<Bytes> {
+        let with_rows = news.keys().len();
+        // A value that has become a stray was counted as private, in every group that has it.
+        for (state, strays, used) in &self.known.counts {
+            let lexicon = self.folder.lexicons[*state].as_ref().expect("a tally has a lexicon");
+            let fresh = strays.numbers_since(*used, lexicon);
+            let (members, groups) = (members(whole, *state), 0..whole.keys().len());
+            let hit = groups.take_while(|_| !fresh.is_empty());
+            let hit: Vec<usize> =
+                hit.filter(|&group| !members.of(group).is_disjoint(&fresh)).collect();
+            for (into, from) in news.number(&whole.keys().columns(&hit)?)?.into_iter().zip(hit) {
+                if let StateColumn::Members(news) = &mut news.states_mut()[*state] {
+                    news.include(into, &(members.of(from) & &fresh));
+                }
+            }
+        }
+        self.write(&news, with_rows, Some(whole))
+    }
+
+    /// The groups of `news` from `with_rows` on have no new rows, only new strays.
+    fn write(&self, news: &Cells, with_rows: usize, whole: Option<&Cells>) -> Result<Bytes> {
+        let groups = news.keys().sorted();
+        let keys = news.keys().columns(&groups)?;
+        let mut is_private = vec![self.known.is_alone; groups.len()];
+        for (key, strays) in &self.known.keys {
+            let fingerprints = is_private.iter_mut().zip(fingerprint::of_column(&keys[*key]));
+            fingerprints
+                .for_each(|(is_private, it)| *is_private |= !strays.fingerprints.contains(it));
+        }
+        let in_whole =
+            whole.map_or_else(|| Ok(groups.clone()), |whole| whole.keys().find(&keys))?;
+        let (mut done, mut open, mut open_in_whole) = (Vec::new(), Vec::new(), Vec::new());
+        for ((group, in_whole), is_private) in groups.into_iter().zip(in_whole).zip(is_private) {
+            if !is_private {
+                open.push(group);
+                open_in_whole.push(in_whole);
+            } else if group < with_rows {
+                done.push(in_whole);
+            }
+        }
+        let whole = whole.unwrap_or(news);
+        let mut outgoing =
+            Outgoing { keys: news.keys().columns(&open)?, states: Vec::new(), tallies: Vec::new() };
+        for state in 0..news.states().len() {
+            let (states, tallies) =
+                self.open_states(state, (news, &open), (whole, &open_in_whole))?;
+            outgoing.states.push(states);
+            outgoing.tallies.push(tallies);
+        }
+        let done = (!done.is_empty()).then(|| finished::write(&self.folder.plan, whole, &done));
+        encode_groups(&outgoing, done.transpose()?.as_slice())
+    }
+
+    fn open_states(
+        &self,
+        state: usize,
+        (news, groups): (&Cells, &[usize]),
+        (whole, in_whole): (&Cells, &[usize]),
+    ) -> Result<(States, Vec<Tally>)> {
+        let Some(lexicon) = &self.folder.lexicons[state] else {
+            let wholes = Some((whole.states()[state].summaries(), in_whole));
+            return Ok((
+                news.states()[state].summaries().lightened(groups, wholes, self.salt),
+                Vec::new(),
+            ));
+        };
+        let strays = self.known.counts.iter().find(|(counted, ..)| *counted == state);
+        let strays = strays.map(|(_, strays, _)| strays.numbers(lexicon));
+        let (kind, input) = &self.folder.plan.types.states[state];
+        let mut states = States::new(*kind, input)?;
+        states.resize(groups.len());
+        for (at, &group) in groups.iter().enumerate() {
+            let new = members(news, state).of(group);
+            let sent = strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays);
+            if !sent.is_empty() {
+                let numbers: Vec<usize> = sent.iter().map(|number| number as usize).collect();
+                states.add(&vec![at; numbers.len()], &lexicon.values(&numbers)?)?;
+            }
+        }
+        let tally = |strays: &RoaringBitmap, group| {
+            vec![(self.partition, members(whole, state).of(group).difference_len(strays))]
+        };
+        let tallies = strays.iter().flat_map(|it| in_whole.iter().map(|&group| tally(it, group)));
+        Ok((states, tallies.collect()))
+    }
+}
+
+fn members(cells: &Cells, state: usize) -> &Members {
+    match &cells.states()[state] {
+        StateColumn::Members(members) => members,
+        StateColumn::Summaries(_) => unreachable!("a state with a lexicon is kept as members"),
+    }
+}

@@ -1,0 +1,84 @@
+//! Folds a shard's rows into cells, for a question or for a rollup.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, BooleanArray, RecordBatch},
+    compute::filter_record_batch,
+    datatypes::TimestampMicrosecondType,
+};
+use tallyfold_model::{Result, Span, Table, TimeSpan};
+use tallyfold_store::{Scan, ShardReader};
+
+use super::lexicon::Lexicon;
+use crate::{
+    error::OrModelError,
+    fold::{Cells, Selection},
+    plan::{GroupPlan, Plan},
+    region::Region,
+};
+
+/// A grouping, as one worker runs it on one shard.
+#[derive(Clone)]
+pub struct Folder {
+    pub plan: Arc<GroupPlan>,
+    selection: Arc<Selection>,
+    /// For each state, the lexicon whose numbers it is kept in, if it is.
+    pub lexicons: Vec<Option<Arc<Lexicon>>>,
+}
+
+impl Folder {
+    pub fn new(plan: &Plan, groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<Lexicon>>>) -> Self {
+        Self { plan: groups.clone(), selection: plan.selection.clone(), lexicons }
+    }
+
+    pub fn empty(&self) -> Result<Cells> {
+        Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())
+    }
+
+    /// Whether the other's cells can be merged with this one's.
+    pub fn numbers_like(&self, other: &Self) -> bool {
+        self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
+    }
+
+    pub fn add(&self, cells: &mut Cells, batch: &RecordBatch) -> Result<()> {
+        let mut columns = self.selection.apply(batch)?.columns;
+        let arguments = &mut columns[self.plan.types.keys.len()..];
+        for (values, lexicon) in arguments.iter_mut().zip(&self.lexicons) {
+            if let Some(lexicon) = lexicon {
+                *values = lexicon.numbers(values)?;
+            }
+        }
+        cells.add(&columns)
+    }
+}
+
+pub fn is_same(one: &Option<Arc<Lexicon>>, other: &Option<Arc<Lexicon>>) -> bool {
+    one.as_ref().map(Arc::as_ptr) == other.as_ref().map(Arc::as_ptr)
+}
+
+/// The rows of some batches that a plan may want, with the columns that it reads: all of them, or
+/// only those whose time lies in `edge`.
+pub fn rows_for(
+    plan: &Plan,
+    reader: &ShardReader,
+    span: Span,
+    edge: Option<TimeSpan>,
+) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+    let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
+    let mut columns = plan.selection.reads.clone();
+    columns.extend(spec.time_column.filter(|_| edge.is_some()));
+    let scan = Scan { span, times: edge.or(times), keys, columns };
+    reader.scan(scan, &spec.arrow_schema()).map(move |batch| match edge {
+        Some(edge) => within(batch?, edge),
+        None => batch,
+    })
+}
+
+/// The rows whose last column, a time, lies in the span; without that column.
+fn within(mut batch: RecordBatch, span: TimeSpan) -> Result<RecordBatch> {
+    let times = batch.remove_column(batch.num_columns() - 1);
+    let times = times.as_primitive::<TimestampMicrosecondType>();
+    let inside = BooleanArray::from_unary(times, |time| (span.first..=span.last).contains(&time));
+    filter_record_batch(&batch, &inside).or_model()
+}

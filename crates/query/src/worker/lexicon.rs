@@ -1,0 +1,203 @@
+//! Every value that one shard holds in one column, numbered in order of arrival.
+//!
+//! It serves two ends. A gateway's key directory is told of each value once, from here. And a set
+//! of distinct values can be kept as a bitmap of their numbers. Like a rollup it is recomputed from
+//! the rows, and one that outgrows its budget is done without.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use parking_lot::{Mutex, RwLock};
+use roaring::RoaringBitmap;
+use tallyfold_model::{Code, Error, KeySet, Result, Shard, Snapshot, Span, Table};
+use tallyfold_store::{Scan, ShardReader};
+
+use super::scan::{Appetite, Scanner};
+use crate::{fingerprint, fold::Keys, messages::Values};
+
+/// A directory costs bytes for each value, so it pays only for values that come again and again.
+const FEWEST_ROWS_PER_VALUE: u64 = 3;
+const FEW_VALUES: usize = 1024;
+
+pub struct Lexicon {
+    words: RwLock<Words>,
+    /// Held by whoever is reading new batches into it.
+    growing: tokio::sync::Mutex<()>,
+}
+
+struct Words {
+    values: Keys,
+    /// Of the values that `through` accounts for. A scan that was cancelled may have added more.
+    fingerprints: Vec<u32>,
+    through: Snapshot,
+    rows: u64,
+    /// Each span that brought new values, and the number of the first.
+    growth: Vec<(Span, usize)>,
+}
+
+impl Words {
+    fn growth_after(&self, snapshot: Snapshot) -> Option<&(Span, usize)> {
+        self.growth.get(self.growth.partition_point(|(span, _)| span.through <= snapshot))
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.values.heap_bytes()
+            + size_of_val(&self.fingerprints[..])
+            + size_of_val(&self.growth[..])
+    }
+
+    fn settle(&mut self, span: Span, rows: u64) -> Result<()> {
+        let (first, end) = (self.fingerprints.len(), self.values.len());
+        if first < end {
+            let new = self.values.columns(&(first..end).collect::<Vec<_>>())?;
+            self.fingerprints.extend(fingerprint::of_column(&new[0]));
+            self.growth.push((span, first));
+        }
+        (self.through, self.rows) = (span.through, self.rows + rows);
+        Ok(())
+    }
+}
+
+impl Lexicon {
+    pub fn len(&self) -> usize {
+        self.words.read().fingerprints.len()
+    }
+
+    /// The number of each value. NULL stays NULL.
+    pub fn numbers(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        let known =
+            arrow::compute::is_not_null(values).and_then(|it| arrow::compute::filter(values, &it));
+        let known = known.map_err(|error| Error::new(Code::Internal, error.to_string()))?;
+        let mut found =
+            self.words.read().values.find(&[known])?.into_iter().map(|number| number as u32);
+        Ok(Arc::new(match values.nulls() {
+            None => UInt32Array::from_iter_values(found),
+            Some(nulls) => {
+                nulls.iter().map(|is_valid| is_valid.then(|| found.next()).flatten()).collect()
+            }
+        }))
+    }
+
+    /// The values that have these numbers.
+    pub fn values(&self, numbers: &[usize]) -> Result<ArrayRef> {
+        Ok(self.words.read().values.columns(numbers)?.remove(0))
+    }
+
+    /// The numbers, from `first` on, of the values that have one of these fingerprints.
+    pub fn matching(&self, fingerprints: &RoaringBitmap, first: usize) -> RoaringBitmap {
+        let words = self.words.read();
+        let numbered = (first as u32..).zip(&words.fingerprints[first..]);
+        let matching = numbered.take_while(|_| !fingerprints.is_empty());
+        matching.filter(|(_, it)| fingerprints.contains(**it)).map(|(number, _)| number).collect()
+    }
+
+    /// Whether a value may have first come in this span.
+    pub fn grew_in(&self, span: Span) -> bool {
+        self.words
+            .read()
+            .growth_after(span.after)
+            .is_some_and(|(grown, _)| grown.after < span.through)
+    }
+
+    /// At least the values that first came after a snapshot, unless a directory would not pay.
+    pub fn census(&self, after: Snapshot) -> Option<Values> {
+        let words = self.words.read();
+        let all = &words.fingerprints;
+        if all.len() > FEW_VALUES && words.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
+            return None;
+        }
+        let mut new =
+            words.growth_after(after).map_or(Vec::new(), |&(_, first)| all[first..].to_vec());
+        new.sort_unstable();
+        Some(Values { through: words.through, fingerprints: fingerprint::encode(new.into_iter()) })
+    }
+}
+
+/// All of one worker's lexicons.
+pub struct Lexicons {
+    scanner: Scanner,
+    budget_bytes: usize,
+    /// `None` for one that outgrew the budget.
+    kept: Mutex<BTreeMap<(Shard, usize), Option<Arc<Lexicon>>>>,
+}
+
+impl Lexicons {
+    pub fn new(scanner: Scanner, budget_bytes: usize) -> Self {
+        Self { scanner, budget_bytes, kept: Mutex::default() }
+    }
+
+    pub fn retain(&self, is_held: impl Fn(Shard) -> bool) {
+        self.kept.lock().retain(|&(shard, _), _| is_held(shard));
+    }
+
+    pub fn has(&self, shard: Shard, column: usize) -> bool {
+        self.kept.lock().get(&(shard, column)).is_some_and(Option::is_some)
+    }
+
+    /// The lexicon of a column, with every value that the reader can see; or `None` if it is too large.
+    pub async fn get(
+        &self,
+        table: &Table,
+        shard: Shard,
+        column: usize,
+        reader: &ShardReader,
+    ) -> Result<Option<Arc<Lexicon>>> {
+        let unknown = || Error::corrupt(format!("there is no column {column}"));
+        let data_type = table.spec.columns.get(column).ok_or_else(unknown)?.column_type.arrow();
+        let known = self.kept.lock().get(&(shard, column)).cloned();
+        let lexicon = match known {
+            Some(lexicon) => lexicon,
+            None => {
+                let (values, fingerprints, growth) =
+                    (Keys::new(&[data_type])?, Vec::new(), Vec::new());
+                let words =
+                    Words { values, fingerprints, through: Snapshot::EMPTY, rows: 0, growth };
+                let fresh =
+                    Arc::new(Lexicon { words: RwLock::new(words), growing: Default::default() });
+                self.kept.lock().entry((shard, column)).or_insert(Some(fresh)).clone()
+            }
+        };
+        let Some(lexicon) = lexicon else { return Ok(None) };
+        match self.grow(&lexicon, table, column, reader).await {
+            Err(Error { code: Code::TooLarge, .. }) => {
+                self.kept.lock().insert((shard, column), None);
+                Ok(None)
+            }
+            grown => grown.map(|()| Some(lexicon)),
+        }
+    }
+
+    async fn grow(
+        &self,
+        lexicon: &Arc<Lexicon>,
+        table: &Table,
+        column: usize,
+        reader: &ShardReader,
+    ) -> Result<()> {
+        let lacking = || Span { after: lexicon.words.read().through, through: reader.changed() };
+        if lacking().is_empty() {
+            return Ok(());
+        }
+        let _growing = lexicon.growing.lock().await;
+        let span = lacking();
+        if span.is_empty() {
+            return Ok(());
+        }
+        let others = self.kept.lock().values().flatten().cloned().collect::<Vec<_>>();
+        let others = others.iter().filter(|other| !Arc::ptr_eq(other, lexicon));
+        let room_bytes =
+            self.budget_bytes.saturating_sub(others.map(|it| it.words.read().heap_bytes()).sum());
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
+        let add = move |lexicon: &mut Arc<Lexicon>, batch: arrow::array::RecordBatch| {
+            let mut words = lexicon.words.write();
+            words.values.number(batch.columns())?;
+            match words.heap_bytes() > room_bytes {
+                true => Err(Error::new(Code::TooLarge, "too many values")),
+                false => Ok(Appetite::More),
+            }
+        };
+        let rows = reader.scan(scan, &table.spec.arrow_schema());
+        let (_, rows) = self.scanner.fold(lexicon.clone(), rows, add).await?;
+        lexicon.words.write().settle(span, rows)
+    }
+}

@@ -1,0 +1,216 @@
+//! A worker's side of a question: fold its own shards, and merge others' partials.
+//!
+//! All that it keeps in memory (rollups, lexicons, memos, plans, lists of strays) is a shortcut, and
+//! is made again from its rows or fetched again from the gateway. So any replica can take over a
+//! standing question at any point.
+
+mod export;
+mod folder;
+mod lexicon;
+mod piece;
+mod recent;
+mod rollup;
+mod scan;
+mod strays;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyfold_host::{Admitted, Backlog, Host};
+use tallyfold_ledger::Follower;
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
+use tallyfold_net::Net;
+use tallyfold_sql::Planner;
+use tallyfold_store::{ShardReader, Store};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub(crate) use self::rollup::RollupPlan;
+use self::{
+    lexicon::Lexicons,
+    piece::{Folding, Memo},
+    recent::Recent,
+    rollup::Rollups,
+    scan::Scanner,
+    strays::StrayLists,
+};
+use crate::{
+    QueryConfig,
+    hedge::Hedger,
+    messages::{Census, Fold, Folded, Merge, Origin, Probe, Pulse, Recall, Task, Values, Wording},
+    plan::Plan,
+    tree::{Gathered, Tree},
+};
+
+/// How long a worker that is behind keeps a question waiting. The asker hedges long before.
+const CATCH_UP: Duration = Duration::from_millis(1500);
+const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MOST_PLANS: usize = 512;
+/// How far rollups stay behind, so that questions already on their way can still use them.
+const ROLLUP_LAG: Duration = Duration::from_secs(1);
+
+/// Serves the parts of questions that gateways and other workers hand to this node.
+pub struct Worker {
+    tree: Tree,
+    net: Net,
+    scanner: Scanner,
+    store: Store,
+    follower: Follower,
+    planner: Arc<Planner>,
+    rollups: Rollups,
+    lexicons: Lexicons,
+    memos: Recent<(Shard, Bytes), Memo>,
+    standing: Recent<(Origin, u32), Arc<Plan>>,
+    strays: StrayLists,
+    running: Semaphore,
+    /// The folds that no rollup serves.
+    scans: Backlog,
+}
+
+impl Worker {
+    /// Starts answering, and keeping rollups.
+    pub fn start(
+        host: Host,
+        net: Net,
+        store: Store,
+        follower: Follower,
+        planner: Arc<Planner>,
+        config: QueryConfig,
+    ) {
+        let scanner = Scanner::new(host.clone());
+        let worker = Arc::new(Self {
+            rollups: Rollups::new(
+                host.clone(),
+                scanner.clone(),
+                planner.clone(),
+                config.rollups_budget_bytes,
+            ),
+            lexicons: Lexicons::new(scanner.clone(), config.lexicons_budget_bytes),
+            memos: Recent::new(config.cache_budget_bytes),
+            standing: Recent::new(MOST_PLANS),
+            strays: StrayLists::new(net.clone()),
+            running: Semaphore::new(config.most_running),
+            scans: Backlog::default(),
+            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
+            net: net.clone(),
+            scanner,
+            store,
+            follower,
+            planner,
+        });
+        host.spawn(worker.clone().keep_house());
+        let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
+        net.serve(move |_, request| folder.clone().fold(request));
+        net.serve(move |_, request| merger.clone().merge(request));
+        net.serve(move |_, request| counter.clone().census(request));
+        net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
+    }
+
+    async fn keep_house(self: Arc<Self>) {
+        loop {
+            let readers = self.store.shards().into_iter();
+            let readers: Vec<_> =
+                readers.filter_map(|it| Some((it, self.store.local_reader(it).ok()?))).collect();
+            tokio::time::sleep(ROLLUP_LAG).await;
+            let shards = self.store.shards();
+            self.lexicons.retain(|shard| shards.contains(&shard));
+            self.rollups.advance(&self.follower.catalog(), &readers, &self.lexicons).await;
+            self.memos.forget_idle();
+            self.standing.forget_idle();
+            self.strays.forget_idle();
+        }
+    }
+
+    fn pulse(&self, Probe(shard): Probe) -> Pulse {
+        let is_caught_up =
+            shard.is_none_or(|(shard, through)| self.store.followed(shard) >= through);
+        Pulse { is_caught_up, progress: self.scanner.progress() }
+    }
+
+    fn admit(&self) -> Result<SemaphorePermit<'_>> {
+        let full = |_| format!("{} is running too many queries", self.net.me());
+        self.running.try_acquire().map_err(|error| Error::new(Code::Overloaded, full(error)))
+    }
+
+    fn admit_scan(&self) -> Result<Admitted<'_>> {
+        let behind = || format!("{} is behind with its scans", self.net.me());
+        self.scans.admit().ok_or_else(|| Error::new(Code::Overloaded, behind()))
+    }
+
+    async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {
+        self.follower.expect(through);
+        let reader =
+            tokio::time::timeout(CATCH_UP, self.store.reader(shard, through, batches)).await;
+        reader.map_err(|_| {
+            Error::unavailable(format!("{} has not caught up with {shard}", self.net.me()))
+        })?
+    }
+
+    /// The asker's catalog may be newer than ours, so an unknown table is no fault of the question.
+    fn table(&self, id: TableId) -> Result<Arc<Table>> {
+        let table = self.follower.catalog().tables.get(&id).cloned();
+        table.ok_or_else(|| {
+            Error::unavailable(format!("{} does not know table {id}", self.net.me()))
+        })
+    }
+
+    async fn plan(&self, task: &Task) -> Result<Arc<Plan>> {
+        let table = self.table(task.table)?;
+        let compile = |encoded: &[u8]| {
+            let fragment = self.planner.decode(encoded, &self.follower.catalog())?;
+            if fragment.table != task.table {
+                return Err(Error::corrupt("a task and its fragment name different tables"));
+            }
+            Plan::compile(&self.planner, table.clone(), fragment).map(Arc::new)
+        };
+        let number = match &task.fragment {
+            Wording::Spelled(encoded) => return compile(encoded),
+            Wording::Numbered(number) => *number,
+        };
+        if let Some(plan) = self.standing.get(&(task.origin, number)).filter(|it| it.table == table)
+        {
+            return Ok(plan);
+        }
+        let recall = Recall(task.origin, number);
+        let plan = compile(&self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?)?;
+        self.standing.put((task.origin, number), plan.clone(), 1);
+        Ok(plan)
+    }
+
+    async fn fold(self: Arc<Self>, Fold(task, piece): Fold) -> Result<Folded> {
+        let _running = self.admit()?;
+        let shard = Shard { table: task.table, partition: piece.partition };
+        let reader = self.reader(shard, piece.span.through, piece.batches).await?;
+        let plan = self.plan(&task).await?;
+        let folding = Folding {
+            worker: &self,
+            plan,
+            shard,
+            reader,
+            piece,
+            rows_scanned: 0,
+            is_unregistered: false,
+        };
+        folding.run(&task).await
+    }
+
+    async fn merge(self: Arc<Self>, Merge(task, pieces): Merge) -> Result<Folded> {
+        let _running = self.admit()?;
+        let (plan, layout) = (self.plan(&task).await?, self.follower.layout());
+        let gathered = self.tree.gather(&plan, &task, &layout, &pieces).await?;
+        let Gathered { partial, unreached, unregistered, rows_scanned, edges: below } = gathered;
+        let (coverage, salt) = (partial.coverage().clone(), self.tree.host.random());
+        let states = self.tree.host.compute(move || partial.encode(salt)).await?;
+        let left_out = unreached.into_iter().map(|(partition, _)| partition).collect();
+        Ok(Folded { coverage, states, left_out, unregistered, rows_scanned, below })
+    }
+
+    async fn census(
+        self: Arc<Self>,
+        Census { shard, column, span, batches }: Census,
+    ) -> Result<Option<Values>> {
+        let _running = self.admit()?;
+        let reader = self.reader(shard, span.through, batches).await?;
+        let lexicon = self.lexicons.get(&*self.table(shard.table)?, shard, column, &reader).await?;
+        Ok(self.tree.host.compute(move || lexicon?.census(span.after)).await)
+    }
+}

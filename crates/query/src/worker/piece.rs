@@ -1,0 +1,210 @@
+//! One piece of one question, from the rows and rollups of a shard to the reply.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, TimeSpan};
+use tallyfold_store::ShardReader;
+
+use super::{
+    Worker,
+    export::{Export, Known},
+    folder::{Folder, rows_for},
+    lexicon::Lexicon,
+    rollup::Taken,
+    scan::Appetite,
+};
+use crate::{
+    fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
+    messages::{Folded, Piece, Privacy, Task},
+    partial::encode_rows,
+    plan::{GroupPlan, Plan, Target},
+};
+
+/// All that a standing question has folded of a shard, kept so that the next wave need only read
+/// the new batches. This is what makes a repeated question cheap where no rollup fits it.
+pub struct Memo {
+    plan: Arc<Plan>,
+    folder: Folder,
+    through: Snapshot,
+    cells: Cells,
+}
+
+pub struct Folding<'a> {
+    pub worker: &'a Worker,
+    pub plan: Arc<Plan>,
+    pub shard: Shard,
+    pub reader: ShardReader,
+    pub piece: Piece,
+    pub rows_scanned: u64,
+    pub is_unregistered: bool,
+}
+
+impl Folding<'_> {
+    pub async fn run(mut self, task: &Task) -> Result<Folded> {
+        let states = match &self.plan.clone().target {
+            Target::Groups(groups) => self.groups(task, groups).await?,
+            Target::Rows(wanted) => self.rows(wanted).await?,
+        };
+        Ok(Folded {
+            coverage: self.piece.coverage(),
+            states,
+            left_out: Vec::new(),
+            unregistered: self
+                .is_unregistered
+                .then_some(self.shard.partition)
+                .into_iter()
+                .collect(),
+            rows_scanned: self.rows_scanned,
+            below: Vec::new(),
+        })
+    }
+
+    async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
+        let _admitted = self.worker.admit_scan()?;
+        let (selection, config) = (self.plan.selection.clone(), self.worker.tree.config.clone());
+        let add = move |first: &mut FirstRows, batch| {
+            let Selected { columns, rows } = selection.apply(&batch)?;
+            first.add(columns, rows)?;
+            config.check_groups(first.heap_bytes())?;
+            Ok(if first.is_full() { Appetite::Enough } else { Appetite::More })
+        };
+        let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
+        let first;
+        (first, self.rows_scanned) =
+            self.worker.scanner.fold(FirstRows::new(wanted), rows, add).await?;
+        self.worker.tree.host.compute(move || encode_rows(&first)).await
+    }
+
+    async fn groups(&mut self, task: &Task, groups: &Arc<GroupPlan>) -> Result<Bytes> {
+        let (host, span) = (&self.worker.tree.host, self.piece.span);
+        let known = self.learn(task, groups).await?;
+        let folder = self.folder(groups, &known).await?;
+        let export = Export {
+            folder: folder.clone(),
+            known,
+            partition: self.shard.partition,
+            salt: host.random(),
+        };
+        if span.after == Snapshot::EMPTY {
+            let whole = self.whole(&folder).await?;
+            return host.compute(move || export.all(&whole)).await;
+        }
+        let news = self.scan(&folder, folder.empty()?, span, None).await?;
+        if !export.known.needs_whole() {
+            return host.compute(move || export.all(&news)).await;
+        }
+
+        let key = (self.shard, self.plan.encoded.clone());
+        let memo = self.worker.memos.take(&key).filter(|memo| {
+            memo.through <= span.through
+                && memo.plan.table == self.plan.table
+                && memo.folder.numbers_like(&folder)
+        });
+        let (mut whole, lacks_news) = match memo {
+            Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
+            Some(Memo { through: after, cells, .. }) => {
+                (self.scan(&folder, cells, Span { after, ..span }, None).await?, false)
+            }
+            None => (self.whole(&folder).await?, false),
+        };
+        let update = move || -> Result<_> {
+            if lacks_news {
+                whole.merge(&news)?;
+            }
+            Ok((export.changes(news, &whole)?, whole))
+        };
+        let (states, cells) = host.compute(update).await?;
+        let weight = cells.heap_bytes();
+        let memo = Memo { plan: self.plan.clone(), folder, through: span.through, cells };
+        self.worker.memos.put(key, memo, weight);
+        Ok(states)
+    }
+
+    /// Fetches the lists of strays, and checks that the directories have seen all that is here.
+    async fn learn(&mut self, task: &Task, groups: &GroupPlan) -> Result<Known> {
+        let Privacy::Proven(proofs) = &task.privacy else {
+            return Ok(Known { is_alone: true, ..Known::default() });
+        };
+        let (plan, mut known) = (self.plan.clone(), Known::default());
+        let (spec, grouping) = (&plan.table.spec, &groups.grouping);
+        for (proof, &listing) in proofs.iter().zip(&self.piece.listings) {
+            let unseen = Span { after: listing.registered, through: self.piece.span.through };
+            if !unseen.is_empty() {
+                self.is_unregistered |= self.needed_lexicon(proof.column).await?.grew_in(unseen);
+            }
+            let strays =
+                self.worker.strays.get(task.origin, proof.directory, self.shard.partition, listing);
+            let (strays, column) = (strays.await?, Some(proof.column));
+            let keys = (0..)
+                .zip(&grouping.keys)
+                .filter(|(_, key)| identifying_column(key, spec) == column);
+            known.keys.extend(keys.map(|(at, _)| (at, strays.clone())));
+            let counts =
+                (0..).zip(&grouping.needs).filter(|(_, it)| it.counted_column(spec) == column);
+            known.counts.extend(counts.map(|(at, _)| (at, strays.clone(), listing.strays_before)));
+        }
+        Ok(known)
+    }
+
+    /// Distinct values are numbered where a tally needs that, or where it costs nothing more.
+    async fn folder(&self, groups: &Arc<GroupPlan>, known: &Known) -> Result<Folder> {
+        let (Worker { lexicons, .. }, table) = (self.worker, &self.plan.table);
+        let mut chosen = Vec::new();
+        for (at, need) in groups.grouping.needs.iter().enumerate() {
+            chosen.push(match need.counted_column(&table.spec) {
+                Some(column) if known.counts.iter().any(|(state, ..)| *state == at) => {
+                    Some(self.needed_lexicon(column).await?)
+                }
+                Some(column) if lexicons.has(self.shard, column) => {
+                    lexicons.get(table, self.shard, column, &self.reader).await?
+                }
+                _ => None,
+            });
+        }
+        Ok(Folder::new(&self.plan, groups, chosen))
+    }
+
+    /// `Conflict` tells the gateway to do without the directory.
+    async fn needed_lexicon(&self, column: usize) -> Result<Arc<Lexicon>> {
+        let lexicon =
+            self.worker.lexicons.get(&self.plan.table, self.shard, column, &self.reader).await?;
+        lexicon.ok_or_else(|| Error::new(Code::Conflict, "a column has too many values to list"))
+    }
+
+    /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
+    async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
+        let (worker, through) = (self.worker, self.piece.span.through);
+        let Some(taken) = worker.rollups.take(&self.plan, folder, self.shard, through).await?
+        else {
+            let _admitted = worker.admit_scan()?;
+            return self.scan(folder, folder.empty()?, Span::through(through), None).await;
+        };
+        let Taken { mut cells, through: after, edges } = taken;
+        for edge in edges {
+            cells = self.scan(folder, cells, Span::through(after), Some(edge)).await?;
+        }
+        self.scan(folder, cells, Span { after, through }, None).await
+    }
+
+    async fn scan(
+        &mut self,
+        folder: &Folder,
+        cells: Cells,
+        span: Span,
+        edge: Option<TimeSpan>,
+    ) -> Result<Cells> {
+        if span.is_empty() {
+            return Ok(cells);
+        }
+        let (folder, config) = (folder.clone(), self.worker.tree.config.clone());
+        let add = move |cells: &mut Cells, batch| {
+            folder.add(cells, &batch)?;
+            config.check_groups(cells.heap_bytes()).map(|()| Appetite::More)
+        };
+        let rows = rows_for(&self.plan, &self.reader, span, edge);
+        let (cells, rows) = self.worker.scanner.fold(cells, rows, add).await?;
+        self.rows_scanned += rows;
+        Ok(cells)
+    }
+}

@@ -1,0 +1,58 @@
+//! A map that forgets what has not been used for a while, or for longest when it is full.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A dashboard that has not asked for this long has been closed.
+const IDLE: Duration = Duration::from_secs(120);
+
+pub struct Recent<K, V> {
+    most_weight: usize,
+    entries: Mutex<BTreeMap<K, Entry<V>>>,
+}
+
+struct Entry<V> {
+    value: V,
+    weight: usize,
+    used: Instant,
+}
+
+impl<K: Ord + Clone, V> Recent<K, V> {
+    pub fn new(most_weight: usize) -> Self {
+        Self { most_weight, entries: Mutex::default() }
+    }
+
+    pub fn get(&self, key: &K) -> Option<V>
+    where
+        V: Clone,
+    {
+        let mut entries = self.entries.lock();
+        let entry = entries.get_mut(key)?;
+        entry.used = Instant::now();
+        Some(entry.value.clone())
+    }
+
+    pub fn take(&self, key: &K) -> Option<V> {
+        self.entries.lock().remove(key).map(|entry| entry.value)
+    }
+
+    pub fn put(&self, key: K, value: V, weight: usize) {
+        if weight > self.most_weight {
+            return;
+        }
+        let mut entries = self.entries.lock();
+        entries.insert(key, Entry { value, weight, used: Instant::now() });
+        while entries.values().map(|entry| entry.weight).sum::<usize>() > self.most_weight
+            && let Some(oldest) =
+                entries.iter().min_by_key(|(_, it)| it.used).map(|(key, _)| key.clone())
+        {
+            entries.remove(&oldest);
+        }
+    }
+
+    pub fn forget_idle(&self) {
+        self.entries.lock().retain(|_, entry| entry.used.elapsed() < IDLE);
+    }
+}

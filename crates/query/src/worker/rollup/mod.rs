@@ -1,0 +1,174 @@
+//! Rollups: the states of a materialized view, which each worker keeps for its own shards.
+//!
+//! A rollup is the fold of a shard's batches through some snapshot, and stays a moment behind the
+//! ledger on purpose. A question takes the cells and then scans the few batches that came after
+//! them, up to its own snapshot. So an answer is never stale however far the rollup lags, and a
+//! late or repeated batch cannot inflate it: the rollup reads the same committed batches as a scan.
+//! A rollup is only ever a shortcut. One that is missing, too large or too new is passed over.
+
+mod cells;
+mod plan;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::{Mutex, RwLock};
+use tallyfold_host::Host;
+use tallyfold_model::{
+    Catalog, Code, Error, Result, Shard, Snapshot, Span, Table, TimeSpan, View, ViewId,
+};
+use tallyfold_sql::Planner;
+use tallyfold_store::ShardReader;
+
+use self::cells::RollupCells;
+pub use self::plan::RollupPlan;
+use super::{
+    folder::{Folder, is_same, rows_for},
+    lexicon::Lexicons,
+    scan::{Appetite, Scanner},
+};
+use crate::{
+    fold::{Cells, Need},
+    plan::Plan,
+};
+
+/// All of one worker's rollups.
+pub struct Rollups {
+    host: Host,
+    scanner: Scanner,
+    planner: Arc<Planner>,
+    budget_bytes: usize,
+    /// `None` for one that was given up on.
+    kept: Mutex<BTreeMap<(Shard, ViewId), Option<Arc<Rollup>>>>,
+}
+
+struct Rollup {
+    view: Arc<RollupPlan>,
+    folder: Folder,
+    cells: RwLock<RollupCells>,
+}
+
+/// What a rollup gave towards an answer: the batches up to `through`, less the rows in `edges`.
+pub struct Taken {
+    pub cells: Cells,
+    pub through: Snapshot,
+    pub edges: Vec<TimeSpan>,
+}
+
+impl Rollups {
+    pub fn new(host: Host, scanner: Scanner, planner: Arc<Planner>, budget_bytes: usize) -> Self {
+        Self { host, scanner, planner, budget_bytes, kept: Mutex::default() }
+    }
+
+    /// The best that a rollup can give towards a question about a shard at a snapshot.
+    pub async fn take(
+        &self,
+        plan: &Arc<Plan>,
+        folder: &Folder,
+        shard: Shard,
+        at: Snapshot,
+    ) -> Result<Option<Taken>> {
+        let of_shard = (shard, ViewId(0))..=(shard, ViewId(u32::MAX));
+        let rollups: Vec<_> =
+            self.kept.lock().range(of_shard).flat_map(|(_, r)| r.clone()).collect();
+        let (plan, folder, planner) = (plan.clone(), folder.clone(), self.planner.clone());
+        let take = move || {
+            let fitting = rollups.iter().filter_map(|rollup| {
+                // Numbered values are exact, so they serve either kind of distinct count.
+                let serves = |(ours, had): (usize, &Need), (theirs, need): (usize, &Need)| {
+                    let lexicon = &folder.lexicons[theirs];
+                    is_same(&rollup.folder.lexicons[ours], lexicon)
+                        && (had.includes(need)
+                            || lexicon.is_some() && had.argument == need.argument)
+                };
+                let fit = rollup.view.fit(&planner, &plan, serves)?;
+                let cells = rollup.cells.read();
+                (Snapshot::EMPTY < cells.through() && cells.through() <= at).then_some((fit, cells))
+            });
+            let best = fitting.min_by_key(|((fit, _), cells)| (fit.edges.len(), cells.len()));
+            let Some(((fit, states), kept)) = best else { return Ok(None) };
+            let mut cells = folder.empty()?;
+            kept.answer(&fit, &states, &mut cells)?;
+            Ok(Some(Taken { cells, through: kept.through(), edges: fit.edges }))
+        };
+        self.host.compute(take).await
+    }
+
+    /// Brings a rollup for each view of each shard up to what the readers see, and drops all others.
+    pub async fn advance(
+        &self,
+        catalog: &Catalog,
+        readers: &[(Shard, ShardReader)],
+        lexicons: &Lexicons,
+    ) {
+        let is_held = |shard| readers.iter().any(|(held, _)| *held == shard);
+        self.kept
+            .lock()
+            .retain(|&(shard, view), _| is_held(shard) && catalog.views.contains_key(&view));
+        for (shard, reader) in readers {
+            for view in catalog.views_of(shard.table) {
+                let table = &catalog.tables[&shard.table];
+                if let Err(error) = self.advance_one(table, view, *shard, reader, lexicons).await
+                    && !error.code.is_retryable()
+                {
+                    tracing::warn!(view = view.name, %shard, %error, "not keeping a rollup");
+                    self.kept.lock().insert((*shard, view.id), None);
+                }
+            }
+        }
+    }
+
+    async fn advance_one(
+        &self,
+        table: &Arc<Table>,
+        view: &View,
+        shard: Shard,
+        reader: &ShardReader,
+        lexicons: &Lexicons,
+    ) -> Result<()> {
+        let known = self.kept.lock().get(&(shard, view.id)).cloned();
+        let (plan, known) = match known {
+            Some(None) => return Ok(()),
+            Some(Some(rollup)) => (rollup.view.clone(), Some(rollup)),
+            None => (Arc::new(RollupPlan::new(&self.planner, view, table)?), None),
+        };
+        let mut numbered = Vec::new();
+        for need in &plan.groups.grouping.needs {
+            numbered.push(match need.counted_column(&table.spec) {
+                Some(column) => lexicons.get(table, shard, column, reader).await?,
+                None => None,
+            });
+        }
+        // If a lexicon has been given up, so are the cells that were numbered by it.
+        let folder = Folder::new(&plan.plan, &plan.groups, numbered);
+        let rollup = match known.filter(|rollup| rollup.folder.numbers_like(&folder)) {
+            Some(rollup) => rollup,
+            None => {
+                let cells = RwLock::new(RollupCells::new(folder.empty()?));
+                let rollup = Arc::new(Rollup { view: plan, folder: folder.clone(), cells });
+                self.kept.lock().insert((shard, view.id), Some(rollup.clone()));
+                rollup
+            }
+        };
+        let span = Span { after: rollup.cells.read().through(), through: reader.changed() };
+        if span.is_empty() {
+            return Ok(());
+        }
+        let (empty, room_bytes) = (folder.empty()?, self.room_bytes());
+        let add = move |news: &mut Cells, batch| {
+            folder.add(news, &batch)?;
+            if news.heap_bytes() > room_bytes {
+                return Err(Error::new(Code::TooLarge, "it does not fit the budget for rollups"));
+            }
+            Ok(Appetite::More)
+        };
+        let (news, _) =
+            self.scanner.fold(empty, rows_for(&rollup.view.plan, reader, span, None), add).await?;
+        self.host.compute(move || rollup.cells.write().extend(&rollup.view.shape, span, news)).await
+    }
+
+    fn room_bytes(&self) -> usize {
+        let kept = self.kept.lock();
+        let used = kept.values().flatten().map(|rollup| rollup.cells.read().heap_bytes());
+        self.budget_bytes.saturating_sub(used.sum())
+    }
+}

@@ -1,0 +1,58 @@
+//! What a materialized view asks each partition to keep.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Code, Error, Result, Table, View};
+use tallyfold_sql::{Planner, Shape};
+
+use crate::{
+    cell_shape::{Bucket, CellShape, Fit},
+    fold::Need,
+    plan::{GroupPlan, Plan},
+};
+
+/// A view's own question, with its time keyed by the start of the bucket however it was written.
+pub struct RollupPlan {
+    pub plan: Plan,
+    pub groups: Arc<GroupPlan>,
+    pub shape: CellShape,
+}
+
+impl RollupPlan {
+    pub fn new(planner: &Planner, view: &View, table: &Arc<Table>) -> Result<Self> {
+        let no_groups = || Error::new(Code::Unsupported, "it has no groups");
+        let mut fragment = planner.view_fragment(view, table)?;
+        let Shape::Groups { keys, .. } = &mut fragment.shape else { return Err(no_groups()) };
+        let bucket = Bucket::among(keys, table);
+        if let Some(bucket) = &bucket {
+            keys.retain(|key| !bucket.decides(key));
+            keys.insert(0, bucket.grain.start_of(&bucket.column));
+        }
+        let plan = Plan::compile(planner, table.clone(), fragment)?;
+        let groups = plan.groups().ok_or_else(no_groups)?.clone();
+        let shape = CellShape::new(
+            &plan.fragment.filter,
+            &groups.grouping.keys,
+            &groups.types.keys,
+            bucket,
+        );
+        Ok(Self { plan, groups, shape })
+    }
+
+    /// How to answer a question from these cells, and which state serves each that it needs.
+    /// `serves` is given the positions of a state of ours and one of the question's, and the two.
+    pub fn fit(
+        &self,
+        planner: &Planner,
+        question: &Plan,
+        serves: impl Fn((usize, &Need), (usize, &Need)) -> bool,
+    ) -> Option<(Fit, Vec<usize>)> {
+        let (kept, asked) = (&self.groups.grouping.needs, &question.groups()?.grouping);
+        let serving = |need| kept.iter().enumerate().position(|had| serves(had, need));
+        let states = asked.needs.iter().enumerate().map(serving).collect::<Option<_>>()?;
+        Some((
+            self.shape.fit(planner, &question.table, &question.fragment.filter, &asked.keys)?,
+            states,
+        ))
+    }
+}

@@ -1,0 +1,92 @@
+//! A worker's copies of what the gateways' directories list as its strays.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use tallyfold_model::{Error, PartitionId, Result};
+use tallyfold_net::Net;
+
+use super::{lexicon::Lexicon, recent::Recent};
+use crate::{
+    fingerprint,
+    messages::{Listing, Origin, Strays},
+};
+
+const MOST_FINGERPRINTS: usize = 8 << 20;
+/// What a list weighs when it is empty.
+const LIST_WEIGHT: usize = 1024;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One version of one partition's list.
+pub struct StraySet {
+    list: Vec<u32>,
+    pub fingerprints: RoaringBitmap,
+    /// The same as numbers in a lexicon, with that lexicon and its length at the time.
+    numbered: Mutex<Option<(Arc<Lexicon>, usize, Arc<RoaringBitmap>)>>,
+}
+
+impl StraySet {
+    fn new(list: Vec<u32>) -> Self {
+        Self { fingerprints: list.iter().copied().collect(), list, numbered: Mutex::default() }
+    }
+
+    pub fn numbers(&self, lexicon: &Arc<Lexicon>) -> Arc<RoaringBitmap> {
+        let mut numbered = self.numbered.lock();
+        let known = numbered.take().filter(|(of, ..)| Arc::ptr_eq(of, lexicon));
+        let (first, mut numbers) =
+            known.map(|(_, length, numbers)| (length, numbers)).unwrap_or_default();
+        let length = lexicon.len();
+        if first < length {
+            *Arc::make_mut(&mut numbers) |= lexicon.matching(&self.fingerprints, first);
+        }
+        numbered.insert((lexicon.clone(), length, numbers)).2.clone()
+    }
+
+    /// The numbers of those that were listed after an earlier version.
+    pub fn numbers_since(&self, version: u32, lexicon: &Lexicon) -> RoaringBitmap {
+        lexicon.matching(&self.list.iter().skip(version as usize).copied().collect(), 0)
+    }
+}
+
+pub struct StrayLists {
+    net: Net,
+    known: Recent<(Origin, u32, PartitionId), Arc<StraySet>>,
+}
+
+impl StrayLists {
+    pub fn new(net: Net) -> Self {
+        Self { net, known: Recent::new(MOST_FINGERPRINTS) }
+    }
+
+    pub fn forget_idle(&self) {
+        self.known.forget_idle();
+    }
+
+    /// Exactly the version that the listing names. What is new is fetched from the gateway.
+    pub async fn get(
+        &self,
+        origin: Origin,
+        directory: u32,
+        partition: PartitionId,
+        listing: Listing,
+    ) -> Result<Arc<StraySet>> {
+        let (key, length) = ((origin, directory, partition), listing.strays as usize);
+        let known = self.known.get(&key).unwrap_or_else(|| Arc::new(StraySet::new(Vec::new())));
+        if known.list.len() == length {
+            return Ok(known);
+        }
+        if known.list.len() > length {
+            return Ok(Arc::new(StraySet::new(known.list[..length].to_vec())));
+        }
+        let more = Strays { origin, directory, partition, from: known.list.len() as u32 };
+        let more = fingerprint::decode(&self.net.call(origin.gateway, &more, TIMEOUT).await?)?;
+        let list: Vec<u32> = known.list.iter().copied().chain(more).take(length).collect();
+        if list.len() < length {
+            return Err(Error::corrupt("a gateway has fewer strays than it named"));
+        }
+        let set = Arc::new(StraySet::new(list));
+        self.known.put(key, set.clone(), LIST_WEIGHT + length);
+        Ok(set)
+    }
+}
