@@ -101,7 +101,12 @@ pub(crate) fn serve(node: &Arc<Node>) {
             let _ = timeout_at(deadline, rung).await;
         };
         let page = node.host.io(move || page(&view, worker, &follow)).await;
-        node.suspect_index(page)
+        let page = node.suspect_index(page)?;
+        // A sweep may have left holes that the page's own catalog does not account for.
+        if node.state(|state| state.last_discard) > page.through {
+            return Err(Error::unavailable("batches expired while they were being listed"));
+        }
+        Ok(page)
     });
 }
 

@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Member, NodeId, PartitionId,
-    Result, Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Floor, Layout, Member, NodeId,
+    PartitionId, Result, Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -17,6 +17,7 @@ use crate::{
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
+    retention,
     rules::{Change, Command, Done, Stream, founding_layout},
     storage::View,
     ticks::{self, Ticks},
@@ -46,6 +47,7 @@ impl Ledger {
         consensus::serve(&node);
         ticks::serve(&node);
         feed::serve(&node);
+        retention::start(&node);
         node.serve(|node, _, Join(member)| async move { Self(node).admit(member).await });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
@@ -157,20 +159,26 @@ impl Ledger {
     }
 
     /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
-    /// have changed since.
+    /// have changed since. Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.read(at, |view| view.shards(table, at))
+        self.read(at.max(self.catalog().version), |view| view.shards(table, at))
+    }
+
+    /// Outlines of the batches in a span that counted at its end, and have expired since. If there
+    /// are none, all that was read of that span before this call was whole.
+    pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<Extent>> {
+        self.0.state(|state| Ok(state.statuses(table)?.filter_map(|it| it.lost(span)).collect()))
     }
 
     /// The batch with this identity, and its partition.
     pub fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
         check_producer(batch)?;
-        self.read(self.0.furthest(), |view| view.find(table, batch))
+        self.read(self.0.furthest(), |view| view.find(table, batch, view.head.state.floor(table)))
     }
 
     /// The first `limit` batches of a span, in order, and any more that share the last one's snapshot.
     pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
-        self.read(span.through, |view| {
+        self.read(span.through.max(self.catalog().version), |view| {
             let entries = view.entries(shard, span, limit)?;
             // Checked last: the records of a dropped table go only after it has left the catalog.
             self.0.state(|state| state.statuses(shard.table).map(|_| entries))
@@ -234,7 +242,11 @@ impl Ledger {
 
     /// Makes a table.
     pub async fn create_table(&self, spec: TableSpec, if_not_exists: bool) -> Result<Snapshot> {
-        self.change(Change::CreateTable { spec, if_not_exists }).await
+        let floor = match spec.retention {
+            Some(retention) => Floor::at(retention::agreed_time(&self.0).await, retention),
+            None => Floor::NONE,
+        };
+        self.change(Change::CreateTable { spec, floor, if_not_exists }).await
     }
 
     /// Drops the table that has this name now, with its views.

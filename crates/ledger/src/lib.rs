@@ -7,7 +7,7 @@
 //! From the inside out: `rules` says what each command does, as plain functions; `storage` keeps
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages;
-//! and `feed` answers the followers.
+//! `feed` answers the followers; and `retention` has old batches expire.
 //!
 //! This crate must not know about rows.
 
@@ -18,6 +18,7 @@ mod feed;
 mod follower;
 mod ledger;
 mod node;
+mod retention;
 mod rules;
 mod storage;
 mod ticks;
@@ -25,4 +26,4 @@ mod ticks;
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{Commit, Fences, Outcome, ShardStatus};
+pub use rules::{Commit, Fences, Outcome, ShardStatus, too_old};

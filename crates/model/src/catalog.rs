@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, Result, Snapshot, TableId, TableSpec, ViewId};
+use crate::{Code, Error, Floor, Result, Snapshot, TableId, TableSpec, ViewId};
 
 /// A table that the ledger has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct Table {
     pub created: Snapshot,
     /// What was declared.
     pub spec: TableSpec,
+    /// How far its retention has come.
+    pub floor: Floor,
 }
 
 /// A materialized view: a standing request that each partition keep some states ready.

@@ -7,6 +7,7 @@ mod batch;
 mod catalog;
 mod coverage;
 mod error;
+mod floor;
 mod ids;
 mod layout;
 mod schema;
@@ -16,6 +17,7 @@ pub use batch::{Attempt, BatchId, ClusterKey, Digest, Entry, Extent, KeySet, Tim
 pub use catalog::{Catalog, Table, View};
 pub use coverage::{Coverage, Overlap, Span};
 pub use error::{Code, Error, Result};
+pub use floor::Floor;
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

@@ -7,7 +7,9 @@ use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_ingest::{Intake, Steward};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
+use tallyfold_model::{
+    Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+};
 use tallyfold_query::Gateway;
 
 /// Batches that a listing reads from the ledger at once.
@@ -64,6 +66,7 @@ impl Front {
             return Err(Error::new(Code::BadRequest, message));
         }
         let (front, shards) = (self.clone(), self.ledger.shards(table, newest)?);
+        self.check_retained(table, Span { after, through })?;
         let pages = stream::iter(shards).flat_map(move |status| {
             let (front, shard) = (front.clone(), Shard { table, partition: status.partition });
             let page = move |after| front.clone().page(shard, Span { after, through });
@@ -82,6 +85,7 @@ impl Front {
         if !self.ledger.catalog().tables.contains_key(&shard.table) {
             return Err(Error::new(Code::UnknownTable, "the table was dropped meanwhile"));
         }
+        self.check_retained(shard.table, span)?;
         let end = entries.last().map(|entry| entry.snapshot);
         let listed = entries.into_iter().map(|entry| Listed {
             producer: entry.batch.producer,
@@ -91,6 +95,14 @@ impl Front {
             partition: shard.partition,
         });
         Ok(end.map(|end| (listed.collect(), end)))
+    }
+
+    fn check_retained(&self, table: TableId, span: Span) -> Result<()> {
+        if self.ledger.lost(table, span)?.is_empty() {
+            return Ok(());
+        }
+        let message = format!("retention has removed batches of snapshot {}", span.through);
+        Err(Error::new(Code::Expired, message))
     }
 
     /// Has a node hand over its partitions and leave, and says whether it is still a member.

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Extent, KeySet, Result, Shard, Span, TimeSpan};
+use tallyfold_model::{Error, Extent, Floor, KeySet, Result, Shard, Span, TimeSpan};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -53,6 +53,8 @@ pub struct Selection {
     pub span: Span,
     pub times: Option<TimeSpan>,
     pub keys: KeySet,
+    /// The account's floor when the read was planned. If that has risen since, the read fails.
+    pub floor: Floor,
 }
 
 impl Selection {
@@ -62,7 +64,9 @@ impl Selection {
     }
 
     fn takes(&self, batch: &Batch) -> bool {
-        self.span.contains(batch.id.snapshot) && self.touches(batch.times, &batch.keys)
+        self.span.contains(batch.id.snapshot)
+            && !self.floor.is_above(batch.times)
+            && self.touches(batch.times, &batch.keys)
     }
 }
 
@@ -112,6 +116,9 @@ impl Folder {
         let (holdings, span) = (self.holdings.lock(), selection.span);
         if holdings.cursor() < span.through {
             return Err(self.damaged());
+        }
+        if holdings.floor() != selection.floor {
+            return Err(self.overtaken());
         }
         let loose = holdings.loose(span).filter(|(batch, _)| selection.takes(batch));
         let loose = loose.map(|(batch, place)| Some((batch.clone(), place?.clone())));
@@ -219,10 +226,14 @@ impl Folder {
     }
 
     fn open(&self, segment: &Arc<Segment>) -> Result<OpenSegment> {
-        OpenSegment::open(&self.around.host, &segment.path)?.ok_or_else(|| {
-            self.report(&segment.path, |holdings| holdings.lose(segment));
-            self.damaged()
-        })
+        match OpenSegment::open(&self.around.host, &segment.path)? {
+            Some(open) if segment.is_in(&open.listing) => Ok(open),
+            _ if !self.holdings.lock().is_current(segment) => Err(self.overtaken()),
+            _ => {
+                self.report(&segment.path, |holdings| holdings.lose(segment));
+                Err(self.damaged())
+            }
+        }
     }
 
     /// Reads all of a segment, and reports what is damaged.
@@ -259,6 +270,10 @@ impl Folder {
             self.around.damage_found.notify_one();
             self.may_need_upkeep.notify_one();
         }
+    }
+
+    fn overtaken(&self) -> Error {
+        Error::unavailable(format!("{} has changed under this read", self.shard))
     }
 
     fn damaged(&self) -> Error {

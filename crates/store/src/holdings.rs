@@ -10,13 +10,15 @@
 //! so it is fetched and served like any other until the segment has been written anew. If a whole
 //! segment is lost, and its entries with it, the cursor goes back to where it began.
 
+mod expiry;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound::{self, Excluded, Included, Unbounded},
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, Floor, Snapshot, Span, WriterId};
 
 use crate::{
     StoreConfig, Wanted,
@@ -59,6 +61,12 @@ pub struct Holdings {
     lacking: BTreeSet<Position>,
     copies: BTreeMap<CopyName, Place>,
     cursor: Snapshot,
+    /// The last floor that took a batch away. None of the above lies below it.
+    floor: Floor,
+    /// The highest floor that is known.
+    highest_floor: Floor,
+    /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
+    pub is_fed: bool,
     /// The snapshot through which the entries have been handed to the disk.
     pub recorded: Snapshot,
     /// Bytes of the log that a rewrite would free.
@@ -175,6 +183,9 @@ impl Holdings {
     }
 
     fn loosen(&mut self, batch: Batch) {
+        if self.highest_floor.is_above(batch.times) {
+            return;
+        }
         if !self.copies.contains_key(&batch.id.copy_name()) {
             self.lacking.insert(batch.id.position());
         }
@@ -234,17 +245,24 @@ impl Holdings {
     pub fn settle(&mut self, segment: Segment) {
         let settled = self.loose.extract_if(positions(segment.span), |_, _| true);
         for batch in settled.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
-            self.claims.remove(&batch.copy_name());
-            self.lacking.remove(&batch.position());
-            self.drop_copy(batch.copy_name());
+            self.forget(batch);
         }
         self.worn.remove(&segment.span.through);
         self.segments.insert(segment.span.through, Arc::new(segment));
         self.pass_segments();
+        // The floor may have risen while it was being written.
+        self.thin_segments();
+    }
+
+    /// Strikes out all that goes with a batch that is no longer loose.
+    fn forget(&mut self, batch: Wanted) {
+        self.claims.remove(&batch.copy_name());
+        self.lacking.remove(&batch.position());
+        self.drop_copy(batch.copy_name());
     }
 
     /// Whether a segment that was read a while ago has not been replaced since.
-    fn is_current(&self, segment: &Arc<Segment>) -> bool {
+    pub fn is_current(&self, segment: &Arc<Segment>) -> bool {
         self.segments.get(&segment.span.through).is_some_and(|ours| Arc::ptr_eq(ours, segment))
     }
 

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use tallyfold_codec::Reader;
-use tallyfold_model::{Code, Error, KeySet, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
     folder::{Copies, Folder, Selection},
@@ -38,17 +38,29 @@ pub struct ShardReader {
     folder: Arc<Folder>,
     through: Snapshot,
     changed: Snapshot,
+    floor: Floor,
 }
 
 impl ShardReader {
     /// `holdings` are the folder's, and must be followed that far.
     pub(crate) fn new(folder: &Arc<Folder>, holdings: &Holdings, through: Snapshot) -> Self {
-        Self { folder: folder.clone(), through, changed: holdings.changed(through) }
+        Self {
+            folder: folder.clone(),
+            through,
+            changed: holdings.changed(through),
+            floor: holdings.floor(),
+        }
     }
 
     /// The last snapshot up to [`Self::through`] that added a batch, or the empty one.
     pub fn changed(&self) -> Snapshot {
         self.changed
+    }
+
+    /// The last floor that took batches from this copy of the shard. Whatever was folded under
+    /// another holds other batches. A scan that a later one overtakes is whole, or fails.
+    pub fn floor(&self) -> Floor {
+        self.floor
     }
 
     /// The newest snapshot that it can read.
@@ -68,7 +80,7 @@ impl ShardReader {
         let mut copies = Some(if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
-            self.folder.select(Selection { span, times, keys })
+            self.folder.select(Selection { span, times, keys, floor: self.floor })
         });
         let schema = schema.clone();
         std::iter::from_fn(move || {

@@ -6,7 +6,7 @@
 //!
 //! The index lists the entries, with each batch's length and checksum. It is there twice, so that
 //! no single damage, at either end or in between, costs more than the batches that it touches. It
-//! stays on disk: memory holds eight bytes a batch. Only this module knows the format.
+//! stays on disk: memory holds sixteen bytes a batch. Only this module knows the format.
 //!
 //! A file is opened for each use, so a node needs no descriptor for each segment and notices one
 //! that has gone. A mended segment has the name and the batches of the one that it replaces.
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Error, Extent, Result, Snapshot, Span};
+use tallyfold_model::{Error, Extent, Floor, Result, Snapshot, Span};
 
 use crate::{
     batch::{Batch, Listing},
@@ -35,7 +35,12 @@ pub struct Segment {
     pub span: Span,
     pub extent: Extent,
     pub size_bytes: u64,
+    /// The batches below it are still in the file, and no longer count.
+    pub floor: Floor,
+    pub batches_written: usize,
     snapshots: Box<[Snapshot]>,
+    /// For each of those, the highest floor that it outlasts.
+    outlasts: Box<[Floor]>,
 }
 
 impl Segment {
@@ -65,7 +70,35 @@ impl Segment {
             extent.keys.include(&batch.keys);
         }
         let snapshots = listing.batches.iter().map(|batch| batch.id.snapshot).collect();
-        Self { path: path.into(), span: listing.span, extent, size_bytes, snapshots }
+        let outlasts = |batch: &Batch| Floor(batch.times.map_or(i64::MAX, |times| times.last));
+        Self {
+            path: path.into(),
+            span: listing.span,
+            extent,
+            size_bytes,
+            floor: Floor::NONE,
+            batches_written: listing.batches.len(),
+            snapshots,
+            outlasts: listing.batches.iter().map(outlasts).collect(),
+        }
+    }
+
+    /// The same without the batches below a floor, if it has any.
+    pub fn above(&self, floor: Floor) -> Option<Self> {
+        if self.extent.times?.first >= floor.0 || self.outlasts.iter().all(|&it| it >= floor) {
+            return None;
+        }
+        let batches = self.snapshots.iter().zip(&self.outlasts);
+        let (snapshots, outlasts): (Vec<_>, Vec<_>) = batches.filter(|it| *it.1 >= floor).unzip();
+        let (path, extent) = (self.path.clone(), self.extent.clone());
+        let (snapshots, outlasts) = (snapshots.into_boxed_slice(), outlasts.into_boxed_slice());
+        Some(Self { path, extent, floor, snapshots, outlasts, ..*self })
+    }
+
+    /// Whether a file's listing has all of its batches. One written under a higher floor may not.
+    pub fn is_in(&self, listing: &Listing) -> bool {
+        let batches = listing.batches.iter().filter(|batch| !self.floor.is_above(batch.times));
+        batches.map(|batch| &batch.id.snapshot).eq(&self.snapshots)
     }
 
     /// The snapshot of each of its batches in `span`, in order.

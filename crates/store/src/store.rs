@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Floor, Result, Shard, Snapshot, Span};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
 use crate::{
@@ -119,7 +119,8 @@ impl Store {
     }
 
     /// Takes in *all* the entries that the ledger has for a shard in a span. It may overlap what is
-    /// known, but must not begin after [`Self::cursor`].
+    /// known, but must not begin after [`Self::cursor`]. Their table's floor goes to
+    /// [`Self::expire`] first.
     pub fn follow(&self, shard: Shard, span: Span, entries: &[Entry]) -> Result<()> {
         let folder = self.make(shard).folder;
         let mut holdings = folder.holdings.lock();
@@ -133,11 +134,21 @@ impl Store {
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         holdings.learn(Listing { span, batches });
+        holdings.is_fed = true;
         if holdings.has_news() {
             folder.may_need_upkeep.notify_one();
         }
         folder.advanced.notify_waiters();
         Ok(())
+    }
+
+    /// Forgets the batches below a floor, and soon frees the disk of them.
+    pub fn expire(&self, shard: Shard, floor: Floor) {
+        let folder = self.make(shard).folder;
+        if folder.holdings.lock().expire(floor) {
+            folder.may_need_upkeep.notify_one();
+            folder.advanced.notify_waiters();
+        }
     }
 
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
@@ -230,7 +241,8 @@ impl Store {
     }
 
     /// Waits until a shard holds every batch through a snapshot. `batches` is how many the asker's
-    /// ledger counts by then: a second lock on the door, should the feed ever drop an entry.
+    /// ledger counts by then: a second lock on the door, should the feed ever drop an entry, and
+    /// the proof that the same batches have expired here as there.
     pub async fn reader(
         &self,
         shard: Shard,
@@ -243,14 +255,18 @@ impl Store {
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            if let Some(holdings) = Some(folder.holdings.lock()).filter(|h| h.followed() >= through)
-            {
-                return match holdings.count(through) {
-                    held if held == batches => Ok(ShardReader::new(&folder, &holdings, through)),
-                    held => Err(Error::corrupt(format!(
-                        "{shard} has {held} batches at {through}, and the ledger {batches}"
-                    ))),
-                };
+            let is_ready = |holdings: &Holdings| holdings.is_fed && holdings.followed() >= through;
+            if let Some(holdings) = Some(folder.holdings.lock()).filter(|it| is_ready(it)) {
+                let held = holdings.count(through);
+                if held == batches {
+                    return Ok(ShardReader::new(&folder, &holdings, through));
+                }
+                // With more, the news of an expiry is on its way. With fewer, the asker's is.
+                if held < batches {
+                    return Err(Error::unavailable(format!(
+                        "{shard} has {held} batches at {through}, and the asker's ledger {batches}"
+                    )));
+                }
             }
             advanced.await;
         }

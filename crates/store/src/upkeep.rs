@@ -94,9 +94,9 @@ async fn run<T: Send + 'static>(folder: &Arc<Folder>, chore: fn(&Arc<Folder>) ->
 impl Folder {
     /// Writes one segment, and says whether there was one to write.
     fn settle(self: &Arc<Self>) -> Result<bool> {
-        let (trash, ripe) = {
+        let (trash, ripe, floor) = {
             let holdings = self.holdings.lock();
-            (holdings.trash.clone(), holdings.ripe_span(&self.around.config))
+            (holdings.trash.clone(), holdings.ripe_span(&self.around.config), holdings.floor())
         };
         if !trash.is_empty() {
             trash.iter().try_for_each(|path| self.delete(path))?;
@@ -104,7 +104,7 @@ impl Folder {
             self.holdings.lock().trash.drain(..trash.len());
         }
         let Some(span) = ripe else { return Ok(false) };
-        let all = Selection { span, times: None, keys: KeySet::Any };
+        let all = Selection { span, times: None, keys: KeySet::Any, floor };
         let mut batches = self.select(all)?.collect::<Result<Vec<_>>>()?;
         batches.sort_unstable_by_key(|(batch, _)| batch.id.position());
         let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();

@@ -53,7 +53,10 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
         let Statement::CreateTable { spec, .. } = planner.plan(&sql, &catalog, 0)? else {
             bail!("the table {} is listed wrongly", table.name);
         };
-        catalog.tables.insert(id, Arc::new(Table { id, created: Snapshot::EMPTY, spec }));
+        catalog.tables.insert(
+            id,
+            Arc::new(Table { id, created: Snapshot::EMPTY, spec, floor: Default::default() }),
+        );
         for ListedView { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));

@@ -23,7 +23,12 @@ async fn verdict(sql: &str, rows: Value) -> String {
         Arc::new(Float64Array::from(vec![0.1; 1000])),
     ];
     let stored = [("t".into(), vec![RecordBatch::try_new(spec.arrow_schema(), columns).unwrap()])];
-    let table = Arc::new(Table { id: TableId(0), created: Snapshot::EMPTY, spec });
+    let table = Arc::new(Table {
+        id: TableId(0),
+        created: Snapshot::EMPTY,
+        spec,
+        floor: Default::default(),
+    });
     let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
     let Ok(Statement::Query(query)) = planner.plan(sql, &catalog, 0) else { panic!("{sql}") };
     let columns = query.columns.iter().map(|column| {

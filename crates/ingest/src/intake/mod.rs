@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Extent, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
@@ -97,21 +97,18 @@ impl Intake {
         };
         let _admitted = backlog.admit().ok_or_else(behind)?;
         let look_up = || ledger.catalog().table(table).cloned();
-        let mut known = look_up();
-        loop {
-            let verdict = match &known {
-                Ok(table) => self.save_in(table, &batch, format, &body).await,
-                Err(unknown) => Err(unknown.clone()),
-            };
-            if verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate) {
-                return verdict;
-            }
-            ledger.newest().await?;
-            let newest = look_up();
-            if newest == known {
-                return verdict;
-            }
-            known = newest;
+        let known = look_up();
+        let verdict = match &known {
+            Ok(table) => self.save_in(table, &batch, format, &body).await,
+            Err(unknown) => Err(unknown.clone()),
+        };
+        if verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate) {
+            return verdict;
+        }
+        ledger.newest().await?;
+        match look_up() {
+            newest if newest == known => verdict,
+            newest => self.save_in(&newest?, &batch, format, &body).await,
         }
     }
 
@@ -141,6 +138,7 @@ impl Intake {
         };
         let parcel = self.0.host.compute(pack).await?;
         match saved {
+            None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel).await,
             Some((_, entry)) if entry.digest == parcel.digest => {
                 Ok(Receipt { snapshot: entry.snapshot, rows: entry.rows, duplicate: true })
@@ -155,7 +153,10 @@ impl Intake {
         ledger.newest().await?;
         let table = ledger.catalog().table(table)?.clone();
         let (partition, entry) = ledger.find(table.id, batch)?.ok_or_else(|| {
-            Error::new(Code::UnknownBatch, format!("batch {batch} has not been saved"))
+            Error::new(
+                Code::UnknownBatch,
+                format!("batch {batch} has not been saved, or has expired"),
+            )
         })?;
         let shard = Shard { table: table.id, partition };
         let fetch = Fetch { shard, wanted: vec![(&entry).into()] };

@@ -1,8 +1,8 @@
 //! Brings the store into line with the ledger: which batches count, and what may be deleted.
 //!
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
-//! ledger has dropped its table or released this node from its partition, and an uncommitted copy
-//! goes when the ledger has fenced its attempt.
+//! ledger has dropped its table or released this node from its partition, a batch when its table's
+//! floor has passed it, and an uncommitted copy when the ledger has fenced its attempt.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -50,6 +50,7 @@ impl Replica {
             // A table has no batches from before it was made.
             let span = if span.after <= table.created { Span::through(span.through) } else { span };
             let entries = by_table.remove(&table.id).unwrap_or_default();
+            self.store.expire(shard, table.floor);
             if self.store.follow(shard, span, &entries).is_err() {
                 // Damage has cost the shard some entries, or it is missing from the disk altogether.
                 resume = resume.min(self.store.cursor(shard).max(table.created));

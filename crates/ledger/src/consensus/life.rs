@@ -36,7 +36,7 @@ const LEASE_BEATS: u32 = 5;
 pub(crate) struct Life {
     pub raft: Raft,
     pub(super) log: Log,
-    pub(super) replica: Arc<Replica>,
+    pub replica: Arc<Replica>,
     pub(super) standing: Mutex<Standing>,
     pub(super) transfers: Transfers,
     lease: Duration,

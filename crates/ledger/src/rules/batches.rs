@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, TableId,
+    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, TableId,
 };
 
-use super::{State, Stream, catalog::dropped};
+use super::{State, Stream, catalog::dropped, expiry::Ages, too_old};
 
 /// A request that a batch count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,15 +50,17 @@ pub struct ShardStatus {
     pub partition: PartitionId,
     /// The snapshot of its last commit.
     pub changed: Snapshot,
-    /// How many batches it has.
+    /// How many batches it has, not counting the expired.
     pub batches: u64,
     /// How many rows.
     pub rows: u64,
-    /// What they span. It may take in later batches too.
+    /// What they span. It may take in later batches too, and expired ones.
     pub extent: Arc<Extent>,
+    pub(crate) ages: Arc<Ages>,
 }
 
 /// A committed batch, with its shard's running totals so that any past status is one look-up away.
+/// They count the expired too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub entry: Entry,
@@ -68,7 +70,8 @@ pub(crate) struct Record {
 
 /// The records of all batches so far, which are too many for memory.
 pub(crate) trait Records {
-    fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>>;
+    /// The batch with this identity, unless it lies below the floor.
+    fn find(&self, table: TableId, batch: &BatchId, floor: Floor) -> Result<Option<Entry>>;
     fn add(&mut self, shard: Shard, record: Record);
 }
 
@@ -80,14 +83,15 @@ impl State {
         records: &mut impl Records,
     ) -> Result<Result<Outcome>> {
         let Commit { shard, epoch, batch, attempt, digest, rows, extent } = commit;
-        if !self.catalog.tables.contains_key(&shard.table) {
+        let Some(table) = self.catalog.tables.get(&shard.table) else {
             return Ok(Err(dropped(shard.table)));
-        }
+        };
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
-        let refusal = match records.find(shard.table, &batch)? {
+        let refusal = match records.find(shard.table, &batch, table.floor)? {
             Some(saved) if saved.digest != digest => Some(Outcome::Conflict),
             Some(saved) if saved.attempt == attempt => Some(Outcome::Saved(saved.snapshot)),
             Some(saved) => Some(Outcome::Duplicate(saved.snapshot)),
+            None if table.floor.is_above(extent.times) => return Ok(Err(too_old(table))),
             None if !self.fences.admits(attempt) => Some(Outcome::Fenced),
             None => {
                 let partition = self.layout.partitions.get(&shard.partition);
@@ -109,7 +113,13 @@ impl State {
         status.rows += u64::from(rows);
         Arc::make_mut(&mut status.extent).include(&extent);
         let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
-        records.add(shard, Record { entry, batches: status.batches, rows: status.rows });
+        if let Some((retention, times)) = table.spec.retention.zip(entry.extent.times) {
+            let outlasts = Floor::under(times.last, retention);
+            Arc::make_mut(&mut status.ages).enrol(&entry, outlasts, times.last);
+        }
+        let expired = status.ages.expired;
+        let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
+        records.add(shard, Record { entry, batches, rows });
         Ok(Ok(Outcome::Saved(at)))
     }
 
@@ -124,7 +134,7 @@ impl State {
         })
     }
 
-    /// The newest status of each of a table's shards that holds anything.
+    /// The newest status of each of a table's shards that has ever held anything.
     pub fn statuses(&self, table: TableId) -> Result<impl Iterator<Item = &ShardStatus>> {
         self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
         Ok(self.shards.get(&table).into_iter().flat_map(|statuses| statuses.values()))

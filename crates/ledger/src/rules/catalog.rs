@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Catalog, Code, Error, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+    Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
 };
 
 use super::State;
@@ -17,10 +17,13 @@ impl State {
         &mut self,
         at: Snapshot,
         spec: TableSpec,
+        floor: Floor,
         if_not_exists: bool,
     ) -> Result<()> {
         if let Some(id) = self.claim(&spec.name, if_not_exists)?.map(TableId) {
-            self.catalog_mut(at).tables.insert(id, Arc::new(Table { id, created: at, spec }));
+            self.catalog_mut(at)
+                .tables
+                .insert(id, Arc::new(Table { id, created: at, spec, floor }));
         }
         Ok(())
     }
@@ -31,6 +34,7 @@ impl State {
         catalog.views.retain(|_, view| view.table != table);
         self.shards.remove(&table);
         self.homes.remove(&table);
+        self.last_discard = at;
     }
 
     pub(super) fn create_view(
@@ -69,7 +73,7 @@ impl State {
         }
     }
 
-    fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {
+    pub(super) fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {
         let catalog = Arc::make_mut(&mut self.catalog);
         catalog.version = at;
         catalog

@@ -1,11 +1,13 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, a fence only ever rises, and a home is claimed only
-//! once. Every other change carries a nonce, and the state remembers the answers that it gave lately.
+//! commit is recognised by its batch's identity, fences and floors only ever rise, and a home is
+//! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
+//! gave lately.
 
 mod batches;
 mod catalog;
+mod expiry;
 mod fences;
 mod founding;
 mod homes;
@@ -22,12 +24,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Error, Layout, Member, NodeId, PartitionId, Result, Snapshot, TableId,
+    Attempt, Catalog, Error, Floor, Layout, Member, NodeId, PartitionId, Result, Snapshot, TableId,
     TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub use batches::{Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
+pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
@@ -43,6 +46,8 @@ pub(crate) enum Command {
     RaiseFloor(Attempt),
     FenceWriter(WriterId),
     Found(Arc<Layout>),
+    /// Says that this time has come, for a table's retention.
+    Expire(TableId, i64),
     /// `basis` is a snapshot from before the change was first sent.
     Once {
         nonce: u64,
@@ -61,7 +66,7 @@ pub(crate) enum Command {
 /// A command that would do harm if it took effect twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    CreateTable { spec: TableSpec, if_not_exists: bool },
+    CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
     DropTable(TableId),
     CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
     DropView(ViewId),
@@ -94,6 +99,8 @@ pub(crate) struct State {
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
     pub homes: BTreeMap<TableId, Homes>,
+    /// The last snapshot that made records useless, by a drop or an expiry.
+    pub last_discard: Snapshot,
     /// How many tables and views were ever made: the next one's id.
     names_made: u32,
     /// Nodes that left for good.
@@ -133,6 +140,7 @@ impl State {
             Command::FenceWriter(writer) => {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
+            Command::Expire(table, now) => self.expire(at, table, now),
             Command::Found(layout) => {
                 self.layout = Arc::new(Layout { version: at, ..Arc::unwrap_or_clone(layout) });
             }
@@ -158,8 +166,8 @@ impl State {
 
     fn change(&mut self, at: Snapshot, change: Change) -> Result<Done> {
         match change {
-            Change::CreateTable { spec, if_not_exists } => {
-                self.create_table(at, spec, if_not_exists)?
+            Change::CreateTable { spec, floor, if_not_exists } => {
+                self.create_table(at, spec, floor, if_not_exists)?
             }
             Change::DropTable(table) => self.drop_table(at, table),
             Change::CreateView { name, table, select, if_not_exists } => {

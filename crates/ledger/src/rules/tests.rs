@@ -5,8 +5,9 @@ use tallyfold_model::*;
 use super::*;
 
 impl Records for Vec<(Shard, Record)> {
-    fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>> {
-        let found = self.iter().find(|(shard, r)| shard.table == table && r.entry.batch == *batch);
+    fn find(&self, table: TableId, batch: &BatchId, floor: Floor) -> Result<Option<Entry>> {
+        let mut live = self.iter().filter(|(_, r)| !floor.is_above(r.entry.extent.times));
+        let found = live.find(|(shard, r)| shard.table == table && r.entry.batch == *batch);
         Ok(found.map(|(_, record)| record.entry.clone()))
     }
 
@@ -86,7 +87,7 @@ fn create() -> Change {
         retention: None,
         placement: Placement::Packed,
     };
-    Change::CreateTable { spec, if_not_exists: false }
+    Change::CreateTable { spec, floor: Floor::NONE, if_not_exists: false }
 }
 
 #[test]

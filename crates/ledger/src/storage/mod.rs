@@ -15,6 +15,7 @@ mod plain_index;
 mod records;
 mod replica;
 mod salvage;
+mod sweep;
 #[cfg(test)]
 mod tests;
 

@@ -1,16 +1,19 @@
 //! The records of batches, as keys and values.
 //!
 //! - table, 0, partition, snapshot, count → the record; in order, for feeds and listings;
-//! - table, 1, seq, producer → the key above; to find duplicates.
+//! - table, 1, seq, producer, and then the key above → nothing; to find duplicates. An identity is
+//!   free again once its batch has expired, so it may lead to several records.
 //!
 //! A record never changes, and every replica writes the same ones. So the index need not agree with
 //! the head about where the log stands: it may be ahead after a crash, readers ignore what lies
-//! beyond their snapshot, and applying the log again writes the same bytes again.
+//! beyond their snapshot or below their floor, and applying the log again writes the same bytes again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use tallyfold_model::{BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{
+    BatchId, Entry, Error, Floor, PartitionId, Result, Shard, Snapshot, Span, TableId,
+};
 
 use super::{Index, Pair, Pairs, View, decode, encode};
 use crate::{
@@ -20,18 +23,31 @@ use crate::{
 
 /// Holds the snapshot through which the index was last synced. It sorts after every table.
 const SYNCED_KEY: &[u8] = &[0xff; 4];
-const SWEEP_PAGE_KEYS: usize = 8192;
-/// Bounds the time that one checkpoint spends on dropped tables. The next one goes on.
-const SWEEP_PAGES: usize = 64;
+/// No UTF-8 has this byte, nor the next.
+const END_OF_PRODUCER: u8 = 0xfe;
 
 fn record_key(shard: Shard, snapshot: Snapshot, count: u64) -> Bytes {
     let (table, partition) = (shard.table.0.to_be_bytes(), shard.partition.0.to_be_bytes());
     [&table[..], &[0], &partition, &snapshot.0.to_be_bytes(), &count.to_be_bytes()].concat().into()
 }
 
-fn identity_key(table: TableId, batch: &BatchId) -> Bytes {
+fn identity_keys(table: TableId, batch: &BatchId) -> Range<Bytes> {
     let (table, seq) = (table.0.to_be_bytes(), batch.seq.to_be_bytes());
-    [&table[..], &[1], &seq, batch.producer.as_bytes()].concat().into()
+    let key = |end| [&table[..], &[1], &seq, batch.producer.as_bytes(), &[end]].concat().into();
+    key(END_OF_PRODUCER)..key(END_OF_PRODUCER + 1)
+}
+
+/// The key of a record's identity, and its own.
+pub(super) fn keys(shard: Shard, Record { entry, batches, .. }: &Record) -> [Bytes; 2] {
+    let place = encode(&(shard.partition, entry.snapshot, batches));
+    let identity = [&identity_keys(shard.table, &entry.batch).start[..], &place].concat();
+    [identity.into(), record_key(shard, entry.snapshot, *batches)]
+}
+
+/// All the keys of a table.
+pub(super) fn keys_of(table: TableId) -> Range<Bytes> {
+    let start = |table: u32| Bytes::copy_from_slice(&table.to_be_bytes());
+    start(table.0)..start(table.0 + 1)
 }
 
 impl dyn Index {
@@ -49,36 +65,42 @@ impl dyn Index {
     pub fn all(&self) -> Pairs {
         self.range(Bytes::from_static(&[0])..Bytes::from_static(SYNCED_KEY))
     }
-
-    /// Deletes records of these tables.
-    pub(super) fn sweep(&self, tables: impl Iterator<Item = TableId>) -> Result<()> {
-        let start = |table: u32| Bytes::copy_from_slice(&table.to_be_bytes());
-        let mut pairs =
-            tables.flat_map(|table| self.range(start(table.0)..start(table.0 + 1))).fuse();
-        for _ in 0..SWEEP_PAGES {
-            let page = pairs.by_ref().take(SWEEP_PAGE_KEYS).map(|pair| Ok(pair?.0));
-            self.remove(page.collect::<Result<_>>()?)?;
-        }
-        Ok(())
-    }
 }
 
 impl View {
-    pub fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
-        let Some(place) = self.index.get(&identity_key(table, batch))? else { return Ok(None) };
-        let (partition, snapshot, count) = decode(&place)?;
-        if snapshot > self.head.snapshot() {
-            return Ok(None);
+    pub fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        floor: Floor,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        let keys = identity_keys(table, batch);
+        for pair in self.index.range(keys.clone()) {
+            let (key, _) = pair?;
+            let (partition, snapshot, count) = decode(&key[keys.start.len()..])?;
+            if snapshot > self.head.snapshot() {
+                continue;
+            }
+            let record =
+                self.index.get(&record_key(Shard { table, partition }, snapshot, count))?;
+            match record.map(|record| decode::<Record>(&record)).transpose()? {
+                Some(Record { entry, .. }) if !floor.is_above(entry.extent.times) => {
+                    return Ok(Some((partition, entry)));
+                }
+                // Had a sweep taken the record just now, it would have taken this key too.
+                None if self.index.get(&key)?.is_some() => {
+                    return Err(Error::corrupt(format!("the index has lost {batch}")));
+                }
+                _ => {}
+            }
         }
-        let record = self.index.get(&record_key(Shard { table, partition }, snapshot, count))?;
-        let record = record.ok_or_else(|| Error::corrupt(format!("the index has lost {batch}")))?;
-        Ok(Some((partition, decode::<Record>(&record)?.entry)))
+        Ok(None)
     }
 
     /// The first `limit` entries of a span, and any more that share the last one's snapshot.
     pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
         let mut entries: Vec<Entry> = Vec::new();
-        for record in self.records(shard, span) {
+        for record in self.live_records(shard, span) {
             let entry = record?.entry;
             if entries.len() >= limit && entries.last().is_none_or(|e| e.snapshot < entry.snapshot)
             {
@@ -90,20 +112,52 @@ impl View {
     }
 
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        let mut shards = Vec::new();
-        for now in self.head.state.statuses(table)? {
-            let shard = Shard { table, partition: now.partition };
-            if now.changed <= at {
-                shards.push(now.clone());
-            } else if let Some(record) = self.records(shard, Span::through(at)).next_back() {
-                let Record { entry, batches, rows } = record?;
-                shards.push(ShardStatus { changed: entry.snapshot, batches, rows, ..now.clone() });
-            }
-        }
+        let then = |now: &ShardStatus| match now.changed <= at {
+            true => Ok(now.clone()),
+            false => self.look_back(Shard { table, partition: now.partition }, now, at),
+        };
+        let mut shards = self.head.state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
+        shards.retain(|status| status.batches > 0);
         Ok(shards)
     }
 
-    fn records(&self, shard: Shard, span: Span) -> impl DoubleEndedIterator<Item = Result<Record>> {
+    /// A shard as of an earlier snapshot, without the batches that have expired by now.
+    fn look_back(&self, shard: Shard, now: &ShardStatus, at: Snapshot) -> Result<ShardStatus> {
+        let (expired, mut records) =
+            (now.ages.expired, self.live_records(shard, Span::through(at)));
+        let mut then = ShardStatus { batches: 0, rows: 0, ..now.clone() };
+        let Some(Record { entry, batches, rows }) = records.next_back().transpose()? else {
+            return Ok(then);
+        };
+        then.changed = entry.snapshot;
+        if expired.last < entry.snapshot {
+            (then.batches, then.rows) = (batches - expired.batches, rows - expired.rows);
+            return Ok(then);
+        }
+        // The running totals take in some of the expired batches, and nothing says how many.
+        (then.batches, then.rows) = (1, entry.rows.into());
+        for record in records {
+            then.batches += 1;
+            then.rows += u64::from(record?.entry.rows);
+        }
+        Ok(then)
+    }
+
+    fn live_records(
+        &self,
+        shard: Shard,
+        span: Span,
+    ) -> impl DoubleEndedIterator<Item = Result<Record>> {
+        let floor = self.head.state.floor(shard.table);
+        let has_expired = move |record: &Record| floor.is_above(record.entry.extent.times);
+        self.records(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
+    }
+
+    pub(super) fn records(
+        &self,
+        shard: Shard,
+        span: Span,
+    ) -> impl DoubleEndedIterator<Item = Result<Record>> {
         let end = |snapshot| record_key(shard, snapshot, u64::MAX);
         let pairs = self.index.range(end(span.after.min(span.through))..end(span.through));
         pairs.map(|pair| decode(&pair?.1))
@@ -113,6 +167,7 @@ impl View {
 /// The records of a view, and those added since.
 pub(super) struct Additions<'a> {
     view: &'a View,
+    /// By the keys of their identities.
     added: BTreeMap<Bytes, (Shard, Record)>,
 }
 
@@ -126,26 +181,25 @@ impl<'a> Additions<'a> {
     }
 
     pub fn pairs(&self) -> Vec<Pair> {
-        let pairs = self.added.iter().flat_map(|(identity, (shard, record))| {
-            let (snapshot, count) = (record.entry.snapshot, record.batches);
-            [
-                (identity.clone(), encode(&(shard.partition, snapshot, count)).into()),
-                (record_key(*shard, snapshot, count), encode(record).into()),
-            ]
+        let pairs = self.added.values().flat_map(|(shard, record)| {
+            let [identity, key] = keys(*shard, record);
+            [(identity, Bytes::new()), (key, encode(record).into())]
         });
         pairs.collect()
     }
 }
 
 impl Records for Additions<'_> {
-    fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>> {
-        match self.added.get(&identity_key(table, batch)) {
-            Some((_, record)) => Ok(Some(record.entry.clone())),
-            None => Ok(self.view.find(table, batch)?.map(|(_, entry)| entry)),
+    fn find(&self, table: TableId, batch: &BatchId, floor: Floor) -> Result<Option<Entry>> {
+        let mut added = self.added.range(identity_keys(table, batch)).map(|(_, it)| &it.1.entry);
+        match added.find(|entry| !floor.is_above(entry.extent.times)) {
+            Some(entry) => Ok(Some(entry.clone())),
+            None => Ok(self.view.find(table, batch, floor)?.map(|(_, entry)| entry)),
         }
     }
 
     fn add(&mut self, shard: Shard, record: Record) {
-        self.added.insert(identity_key(shard.table, &record.entry.batch), (shard, record));
+        let [identity, _] = keys(shard, &record);
+        self.added.insert(identity, (shard, record));
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
-use super::{Index, decode, frame, index, records::Additions};
+use super::{Index, decode, frame, index, records::Additions, sweep::Sweeper};
 use crate::{
     Storage,
     consensus::{Answers, LogEntry, LogId, Membership},
@@ -73,13 +73,15 @@ pub(crate) struct Replica {
     host: Host,
     storage: Storage,
     folder: String,
-    /// The snapshot of the head on disk, which must not go back.
-    saved: Mutex<Snapshot>,
+    /// The snapshot of the head on disk, which must not go back. Held through a checkpoint.
+    saved: Mutex<(Snapshot, Sweeper)>,
+    /// The snapshot through which all that was discarded has been deleted.
+    swept: Mutex<Snapshot>,
 }
 
 impl Replica {
     pub fn new(host: Host, storage: Storage, folder: String) -> Self {
-        Self { host, storage, folder, saved: Mutex::default() }
+        Self { host, storage, folder, saved: Mutex::default(), swept: Mutex::default() }
     }
 
     /// The last checkpoint, if there is one and it can be read.
@@ -90,7 +92,7 @@ impl Replica {
             self.open_index(generation).and_then(|index| Ok((index.synced_through()?, index)));
         match index {
             Ok((through, index)) if through >= Some(head.snapshot()) => {
-                *self.saved.lock() = head.snapshot();
+                self.saved.lock().0 = head.snapshot();
                 Ok(Some(View { head, index, generation }))
             }
             Err(error) if error.code != Code::Corrupt => Err(error),
@@ -106,15 +108,23 @@ impl Replica {
 
     /// Makes a view the one that the next life starts from.
     pub fn checkpoint(&self, view: &View) -> Result<()> {
-        let mut saved = self.saved.lock();
+        let (saved, sweeper) = &mut *self.saved.lock();
         if view.head.snapshot() < *saved {
             return Ok(());
         }
         view.index.sync_through(view.head.snapshot())?;
         self.host.replace(&self.head_path(), &frame::seal(&(view.generation, &view.head)))?;
         *saved = view.head.snapshot();
-        // Only now can no replay of the log need the records of a dropped table.
-        view.index.sweep(view.head.state.unused_table_ids())
+        if self.may_hold_garbage(view) && sweeper.sweep(view)? {
+            view.index.sync()?;
+            *self.swept.lock() = *saved;
+        }
+        Ok(())
+    }
+
+    /// Whether a checkpoint of this view would delete records.
+    pub fn may_hold_garbage(&self, view: &View) -> bool {
+        *self.swept.lock() < view.head.state.last_discard
     }
 
     /// Deletes every index but this view's.

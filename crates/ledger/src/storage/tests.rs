@@ -1,13 +1,10 @@
 //! What is read back from files that were torn, spoilt or written by a later version.
 
 use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_model::{Code, NodeId, TableId};
+use tallyfold_model::{Code, NodeId};
 
-use super::{Salvage, frame, index, salvage::Run};
-use crate::{
-    Storage,
-    consensus::{Ballot, LogEntry, LogId},
-};
+use super::{Salvage, frame, salvage::Run};
+use crate::consensus::{Ballot, LogEntry, LogId};
 
 fn id((term, index): (u64, u64)) -> LogId {
     LogId::new(Ballot { term, node_id: NodeId(0) }, index)
@@ -52,20 +49,8 @@ fn entries_after_a_spoilt_frame_are_not_joined_to_those_it_overwrote() {
 
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
-    let (length, body) = (1_u32.to_le_bytes(), [2]);
+    let (length, body) = (1_u32.to_le_bytes(), [3]);
     let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
     let bytes = [&length[..], &sums.concat(), &body].concat();
     assert_eq!(frame::unseal::<()>(&bytes).unwrap_err().code, Code::Unsupported);
-}
-
-#[test]
-fn a_sweep_takes_only_the_tables_it_is_given() {
-    let folder = tempfile::tempdir().unwrap();
-    for storage in [Storage::Plain, Storage::Fjall(folder.path().into())] {
-        let index = index::open(&storage, &Host::new(MemoryMachine::new(0)), "i".into()).unwrap();
-        let pair = |table: u8| (vec![0, 0, 0, table, 1].into(), vec![table].into());
-        index.insert((0..4).map(pair).collect()).unwrap();
-        index.sweep([TableId(0), TableId(2)].into_iter()).unwrap();
-        assert_eq!(index.all().map(Result::unwrap).collect::<Vec<_>>(), [pair(1), pair(3)]);
-    }
 }

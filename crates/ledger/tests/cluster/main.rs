@@ -6,3 +6,4 @@ mod harness;
 mod load;
 mod members;
 mod on_disk;
+mod retention;

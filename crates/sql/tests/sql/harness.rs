@@ -56,7 +56,12 @@ impl Database {
             cast(&StringArray::from_iter(texts), field.data_type()).unwrap()
         });
         let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
-        let table = Arc::new(Table { id: TableId(1), created: Snapshot(1), spec });
+        let table = Arc::new(Table {
+            id: TableId(1),
+            created: Snapshot(1),
+            spec,
+            floor: Default::default(),
+        });
         let view =
             View { id: ViewId(2), name: "hours".into(), table: table.id, select: VIEW.into() };
         let (tables, views) = ([(table.id, table.clone())].into(), [(view.id, view.into())].into());

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod expiry;
 mod forgery;
 mod stories;
 mod world;

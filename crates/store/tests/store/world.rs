@@ -106,6 +106,7 @@ pub struct World {
     /// The serials that the store has acknowledged.
     pub acknowledged: BTreeSet<u64>,
     pub newest: Snapshot,
+    floor: Floor,
     serials: u64,
 }
 
@@ -123,6 +124,7 @@ impl World {
             pending,
             acknowledged,
             newest: Snapshot(0),
+            floor: Floor::NONE,
             serials: 0,
         }
     }
@@ -183,7 +185,16 @@ impl World {
         self.store.collect(self.newest, |_| true);
     }
 
+    /// Raises the floor, without telling the store.
+    pub fn expire(&mut self, floor: i64) {
+        self.floor = self.floor.max(Floor(floor));
+        let is_live = |copy: &Copy| !self.floor.is_above(copy.entry.extent.times);
+        self.committed.retain(is_live);
+        self.pending.retain(is_live);
+    }
+
     pub fn feed(&self) {
+        self.store.expire(SHARD, self.floor);
         let span = Span { after: self.store.cursor(SHARD), through: self.newest };
         let entries = self.committed.iter().map(|copy| copy.entry.clone());
         let entries: Vec<_> = entries.filter(|entry| span.contains(entry.snapshot)).collect();

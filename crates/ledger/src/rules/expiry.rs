@@ -1,0 +1,121 @@
+//! What a rising floor takes away.
+//!
+//! One step may expire millions of batches, and applying the log must not stop to read them. So a
+//! shard's batches are tallied as they arrive, in *cohorts* that will expire together, and a step
+//! only subtracts tallies. The records stay where they are, unseen, until they are swept.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Code, Entry, Error, Extent, Floor, Snapshot, Span, Table, TableId, TimeSpan,
+};
+
+use super::{ShardStatus, State};
+
+/// Some batches of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub batches: u64,
+    pub rows: u64,
+    /// The snapshots of their first commit and of their last.
+    pub first: Snapshot,
+    pub last: Snapshot,
+    newest_time: i64,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        *self = match self.batches {
+            0 => other,
+            _ => Self {
+                batches: self.batches + other.batches,
+                rows: self.rows + other.rows,
+                first: self.first.min(other.first),
+                last: self.last.max(other.last),
+                newest_time: self.newest_time.max(other.newest_time),
+            },
+        };
+    }
+}
+
+/// When a shard's batches will expire, and which have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ages {
+    /// By the highest floor that they outlast.
+    cohorts: BTreeMap<Floor, Tally>,
+    pub expired: Tally,
+    /// The snapshot at which a batch last expired.
+    pub last_expiry: Snapshot,
+}
+
+impl Ages {
+    pub(super) fn enrol(&mut self, entry: &Entry, outlasts: Floor, newest_time: i64) {
+        let (first, last, rows) = (entry.snapshot, entry.snapshot, entry.rows.into());
+        let one = Tally { batches: 1, rows, first, last, newest_time };
+        self.cohorts.entry(outlasts).or_default().add(one);
+    }
+}
+
+impl ShardStatus {
+    /// An outline of the batches of a span that counted at its end and have expired since, unless
+    /// there are certainly none.
+    pub(crate) fn lost(&self, span: Span) -> Option<Extent> {
+        let Ages { expired, last_expiry, .. } = *self.ages;
+        let times = Some(TimeSpan { first: i64::MIN, last: expired.newest_time });
+        let were_there = (expired.first..last_expiry).contains(&span.through);
+        (were_there && span.after < expired.last.min(span.through))
+            .then(|| Extent { times, keys: self.extent.keys.clone() })
+    }
+
+    /// Says whether any batch has expired.
+    fn expire(&mut self, at: Snapshot, floor: Floor) -> bool {
+        let is_due = self.ages.cohorts.range(..floor).next().is_some();
+        if is_due {
+            let ages = Arc::make_mut(&mut self.ages);
+            for (_, cohort) in ages.cohorts.extract_if(..floor, |_, _| true) {
+                self.batches -= cohort.batches;
+                self.rows -= cohort.rows;
+                ages.expired.add(cohort);
+            }
+            ages.last_expiry = at;
+        }
+        is_due
+    }
+}
+
+impl State {
+    /// Raises a table's floor to where it belongs at the time `now`.
+    pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
+        let Some(table) = self.catalog.tables.get(&id) else { return };
+        let floor = table.spec.retention.map(|retention| Floor::at(now, retention));
+        let Some(floor) = floor.filter(|&floor| floor > table.floor) else { return };
+        self.catalog_mut(at).tables.entry(id).and_modify(|it| Arc::make_mut(it).floor = floor);
+        let statuses = self.shards.get_mut(&id).map(Arc::make_mut);
+        for status in statuses.into_iter().flat_map(|statuses| statuses.values_mut()) {
+            if status.expire(at, floor) {
+                self.last_discard = at;
+            }
+        }
+    }
+
+    /// The floor of a table; none if it has been dropped.
+    pub fn floor(&self, table: TableId) -> Floor {
+        self.catalog.tables.get(&table).map_or(Floor::NONE, |table| table.floor)
+    }
+
+    /// The newest time in any batch that a table has had.
+    pub fn newest_time(&self, table: TableId) -> Option<i64> {
+        self.statuses(table).ok()?.filter_map(|status| Some(status.extent.times?.last)).max()
+    }
+}
+
+/// The refusal of a batch that the floor has already passed.
+pub fn too_old(table: &Table) -> Error {
+    let floor = chrono::DateTime::from_timestamp_micros(table.floor.0).unwrap_or_default();
+    let message = format!(
+        "every row of this batch is from before {floor}, where the retention of {:?} ends",
+        table.spec.name
+    );
+    Error::new(Code::Expired, message)
+}
