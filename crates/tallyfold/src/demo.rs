@@ -15,8 +15,9 @@ use tallyfold_workload::{
 
 use crate::{
     cluster::{self, Shape},
+    connect::USUAL_URL,
     settings::{Role, Tuning},
-    sql,
+    shell::show,
 };
 
 const QUESTIONS: [(&str, &str); 4] = [
@@ -104,7 +105,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
         println!("{me} cluster status --dir {dir}");
         println!("{me} cluster start --dir {dir} --node {}\n", last.id);
     }
-    println!("Press Ctrl-C to stop.");
+    println!("The console is at {}/\nPress Ctrl-C to stop.", gateway.url());
     feed.report().for_each(async |_| ()).await;
     Ok(())
 }
@@ -112,7 +113,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
 /// Shows the first question with its answer, and the others ready to be pasted.
 async fn suggest(gateway: &Client, dir: &Path) -> Result<()> {
     let url = gateway.url();
-    let option = if url == sql::USUAL_URL { String::new() } else { format!(" --url {url}") };
+    let option = if url == USUAL_URL { String::new() } else { format!(" --url {url}") };
     println!(
         "Its nodes are listed in {}. In another terminal, try:\n",
         dir.join("cluster.json").display()
@@ -120,7 +121,10 @@ async fn suggest(gateway: &Client, dir: &Path) -> Result<()> {
     for (position, (title, question)) in QUESTIONS.into_iter().enumerate() {
         println!("# {title}\n{} sql{option} -c \"{question}\"\n", program());
         if position == 0 {
-            println!("{}\n", sql::render(&gateway.ask(&Question::new(question)).await?));
+            println!(
+                "{}\n",
+                show::answer(&gateway.ask(&Question::new(question)).await?, usize::MAX)
+            );
         }
     }
     let body = r#"{"sql": "SELECT count(*) FROM readings"}"#;

@@ -4,12 +4,14 @@
 //! must not decide anything about data: that belongs to the crates below.
 
 mod cluster;
+mod connect;
 mod demo;
 mod http;
+mod load;
 mod security;
 mod serve;
 mod settings;
-mod sql;
+mod shell;
 
 use std::process::ExitCode;
 
@@ -43,8 +45,10 @@ enum Command {
     Certs(security::certs::Args),
     /// Create, list and revoke a secure cluster's tokens
     Token(security::tokens::Args),
-    /// Ask a question
-    Sql(sql::Args),
+    /// Ask questions, in a shell or from a script
+    Sql(shell::Args),
+    /// Add the rows of files to a table
+    Load(load::Args),
     /// Ask a question, and check the answer by recomputing it here from its rows
     Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
@@ -62,12 +66,17 @@ fn main() -> ExitCode {
         Command::Cluster(command) => on_all_cores(command.run()),
         Command::Certs(args) => security::certs::run(args),
         Command::Token(args) => on_all_cores(security::tokens::run(args)),
-        Command::Sql(args) => on_all_cores(sql::run(args)),
+        Command::Sql(args) => return exit_code(on_all_cores(shell::run(args))),
+        Command::Load(args) => on_all_cores(load::run(args)),
         Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),
     };
+    exit_code(outcome.map(|()| ExitCode::SUCCESS))
+}
+
+fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
     match outcome {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
@@ -75,7 +84,7 @@ fn main() -> ExitCode {
     }
 }
 
-fn on_all_cores(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn on_all_cores<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new()?.block_on(command)
 }
 

@@ -316,6 +316,9 @@ pub struct Missing {
 pub struct Stats {
     /// Payload between nodes.
     pub bytes_moved: u64,
+    /// What the rows that it covers would take, unencoded.
+    #[serde(default)]
+    pub row_bytes: u64,
     /// Time at the gateway.
     pub elapsed_ms: f64,
 }

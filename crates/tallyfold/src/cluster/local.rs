@@ -155,7 +155,7 @@ pub async fn status(dir: &Path) -> Result<()> {
         [&node.id, &node.site, &roles.join(","), &node.http, &pid, state].map(str::to_owned)
     };
     let rows: Vec<_> = stream::iter(&plan.nodes).map(describe).buffered(AT_ONCE).collect().await;
-    let mut table = crate::sql::table(["node", "site", "roles", "http", "pid", "state"]);
+    let mut table = crate::shell::show::table(["node", "site", "roles", "http", "pid", "state"]);
     println!("{}", table.add_rows(rows).trim_fmt());
 
     for gateway in plan.with_role(Role::Gateway) {

@@ -1,0 +1,241 @@
+//! Finding the table, or making one that fits a file.
+//!
+//! Parquet states its types. For text they are guessed from the opening rows, and never so that a
+//! later value would be quietly cut short: a fraction makes a double, not a decimal of some scale.
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::{
+    array::AsArray,
+    compute::kernels::cast_utils::string_to_datetime,
+    datatypes::{DataType, FieldRef},
+};
+use chrono::Utc;
+use serde_json::{Map, Value};
+use tallyfold_ingest::Format;
+use tallyfold_model::{Column, ColumnType, TableSpec};
+use tallyfold_workload::client::Question;
+
+use super::{
+    input::{Content, Input, OPENING_BYTES},
+    parquet,
+    piece::Rows,
+    text::Text,
+};
+use crate::connect::{Connection, plain_table};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// If there is no such table, make it with the first file's columns
+    #[arg(long)]
+    create: bool,
+    /// The new table's column of times, by which a filter skips batches
+    #[arg(long, value_name = "COLUMN", requires = "create")]
+    time_column: Option<String>,
+    /// The new table's column whose equal values are kept together
+    #[arg(long, value_name = "COLUMN", requires = "create")]
+    cluster_by: Option<String>,
+    /// A column's type in place of the guess, such as 'price=DECIMAL(9,2)'
+    #[arg(long = "type", value_name = "COLUMN=TYPE", requires = "create")]
+    types: Vec<String>,
+}
+
+/// Each column's name and type, or `None` while it has had only NULLs.
+type Guesses = Vec<(String, Option<ColumnType>)>;
+
+pub async fn table(
+    connection: &Connection,
+    name: &str,
+    args: &Args,
+    input: &Input,
+) -> Result<TableSpec> {
+    let find = async || -> Result<_> {
+        let tables = connection.tables().await?;
+        let named = |name: &str| tables.iter().find(|table| table.name == name);
+        named(name).or_else(|| named(&name.to_lowercase())).map(|table| table.spec()).transpose()
+    };
+    if let Some(table) = find().await? {
+        return Ok(table);
+    }
+    ensure!(args.create, "there is no table \"{name}\"; --create makes it from the file");
+    let columns = guess(&input.content).with_context(|| input.shown.clone())?;
+    ensure!(!columns.is_empty(), "{} is empty", input.shown);
+    let question = Question::new(declaration(name, &columns, args)?);
+    println!("{};", question.sql);
+    connection.request(async |to| to.ask(&question).await).await?;
+    find().await?.context("the table was dropped as soon as it was made")
+}
+
+/// Names are in lower case, so that queries need not quote them.
+fn declaration(table: &str, columns: &Guesses, args: &Args) -> Result<String> {
+    let quoted = |name: &str, quote: &str| {
+        format!("{quote}{}{quote}", name.to_lowercase().replace(quote, &quote.repeat(2)))
+    };
+    let spell =
+        |(_, guess): &(_, Option<ColumnType>)| guess.unwrap_or(ColumnType::Text).to_string();
+    let mut types: Vec<_> = columns.iter().map(spell).collect();
+    for given in &args.types {
+        let (name, sql_type) = given.rsplit_once('=').context("--type takes COLUMN=TYPE")?;
+        let at = columns.iter().position(|(known, _)| known.eq_ignore_ascii_case(name));
+        types[at.with_context(|| format!("the file has no column \"{name}\""))?] = sql_type.into();
+    }
+    let line =
+        |((name, _), sql_type): (&(String, _), _)| format!("  {} {sql_type}", quoted(name, "\""));
+    let lines: Vec<_> = columns.iter().zip(types).map(line).collect();
+    let options = [("time_column", &args.time_column), ("cluster_by", &args.cluster_by)];
+    let options = options.into_iter().filter_map(|(option, column)| {
+        Some(format!("{option} = {}", quoted(column.as_ref()?, "'")))
+    });
+    let with = match options.collect::<Vec<_>>().join(", ") {
+        none if none.is_empty() => none,
+        options => format!(" WITH ({options})"),
+    };
+    let table = quoted(table, "\"");
+    Ok(format!("CREATE TABLE IF NOT EXISTS {table} (\n{}\n){with}", lines.join(",\n")))
+}
+
+fn guess(content: &Content) -> Result<Guesses> {
+    match content {
+        Content::Parquet(file) => {
+            parquet::open(file)?.schema().fields().iter().map(stated).collect()
+        }
+        Content::Text { format: Format::Csv, opening, .. } => guess_csv(opening),
+        Content::Text { opening, .. } => Ok(guess_ndjson(opening)),
+    }
+}
+
+fn stated(field: &FieldRef) -> Result<(String, Option<ColumnType>)> {
+    use DataType::*;
+    let column_type = match field.data_type() {
+        Int8 | Int16 | UInt8 | UInt16 => ColumnType::Int,
+        UInt32 => ColumnType::BigInt,
+        UInt64 => ColumnType::Decimal { precision: 20, scale: 0 },
+        Float16 | Float32 => ColumnType::Double,
+        Null | Binary => ColumnType::Text,
+        Timestamp(..) => ColumnType::Timestamp,
+        other => match ColumnType::from_arrow(other) {
+            Some(same) => same,
+            None => bail!("column {:?}: a table cannot hold values of type {other}", field.name()),
+        },
+    };
+    Ok((field.name().clone(), Some(column_type)))
+}
+
+fn guess_csv(opening: &[u8]) -> Result<Guesses> {
+    let mut text = Text::new(opening, Format::Csv)?;
+    let names = text.names()?;
+    // The opening's last row may be cut off, so it is left unread.
+    let mut rows = 0;
+    let mut counter = Text::new(opening, Format::Csv)?;
+    while counter.advance()?.is_some() {
+        rows += 1;
+    }
+    for _ in usize::from(opening.len() == OPENING_BYTES)..rows {
+        text.advance()?;
+    }
+    let as_text = |name: &String| Column {
+        name: name.clone(),
+        column_type: ColumnType::Text,
+        nullable: true,
+    };
+    if names.is_empty() {
+        return Ok(Vec::new());
+    }
+    let sample = text.take(0..0)?.read(&plain_table("", names.iter().map(as_text).collect()))?;
+    let types = sample
+        .columns()
+        .iter()
+        .map(|column| column.as_string::<i32>().iter().flatten().map(of_spelling).reduce(wider));
+    Ok(names.into_iter().zip(types).collect())
+}
+
+/// Skips a line that is not an object: the load will name it.
+fn guess_ndjson(opening: &[u8]) -> Guesses {
+    let mut columns = Guesses::new();
+    for line in String::from_utf8_lossy(opening).trim_start_matches('\u{feff}').lines() {
+        let object: Map<_, _> = serde_json::from_str(line).unwrap_or_default();
+        let mut members = Vec::from_iter(object);
+        if members.iter().any(|(name, _)| columns.iter().all(|(known, _)| known != name)) {
+            members.sort_by_cached_key(|(name, _)| line.find(&format!("\"{name}\"")));
+        }
+        for (name, value) in members {
+            let seen = match value {
+                Value::Null => None,
+                Value::Bool(_) => Some(ColumnType::Boolean),
+                Value::Number(number) if number.is_i64() => Some(ColumnType::BigInt),
+                Value::Number(_) => Some(ColumnType::Double),
+                Value::String(text) => Some(of_time(&text)),
+                _ => Some(ColumnType::Text),
+            };
+            match columns.iter_mut().find(|(known, _)| *known == name) {
+                Some((_, guess)) => *guess = guess.iter().copied().chain(seen).reduce(wider),
+                None => columns.push((name, seen)),
+            }
+        }
+    }
+    columns
+}
+
+fn of_spelling(value: &str) -> ColumnType {
+    let word = value.trim_ascii();
+    let unsigned = word.strip_prefix('-').unwrap_or(word);
+    // A postcode, a telephone number or a long serial number would not survive being a number.
+    let is_code = matches!(unsigned.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]);
+    let is_whole = unsigned.bytes().all(|byte| byte.is_ascii_digit());
+    match word {
+        _ if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(word)) => {
+            ColumnType::Boolean
+        }
+        _ if !is_code && word.parse::<i64>().is_ok() => ColumnType::BigInt,
+        _ if !is_code && !is_whole && word.parse::<f64>().is_ok() => ColumnType::Double,
+        _ => of_time(word),
+    }
+}
+
+fn of_time(word: &str) -> ColumnType {
+    match word.len() {
+        _ if word.get(4..5) != Some("-") || string_to_datetime(&Utc, word).is_err() => {
+            ColumnType::Text
+        }
+        ..=10 => ColumnType::Date,
+        _ => ColumnType::Timestamp,
+    }
+}
+
+fn wider(one: ColumnType, other: ColumnType) -> ColumnType {
+    use ColumnType::{BigInt, Date, Double, Text, Timestamp};
+    match (one, other) {
+        _ if one == other => one,
+        (BigInt | Double, BigInt | Double) => Double,
+        (Date | Timestamp, Date | Timestamp) => Timestamp,
+        _ => Text,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spelled(guesses: Guesses) -> String {
+        let spell = |(name, guess): (_, Option<ColumnType>)| format!("{name} {guess:?}");
+        guesses.into_iter().map(spell).collect::<Vec<_>>().join(", ").replace("Some", "")
+    }
+
+    #[test]
+    fn a_guess_fits_every_value_and_loses_nothing() {
+        let csv = "n,x,zip,serial,ok,day,at,none\n\
+            1,1,10115,1,true,2024-01-31,2024-01-31,\n\
+            -2,0.5,01067,98765432109876543210,FALSE,,2024-01-31T10:00:00+01:00,\n";
+        assert_eq!(
+            spelled(guess_csv(csv.as_bytes()).unwrap()),
+            "n (BigInt), x (Double), zip (Text), serial (Text), ok (Boolean), day (Date), \
+             at (Timestamp), none None"
+        );
+        let ndjson =
+            "{\"z\": 1, \"a\": \"7\"}\n{\"z\": 1.5, \"at\": \"2024-01-31 10:00:00\"}\n{\"z";
+        assert_eq!(
+            spelled(guess_ndjson(ndjson.as_bytes())),
+            "z (Double), a (Text), at (Timestamp)"
+        );
+    }
+}

@@ -1,0 +1,127 @@
+//! A file or a pipe, opened, with its format found out.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Cursor, IsTerminal, Read},
+    os::fd::AsFd,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use flate2::read::MultiGzDecoder;
+use indicatif::{ProgressBar, ProgressStyle};
+use tallyfold_ingest::Format as Body;
+
+use super::{
+    parquet::{self, Parquet},
+    piece::Rows,
+    text::Text,
+};
+
+/// How much of a text is read ahead, from which its columns' types can be guessed.
+pub const OPENING_BYTES: usize = 16 << 20;
+/// The name of all that comes through standard input.
+pub const STDIN: &str = "stdin";
+const BAR: &str = "{prefix} {wide_bar} {percent:>3}% · {msg} · {eta} left";
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Ndjson,
+    Parquet,
+}
+
+pub struct Input {
+    /// As the user wrote it.
+    pub shown: String,
+    /// Without its folder.
+    pub name: String,
+    pub content: Content,
+    /// Counts the bytes read from a text, before they are unpacked.
+    progress: ProgressBar,
+}
+
+pub enum Content {
+    Text { format: Body, opening: Vec<u8>, rest: Box<dyn Read + Send> },
+    Parquet(File),
+}
+
+pub fn is_stdin(path: &Path) -> bool {
+    path.as_os_str() == "-"
+}
+
+impl Input {
+    pub fn open(path: &Path, format: Option<Format>) -> Result<Self> {
+        let (file, path) = if is_stdin(path) {
+            ensure!(!io::stdin().is_terminal(), "name a file, or pipe one in");
+            (io::stdin().as_fd().try_clone_to_owned().map(File::from), Path::new(STDIN))
+        } else {
+            (File::open(path), path)
+        };
+        let (shown, progress) = (path.display().to_string(), ProgressBar::hidden());
+        let content = file.and_then(|file| Content::of(file, format, &progress));
+        let content = content.with_context(|| format!("cannot read {shown}"))?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into();
+        Ok(Self { shown, name, content, progress })
+    }
+
+    /// The rows, and a bar that shows how far they have been read.
+    pub fn rows(self) -> Result<(Box<dyn Rows>, ProgressBar)> {
+        let progress = self.progress;
+        let rows: Box<dyn Rows> = match self.content {
+            Content::Text { format, opening, rest } => {
+                Box::new(Text::new(BufReader::new(Cursor::new(opening).chain(rest)), format)?)
+            }
+            Content::Parquet(file) => {
+                let file = parquet::open(&file)?;
+                progress.set_length(file.metadata().file_metadata().num_rows().unsigned_abs());
+                progress.set_position(0);
+                Box::new(Parquet::new(file, progress.clone())?)
+            }
+        };
+        let template = if progress.length().is_some() { BAR } else { "{spinner} {prefix} {msg}" };
+        progress.set_style(ProgressStyle::with_template(template)?);
+        progress.set_prefix(self.shown);
+        progress.set_message("0 rows");
+        Ok((rows, progress))
+    }
+}
+
+impl Content {
+    fn of(file: File, format: Option<Format>, progress: &ProgressBar) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        if metadata.is_file() {
+            progress.set_length(metadata.len());
+        }
+        let mut rest: Box<dyn Read + Send> = Box::new(progress.wrap_read(file.try_clone()?));
+        let mut opening = read_opening(&mut rest)?;
+        let is_gzip = opening.starts_with(&[0x1f, 0x8b]);
+        if is_gzip {
+            rest = Box::new(MultiGzDecoder::new(Cursor::new(opening).chain(rest)));
+            opening = read_opening(&mut rest)?;
+        }
+        let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);
+        let format = format.unwrap_or(match unmarked.trim_ascii_start() {
+            [b'P', b'A', b'R', b'1', ..] => Format::Parquet,
+            [b'{', ..] => Format::Ndjson,
+            _ => Format::Csv,
+        });
+        Ok(match format {
+            Format::Csv => Self::Text { format: Body::Csv, opening, rest },
+            Format::Ndjson => Self::Text { format: Body::Ndjson, opening, rest },
+            Format::Parquet if metadata.is_file() && !is_gzip => Self::Parquet(file),
+            // Parquet is read from its end.
+            Format::Parquet => {
+                let mut spool = tempfile::tempfile()?;
+                io::copy(&mut Cursor::new(opening).chain(rest), &mut spool)?;
+                Self::Parquet(spool)
+            }
+        })
+    }
+}
+
+fn read_opening(reader: impl Read) -> io::Result<Vec<u8>> {
+    let mut opening = Vec::new();
+    reader.take(OPENING_BYTES as u64).read_to_end(&mut opening)?;
+    Ok(opening)
+}

@@ -1,0 +1,154 @@
+//! The rows of CSV and NDJSON. Only their ends are found here; their fields are read in the check.
+
+use std::{
+    io::{BufRead, Read},
+    ops::Range,
+};
+
+use anyhow::{Result, ensure};
+use tallyfold_ingest::Format;
+
+use super::piece::{Piece, Rows};
+
+/// Keeps a quote that is never closed from drawing the whole file into memory.
+const LONGEST_ROW_BYTES: usize = 16 << 20;
+
+pub struct Text<R> {
+    reader: R,
+    format: Format,
+    header: Vec<u8>,
+    header_lines: u64,
+    /// In CSV of one column, a blank line is a NULL.
+    blank_is_row: bool,
+    /// The header, and the lines since the last piece.
+    body: Vec<u8>,
+    /// The numbers of those lines in the file.
+    lines: Range<u64>,
+    /// The length of a row that was read ahead.
+    ahead: Option<usize>,
+}
+
+/// Where in a field of CSV a byte stands. A quote opens only at a field's start.
+#[derive(Clone, Copy, PartialEq)]
+enum Within {
+    Start,
+    Bare,
+    Quotes,
+}
+
+impl Within {
+    /// A closing quote leads back to `Start`, so that a doubled quote opens again.
+    fn after(self, byte: u8) -> Self {
+        match (self, byte) {
+            (Self::Quotes, b'"') => Self::Start,
+            (Self::Quotes, _) | (Self::Start, b'"') => Self::Quotes,
+            (_, b',') => Self::Start,
+            _ => Self::Bare,
+        }
+    }
+}
+
+impl<R: BufRead> Text<R> {
+    pub fn new(mut reader: R, format: Format) -> Result<Self> {
+        let mark = "\u{feff}".as_bytes();
+        if reader.fill_buf()?.starts_with(mark) {
+            reader.consume(mark.len());
+        }
+        let (header, body, lines) = (Vec::new(), Vec::new(), 1..1);
+        let (header_lines, blank_is_row, ahead) = (0, false, None);
+        let mut text =
+            Self { reader, format, header, header_lines, blank_is_row, body, lines, ahead };
+        if format == Format::Csv {
+            text.read_record()?;
+            text.header = text.body.clone();
+            text.header_lines = text.lines.end - 1;
+            text.lines.start = text.lines.end;
+            text.blank_is_row = text.names()?.len() == 1;
+        }
+        Ok(text)
+    }
+
+    /// The names in a CSV's header.
+    pub fn names(&self) -> Result<Vec<String>> {
+        let dialect = arrow::csv::reader::Format::default().with_header(true);
+        let (schema, _) = dialect.infer_schema(&self.header[..], Some(0))?;
+        Ok(schema.fields().iter().map(|field| field.name().clone()).collect())
+    }
+
+    /// Adds a line to the body, and more while a quote is open. Gives their length, 0 at the end.
+    fn read_record(&mut self) -> Result<usize> {
+        let (start, line, mut within) = (self.body.len(), self.lines.end, Within::Start);
+        loop {
+            let mut bounded = (&mut self.reader).take(LONGEST_ROW_BYTES as u64);
+            let read = bounded.read_until(b'\n', &mut self.body)?;
+            let length = self.body.len() - start;
+            ensure!(
+                length < LONGEST_ROW_BYTES,
+                "line {line}: the row is over 16 MiB long; is a quote left open?"
+            );
+            self.lines.end += u64::from(read > 0);
+            let added = &self.body[self.body.len() - read..];
+            if self.format == Format::Csv && added.contains(&b'"') {
+                within = added.iter().fold(within, |within, &byte| within.after(byte));
+            }
+            if within != Within::Quotes || read == 0 {
+                return Ok(length);
+            }
+        }
+    }
+
+    fn read_row(&mut self) -> Result<Option<usize>> {
+        while let length @ 1.. = self.read_record()? {
+            let record = &self.body[self.body.len() - length..];
+            let is_blank = match self.format {
+                Format::Csv => matches!(record, b"\n" | b"\r\n") && !self.blank_is_row,
+                _ => record.trim_ascii().is_empty(),
+            };
+            if !is_blank {
+                return Ok(Some(length));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl<R: BufRead + Send> Rows for Text<R> {
+    fn first_row(&mut self) -> Result<Option<Vec<u8>>> {
+        self.ahead = self.read_row()?;
+        Ok(self.ahead.map(|length| self.body[self.body.len() - length..].trim_ascii().into()))
+    }
+
+    fn advance(&mut self) -> Result<Option<usize>> {
+        self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))
+    }
+
+    fn take(&mut self, rows: Range<u64>) -> Result<Piece> {
+        let body = std::mem::replace(&mut self.body, self.header.clone()).into();
+        let places = self.lines.clone();
+        self.lines.start = self.lines.end;
+        Ok(Piece { rows, format: self.format, body, places, header_lines: self.header_lines })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row_lengths(csv: &str) -> Vec<usize> {
+        let mut text = Text::new(csv.as_bytes(), Format::Csv).unwrap();
+        std::iter::from_fn(|| text.advance().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_row_ends_at_a_line_end_outside_quotes() {
+        let rows = ["1,\"a\nb\"\n", "2,5\" nail\r\n", "\"\"\"\n\n\",\"\"\n", "4,last"];
+        let csv = format!("\u{feff}\"n\n\",s\n\n{}", rows.concat());
+        assert_eq!(row_lengths(&csv), rows.map(str::len));
+    }
+
+    #[test]
+    fn a_blank_line_is_a_row_only_under_one_column() {
+        assert_eq!(row_lengths("a,b\n1,2\n\n3,4\n").len(), 2);
+        assert_eq!(row_lengths("\"a,b\"\n1\n\n3\n").len(), 3);
+    }
+}

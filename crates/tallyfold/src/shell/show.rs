@@ -1,0 +1,188 @@
+//! Answers and errors as text.
+
+use comfy_table::{CellAlignment, Row, Table};
+use console::{measure_text_width, style};
+use indicatif::{DecimalBytes, HumanCount};
+use serde_json::Value;
+use tallyfold_workload::client::{Answer, Column, Failure, Missing};
+
+use super::statements::{Statement, token};
+
+const SHOWN_GAPS: usize = 8;
+const SHOWN_KEYS: usize = 6;
+
+/// An empty table in the style of all the commands.
+pub fn table(header: impl Into<Row>) -> Table {
+    let mut table = Table::new();
+    table.load_preset("     ──            ").set_header(header);
+    table
+}
+
+/// Such as `1 row` and `1,024 rows`.
+pub fn count(number: u64, one: &str, many: &str) -> String {
+    format!("{} {}", HumanCount(number), if number == 1 { one } else { many })
+}
+
+/// Data must not be able to move the cursor, or paint over a warning.
+pub fn printable(text: &str) -> String {
+    text.chars().fold(String::new(), |mut shown, c| {
+        if c.is_control() {
+            shown.extend(c.escape_default())
+        } else {
+            shown.push(c)
+        }
+        shown
+    })
+}
+
+/// An aligned table with its footer. A partial answer says so at both ends.
+pub fn answer(answer: &Answer, shown_rows: usize) -> String {
+    let mut lines = Vec::new();
+    if !answer.complete {
+        lines.push(alarm("PARTIAL ANSWER"));
+    }
+    if !answer.columns.is_empty() {
+        let mut table = table(answer.columns.iter().map(|column| printable(&column.name)));
+        let hidden = answer.rows.len().saturating_sub(shown_rows);
+        let (head, rest) = answer.rows.split_at((answer.rows.len() - hidden).div_ceil(2));
+        table.add_rows(head.iter().map(|row| row.iter().map(cell)));
+        if hidden > 0 {
+            table.add_row(answer.columns.iter().map(|_| "⋮"));
+        }
+        table.add_rows(rest[hidden..].iter().map(|row| row.iter().map(cell)));
+        for (shown, column) in table.column_iter_mut().zip(&answer.columns) {
+            let kinds = ["INT", "BIGINT", "DECIMAL", "DOUBLE"];
+            if kinds.contains(&token(&column.sql_type)) {
+                shown.set_cell_alignment(CellAlignment::Right);
+            }
+        }
+        lines.push(table.trim_fmt());
+        if hidden > 0 {
+            let hidden = count(hidden as u64, "row is", "rows are");
+            lines.push(format!("{hidden} not shown; \\set rows all shows them"));
+        }
+    }
+    lines.push(footer(answer));
+    lines.join("\n")
+}
+
+fn cell(value: &Value) -> String {
+    match value {
+        Value::Null => "NULL".into(),
+        Value::String(text) => printable(text),
+        other => printable(&other.to_string()),
+    }
+}
+
+/// Quotes empty text, which is all that tells it from NULL.
+pub fn csv(answer: &Answer) -> String {
+    let text = |text: &str| match text.is_empty() || text.contains(['"', ',', '\n', '\r']) {
+        true => format!("\"{}\"", text.replace('"', "\"\"")),
+        false => text.into(),
+    };
+    let field = |value: &Value| match value {
+        Value::Null => String::new(),
+        Value::String(string) => text(string),
+        other => text(&other.to_string()),
+    };
+    let header: Vec<_> = answer.columns.iter().map(|column| text(&column.name)).collect();
+    let rows = answer.rows.iter().map(|row| row.iter().map(field).collect::<Vec<_>>());
+    let lines = [header].into_iter().chain(rows).filter(|fields| !fields.is_empty());
+    lines.map(|fields| fields.join(",") + "\n").collect()
+}
+
+/// What an answer rests on, what it cost, what it promises and what it lacks.
+pub fn footer(answer: &Answer) -> String {
+    let (snapshot, stats) = (answer.snapshot, &answer.stats);
+    let mut cost = format!("snapshot {snapshot} · {:.1} ms", stats.elapsed_ms);
+    if answer.columns.is_empty() {
+        return format!("done · {cost}");
+    }
+    cost += &format!(" · {} moved", DecimalBytes(stats.bytes_moved));
+    if stats.row_bytes > 0 {
+        cost += &format!(" for {} of rows", DecimalBytes(stats.row_bytes));
+    }
+    let mut lines = vec![format!("{} · {cost}", count(answer.rows.len() as u64, "row", "rows"))];
+    lines.extend(answer.columns.iter().filter(|column| !column.exact).map(promise));
+    lines.extend((!answer.complete).then(|| shortfall(answer)));
+    lines.join("\n")
+}
+
+fn promise(column: &Column) -> String {
+    let name = printable(&column.name);
+    let stated = column.bound.as_ref().and_then(|b| Some((&b.kind, b.epsilon?, b.confidence?)));
+    let Some((kind, epsilon, confidence)) = stated else {
+        return format!("{name} is computed from estimates");
+    };
+    let of = match kind.as_str() {
+        "rank" => " of rank",
+        "frequency" => " of the rows",
+        _ => "",
+    };
+    format!("{name} is within {}%{of}, at {}% confidence", epsilon * 100.0, confidence * 100.0)
+}
+
+/// What a partial answer lacks.
+pub fn shortfall(answer: &Answer) -> String {
+    let rows = answer.missing.iter().map(|gap| number(gap, "rows")).sum();
+    let lacking = count(rows, "row", "rows");
+    let mut lines = vec![alarm(&format!("PARTIAL ANSWER: it lacks {lacking}, out of reach"))];
+    lines.extend(answer.missing.iter().take(SHOWN_GAPS).map(gap));
+    if let more @ 1.. = answer.missing.len().saturating_sub(SHOWN_GAPS) {
+        lines.push(format!("  and {more} more, which --format json lists"));
+    }
+    lines.join("\n")
+}
+
+fn gap(gap: &Missing) -> String {
+    let (partition, after) = (gap.partition, gap.after);
+    let rows = count(number(gap, "rows"), "row", "rows");
+    let mut line = format!("  partition {partition}: {rows} after snapshot {after}");
+    if let Some(times @ Value::Object(_)) = gap.extent.get("times") {
+        line += &format!(", from {} to {}", cell(&times["first"]), cell(&times["last"]));
+    }
+    if let Some(Value::Array(keys)) = gap.extent.get("cluster_by") {
+        let shown: Vec<_> = keys.iter().take(SHOWN_KEYS).map(cell).collect();
+        let more = if keys.len() > SHOWN_KEYS { ", …" } else { "" };
+        line += &format!(", of {}{more}", shown.join(", "));
+    }
+    line
+}
+
+fn number(gap: &Missing, name: &str) -> u64 {
+    gap.extent.get(name).and_then(Value::as_u64).unwrap_or_default()
+}
+
+fn alarm(text: &str) -> String {
+    style(format!("!! {text} !!")).red().bold().reverse().to_string()
+}
+
+/// An error, with a caret under the word that the gateway blames.
+pub fn error(error: &anyhow::Error, statement: &Statement) -> String {
+    let label = style("error:").red().bold().for_stderr();
+    let Some(Failure::Refused(refusal)) = error.downcast_ref() else {
+        return format!("{label} {error:#}");
+    };
+    let (message, excerpt) =
+        point(&refusal.message, statement).unwrap_or((&refusal.message, String::new()));
+    let advice = match refusal.code.as_str() {
+        "would_go_backwards" => "\n\\new begins a session that may see less than this one has.",
+        _ => "",
+    };
+    format!("{label} {} [{}]{excerpt}{advice}", printable(message), refusal.code)
+}
+
+/// Takes the place off the front of a message, and draws it.
+fn point<'a>(message: &'a str, statement: &Statement) -> Option<(&'a str, String)> {
+    let (place, message) = message.strip_prefix("line ")?.split_once(": ")?;
+    let (line, column) = place.split_once(", column ")?;
+    let from_zero = |number: &str| number.parse::<usize>().ok()?.checked_sub(1);
+    let (line, column) = (from_zero(line)?, from_zero(column)?);
+    let text = statement.text.lines().nth(line)?.replace('\t', " ");
+    let (before, rest) = text.split_at(text.char_indices().nth(column)?.0);
+    let width = |text: &str| measure_text_width(&printable(text));
+    let margin = format!("  {} | ", statement.line + line);
+    let indent = " ".repeat(margin.len() + width(before));
+    let carets = style("^".repeat(width(token(rest)))).red().bold().for_stderr();
+    Some((message, format!("\n{margin}{}\n{indent}{carets}", printable(&text))))
+}
