@@ -4,6 +4,7 @@ mod access;
 mod batches;
 mod body;
 mod cluster;
+mod console;
 mod failure;
 mod metrics;
 mod query;
@@ -51,6 +52,8 @@ pub fn router(settings: &Settings, node: Node, net: Net, guard: Guard) -> Router
     let metrics = Metrics::new(net);
     let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, metrics });
     Router::new()
+        .route("/", get(console::page))
+        .route("/console/{*file}", get(console::file))
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))
         .route("/metrics", get(metrics::page))
