@@ -52,6 +52,9 @@ impl Ledger {
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
         host.spawn(stay_a_member(node.clone()));
+        if node.config.me.roles.gateway {
+            host.spawn(consensus::stay_within_reach(node.clone()));
+        }
         Ok(Self(node))
     }
 
@@ -150,6 +153,12 @@ impl Ledger {
     pub fn leader(&self) -> Option<NodeId> {
         let leader = *self.0.leader.borrow();
         leader.filter(|_| self.0.life().is_ok_and(|life| life.is_in_touch()))
+    }
+
+    /// If this node leads, has another take over, which spares the cluster a second without a leader
+    /// when this one stops.
+    pub async fn step_down(&self) -> Result<()> {
+        consensus::step_down(&self.0, &*self.0.life()?).await
     }
 
     /// The replicas that vote.

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::{
     Config, Storage,
     cluster::{Cluster, Message, Stamped},
-    consensus::Life,
+    consensus::{Life, Rivals},
     feed::Bells,
     rules::State,
     storage::View,
@@ -24,6 +24,7 @@ pub(crate) struct Node {
     pub cluster: Arc<Cluster>,
     pub ticks: Ticks,
     pub bells: Bells,
+    pub rivals: Rivals,
     pub leader: watch::Sender<Option<NodeId>>,
     /// Goes back when a new life starts from a checkpoint.
     pub applied: watch::Sender<Snapshot>,
@@ -54,6 +55,7 @@ impl Node {
             cluster,
             ticks,
             bells: Bells::default(),
+            rivals: Rivals::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),

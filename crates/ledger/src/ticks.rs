@@ -65,6 +65,11 @@ impl Ticks {
         (Self { queue, waiting: Semaphore::new(MOST_WAITING), last_took: Mutex::default() }, jobs)
     }
 
+    /// Whether the last tick went unanswered, or nearly.
+    pub fn are_late(&self) -> bool {
+        *self.last_took.lock() >= LEAST_PATIENCE
+    }
+
     async fn once(&self, commands: Vec<Command>) -> Result<Reply> {
         let (reply, replied) = oneshot::channel();
         self.queue.try_send(Job { commands, reply }).map_err(|full| match full {

@@ -85,6 +85,10 @@ async fn serve(settings: &Settings) -> Result<()> {
         why = node.refused() => return Err(anyhow!(why).context("this node cannot go on")),
         () = host.stopped() => bail!("a task has panicked, so the node stops"),
     }
+    if let Ok(ledger) = node.ledger() {
+        // At worst the others hold an election, as after a crash.
+        let _ = tokio::time::timeout(GRACE, ledger.step_down()).await;
+    }
     if tokio::time::timeout(GRACE, server.finish()).await.is_err() {
         tracing::warn!("some requests were still running after {GRACE:?}");
     }

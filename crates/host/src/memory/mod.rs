@@ -38,6 +38,7 @@ struct State {
     chance: SmallRng,
     switched_on: Instant,
     clock_offset_micros: i64,
+    disk_delay: Duration,
     capacity_bytes: Option<u64>,
     read_bytes: u64,
     syncs_fail: bool,
@@ -54,6 +55,7 @@ impl MemoryMachine {
             chance: SmallRng::seed_from_u64(seed),
             switched_on: Instant::now(),
             clock_offset_micros: 0,
+            disk_delay: Duration::ZERO,
             capacity_bytes: None,
             read_bytes: 0,
             syncs_fail: false,
@@ -144,6 +146,11 @@ impl MemoryMachine {
         self.state.lock().syncs_fail = fail;
     }
 
+    /// Makes each job in the disk's lane take so much longer.
+    pub fn slow_disk(&self, delay: Duration) {
+        self.state.lock().disk_delay = delay;
+    }
+
     /// Moves the wall clock, either way.
     pub fn jump_clock(&self, micros: i64) {
         self.state.lock().clock_offset_micros += micros;
@@ -175,10 +182,14 @@ impl MemoryMachine {
 
 impl Machine for MemoryMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
-        let longest_ms = if lane == Lane::Disk { 4 } else { 1 };
-        let wait_ms = self.state.lock().chance.random_range(0..=longest_ms);
+        let mut state = self.state.lock();
+        let (delay, longest_ms) = match lane {
+            Lane::Disk => (state.disk_delay, 4),
+            Lane::Compute => (Duration::ZERO, 1),
+        };
+        let wait = delay + Duration::from_millis(state.chance.random_range(0..=longest_ms));
         Box::pin(async move {
-            tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+            tokio::time::sleep(wait).await;
             job();
         })
     }

@@ -2,7 +2,7 @@
 //!
 //! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
-//! and to storage; `voters` changes who votes.
+//! and to storage; `voters` changes who votes, and `succession` who leads.
 
 mod life;
 mod machine;
@@ -10,6 +10,7 @@ mod peers;
 mod returning;
 mod runtime;
 mod standing;
+mod succession;
 mod transfer;
 mod voters;
 
@@ -21,6 +22,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
 
 pub(crate) use life::{Life, found, live};
+pub(crate) use succession::{Rivals, stay_within_reach};
+pub(crate) use voters::step_down;
 
 use crate::{
     node::Node,
@@ -66,6 +69,7 @@ impl fmt::Display for Commands {
 pub(crate) fn serve(node: &Arc<Node>) {
     peers::serve(node);
     standing::serve(node);
+    succession::serve(node);
     transfer::serve(node);
 }
 

@@ -14,16 +14,20 @@ use openraft::{
     network::RPCOption,
     raft::{
         AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-        VoteRequest, VoteResponse,
+        TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::{
     Ballot, LogId, Types, Vote,
     machine::{Parcel, RaftSnapshot},
+    succession::{Abdicate, CALL_TIMEOUT},
     transfer, unavailable,
 };
 use crate::{cluster::message, node::Node, storage::Log};
@@ -134,8 +138,15 @@ impl Peer {
         let beats = if request.entries.is_empty() { 4 } else { 10 };
         let limit = node.config.heartbeat * beats + for_size;
 
+        let (start, has_entries) = (Instant::now(), !request.entries.is_empty());
         timeout(limit, log.synced(last)).await.map_err(unavailable).map_err(unreachable)?;
-        Ok(match node.cluster.call(self.to, Append(request), limit).await.map_err(unreachable)? {
+        let sent = Instant::now();
+        let reply =
+            node.cluster.call(self.to, Append(request), limit).await.map_err(unreachable)?;
+        if has_entries {
+            node.rivals.compare(self.to, sent - start, sent.elapsed());
+        }
+        Ok(match reply {
             Appended::All => Ok(last),
             Appended::Outvoted(vote) => Err(AppendError::HigherVote(vote)),
             Appended::Conflict(log_id, hint) => {
@@ -225,6 +236,22 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
         Ok(self.ask_twice(request).await.map_err(unreachable)?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Called<TransferLeaderResponse<Types>> {
+        let Peers { node, log, .. } = &self.peers;
+        // The successor waits only a moment for the last entries, which go out once they are synced.
+        let synced = timeout(VOTE_TIMEOUT, log.synced(request.last_log_id().copied())).await;
+        synced.map_err(unavailable).map_err(unreachable)?;
+        Ok(node
+            .cluster
+            .call(self.to, Abdicate(request), CALL_TIMEOUT)
+            .await
+            .map_err(unreachable)?)
     }
 
     async fn full_snapshot(

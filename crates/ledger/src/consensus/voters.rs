@@ -1,4 +1,5 @@
-//! The leader's chore: to keep Raft's membership in step with the layout.
+//! The leader's chore: to keep Raft's membership in step with the layout, and to make way for a
+//! voter that would lead better.
 //!
 //! Every member that keeps the ledger is at least a learner, and `choose_voters` says which vote.
 
@@ -7,11 +8,17 @@ use std::{
     time::Duration,
 };
 
-use openraft::{ChangeMembers, Instant as _, RaftMetrics, async_runtime::WatchReceiver};
-use tallyfold_model::{Layout, Member, NodeId};
+use openraft::{
+    ChangeMembers, Instant as _, RaftMetrics, async_runtime::WatchReceiver,
+    type_config::alias::InstantOf,
+};
+use tallyfold_model::{Layout, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Life, Types};
+use super::{
+    Life, Types,
+    succession::{LEAST_REIGN, hand_over},
+};
 use crate::{
     node::Node,
     rules::{Health, choose_voters},
@@ -27,6 +34,7 @@ pub(super) async fn tend(node: &Node, life: &Life) {
     let me = Some(node.config.me.id);
     while node.leader.subscribe().wait_for(|leader| *leader == me).await.is_ok() {
         let since = Instant::now();
+        node.rivals.forget();
         while *node.leader.borrow() == me {
             let metrics = life.raft.metrics().borrow_watched().clone();
             // A new leader's layout is stale until it has applied an entry of its own.
@@ -41,9 +49,39 @@ pub(super) async fn tend(node: &Node, life: &Life) {
                 // If it fails, the next look finds it still to do.
                 let _ = timeout(CHANGE_TIMEOUT, life.raft.change_membership(change, true)).await;
             }
+            let better = successors(&metrics).find(|&voter| node.rivals.is_better(voter));
+            if let Some(better) = better.filter(|_| since.elapsed() >= LEAST_REIGN) {
+                node.rivals.forget();
+                let _ = hand_over(node, life, better).await;
+                break;
+            }
             sleep(LOOK_EVERY).await;
         }
     }
+}
+
+pub(crate) async fn step_down(node: &Node, life: &Life) -> Result<()> {
+    let metrics = life.raft.metrics().borrow_watched().clone();
+    match successors(&metrics).max_by_key(|&voter| last_heard(&metrics, voter)) {
+        Some(successor) => hand_over(node, life, successor).await,
+        None => Ok(()),
+    }
+}
+
+/// The voters that could take over at once; none unless this replica leads.
+fn successors(metrics: &RaftMetrics<Types>) -> impl Iterator<Item = NodeId> {
+    let voters = metrics.membership_config.voter_ids();
+    voters.filter(|&voter| voter != metrics.id && is_current(metrics, voter))
+}
+
+fn last_heard(metrics: &RaftMetrics<Types>, replica: NodeId) -> Option<InstantOf<Types>> {
+    metrics.heartbeat.as_ref()?.get(&replica)?.map(|at| *at)
+}
+
+fn is_current(metrics: &RaftMetrics<Types>, replica: NodeId) -> bool {
+    let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&replica)?);
+    matched.map(|id| id.index + CURRENT_LAG_ENTRIES) >= metrics.last_log_index
+        && last_heard(metrics, replica).is_some_and(|at| at.elapsed() < CURRENT_SILENCE)
 }
 
 fn health(
@@ -52,11 +90,8 @@ fn health(
     replica: NodeId,
     leading_since: Instant,
 ) -> Health {
-    let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&replica)?);
-    let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&replica)?);
-    let silence = heard.map_or(leading_since.elapsed(), |at| at.elapsed());
-    let has_most = matched.map(|id| id.index + CURRENT_LAG_ENTRIES) >= metrics.last_log_index;
-    if replica == metrics.id || (has_most && silence < CURRENT_SILENCE) {
+    let silence = last_heard(metrics, replica).map_or(leading_since.elapsed(), |at| at.elapsed());
+    if replica == metrics.id || is_current(metrics, replica) {
         Health::Current
     } else if silence < node.config.replace_voter_after {
         Health::Lagging

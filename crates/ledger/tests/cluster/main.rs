@@ -7,3 +7,4 @@ mod load;
 mod members;
 mod on_disk;
 mod retention;
+mod succession;

@@ -1,0 +1,132 @@
+//! A leader that would serve badly hands over to another voter: when it is about to stop, when its
+//! disk is much slower than that voter's, and when a gateway reaches that voter but not the leader.
+//!
+//! All of this is only advice. The successor wins an ordinary election, or does not.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use openraft::{
+    async_runtime::WatchReceiver,
+    raft::{TransferLeaderRequest, TransferLeaderResponse},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{NodeId, Result};
+use tokio::time::{sleep, timeout};
+
+use super::{Life, Types, unavailable};
+use crate::{
+    cluster::{Hello, message},
+    node::Node,
+};
+
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the ledger may stand still for a successor that has all it needs.
+const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that has no need to go stays this long, in case no voter suits everybody.
+pub(super) const LEAST_REIGN: Duration = Duration::from_secs(3);
+/// A sync that takes less is never worth an election.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
+/// By how many the appends that waited for the leader's disk must outnumber the others.
+const SLOW_APPENDS: u8 = 8;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// From a leader to the voters.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Abdicate(pub TransferLeaderRequest<Types>);
+message!(Abdicate => TransferLeaderResponse<Types>, 10, Ledger);
+
+/// From a gateway to a voter: these others are out of my reach.
+#[derive(Serialize, Deserialize)]
+struct Stranded(Vec<NodeId>);
+message!(Stranded => (), 11, Upkeep);
+
+/// From that voter to the leader, if that is one of them.
+#[derive(Serialize, Deserialize)]
+struct Volunteer;
+message!(Volunteer => (), 12, Upkeep);
+
+/// How strongly each voter seems a better leader than this one.
+#[derive(Default)]
+pub(crate) struct Rivals(Mutex<BTreeMap<NodeId, u8>>);
+
+impl Rivals {
+    /// Notes that an append waited so long for this disk, and then so long for the peer and its disk.
+    pub(super) fn compare(&self, peer: NodeId, ours: Duration, theirs: Duration) {
+        let mut scores = self.0.lock();
+        let score = scores.entry(peer).or_default();
+        let is_slow = ours > SLOW_SYNC.max(2 * theirs);
+        *score = if is_slow { SLOW_APPENDS.min(*score + 1) } else { score.saturating_sub(1) };
+    }
+
+    pub(super) fn is_better(&self, peer: NodeId) -> bool {
+        self.0.lock().get(&peer) == Some(&SLOW_APPENDS)
+    }
+
+    pub(super) fn forget(&self) {
+        self.0.lock().clear();
+    }
+}
+
+pub(super) fn serve(node: &Arc<Node>) {
+    node.serve(|node, _, Abdicate(request)| async move {
+        let life = node.life()?;
+        // A successor campaigns whether or not its elections are enabled.
+        if !life.is_sound() {
+            return Err(unavailable("still catching up"));
+        }
+        life.raft.handle_transfer_leader(request).await.map_err(unavailable)
+    });
+    node.serve(|node, _, Stranded(out_of_reach)| async move {
+        let leader = node.leader.borrow().filter(|leader| out_of_reach.contains(leader));
+        match leader.filter(|_| node.life().is_ok_and(|life| life.is_sound())) {
+            Some(leader) => node.cluster.call(leader, Volunteer, CALL_TIMEOUT).await,
+            None => Ok(()),
+        }
+    });
+    node.serve(|node, voter, Volunteer| async move {
+        node.rivals.0.lock().insert(voter, SLOW_APPENDS);
+        Ok(())
+    });
+}
+
+/// Returns once another voter leads, or this one has given up waiting for that.
+pub(super) async fn hand_over(node: &Node, life: &Life, to: NodeId) -> Result<()> {
+    tracing::info!(%to, "handing over the ledger's leadership");
+    // Raft would campaign again before a slow disk has let the last entries out.
+    life.raft.runtime_config().elect(false);
+    life.raft.trigger().transfer_leader(to).await.map_err(unavailable)?;
+    life.log.synced(life.log.last()).await;
+    let (me, mut leaders) = (node.config.me.id, node.leader.subscribe());
+    let succeeded = leaders.wait_for(|leader| leader.is_some_and(|leader| leader != me));
+    let _ = timeout(TAKE_OVER_TIMEOUT, succeeded).await;
+    life.raft.runtime_config().elect(true);
+    Ok(())
+}
+
+/// A gateway's chore: while the leader does not answer it, to look for a voter that does.
+pub(crate) async fn stay_within_reach(node: Arc<Node>) {
+    let cluster = &node.cluster;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Ok(life) = node.life() else { continue };
+        let leader = node.leader.borrow().filter(|_| life.is_in_touch());
+        if leader.is_some_and(|leader| !cluster.net.is_suspect(leader)) && !node.ticks.are_late() {
+            continue;
+        }
+        let voters = life.raft.metrics().borrow_watched().membership_config.clone();
+        drop(life);
+        let reach = |voter| async move {
+            (voter, cluster.net.call(voter, &Hello(None), CALL_TIMEOUT).await.is_ok())
+        };
+        let answers =
+            join_all(voters.voter_ids().filter(|&it| it != cluster.me.id).map(reach)).await;
+        let those = |answered| answers.iter().filter(move |it| it.1 == answered).map(|it| it.0);
+        let (near, far): (Vec<_>, Vec<_>) = (those(true).collect(), those(false).collect());
+        if !near.is_empty() && !far.is_empty() {
+            let voter = near[node.host.random() as usize % near.len()];
+            let _ = cluster.call(voter, Stranded(far), 2 * CALL_TIMEOUT).await;
+        }
+    }
+}
