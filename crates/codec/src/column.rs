@@ -1,4 +1,7 @@
 //! An Arrow column: which rows are NULL, and then the values of the others.
+//!
+//! The byte that says whether there are NULLs also names the column's *carrier*: the widest type
+//! that is coded alike. So stored rows can be decoded and coded anew without their schema.
 
 use std::sync::Arc;
 
@@ -16,6 +19,21 @@ use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt, unwritable};
 const NO_NULLS: u8 = 0;
 const SOME_NULLS: u8 = 1;
 const ONLY_NULLS: u8 = 2;
+const NULLS_BITS: u8 = 2;
+
+const CARRIERS: [DataType; 5] = [
+    DataType::Int64,
+    DataType::Boolean,
+    DataType::Float64,
+    DataType::Decimal128(38, 0),
+    DataType::Utf8,
+];
+
+/// A type that holds any value of a column which begins with this byte, and codes it the same.
+pub(crate) fn carrier(first_byte: u8) -> Result<DataType> {
+    let carrier = CARRIERS.get(usize::from(first_byte >> NULLS_BITS));
+    carrier.cloned().ok_or_else(|| corrupt("its type is not known"))
+}
 
 /// How a type's values lie in memory, which is all that their coding depends on.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,6 +59,19 @@ impl Shape {
             (_, Some(bytes)) => Self::Signed { bytes },
         }
     }
+
+    /// The place of its carrier, as a column's first byte has it.
+    fn tag(self) -> u8 {
+        let place = match self {
+            Self::Signed { .. } | Self::Unsigned { .. } => 0,
+            Self::Bits => 1,
+            Self::Doubles => 2,
+            Self::Wide => 3,
+            Self::Text => 4,
+            Self::Other => 5,
+        };
+        place << NULLS_BITS
+    }
 }
 
 /// Nothing may be written that a reader would refuse.
@@ -53,7 +84,7 @@ pub(crate) fn check_size(bytes: usize) -> Result<()> {
 }
 
 impl Writer {
-    /// A column of any type. Neither its type nor its length is written.
+    /// A column of any type. Its length is not written, and of its type only the carrier.
     pub fn column(&mut self, column: &dyn Array) -> Result<()> {
         if column.is_empty() || column.data_type().is_null() {
             return Ok(());
@@ -61,14 +92,14 @@ impl Writer {
         check_size(column.len().saturating_mul(size_of::<i128>()))?;
         let shape = Shape::of(column.data_type());
         match column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            _ if shape == Shape::Other => {}
-            None => self.u8(NO_NULLS),
+            _ if shape == Shape::Other => self.u8(shape.tag()),
+            None => self.u8(shape.tag() | NO_NULLS),
             Some(nulls) if nulls.null_count() == column.len() => {
-                self.u8(ONLY_NULLS);
+                self.u8(shape.tag() | ONLY_NULLS);
                 return Ok(());
             }
             Some(nulls) => {
-                self.u8(SOME_NULLS);
+                self.u8(shape.tag() | SOME_NULLS);
                 self.ints(&nulls.iter().map(i64::from).collect::<Vec<_>>());
             }
         }
@@ -115,12 +146,14 @@ impl Reader<'_> {
         let nulls = match data_type {
             _ if rows == 0 => return Ok(new_empty_array(data_type)),
             DataType::Null => return Ok(new_null_array(data_type, rows)),
-            _ if shape == Shape::Other => return self.ipc(data_type, rows),
-            _ => match self.u8()? {
+            _ => match self.u8()? ^ shape.tag() {
+                NO_NULLS if shape == Shape::Other => return self.ipc(data_type, rows),
                 NO_NULLS => None,
-                SOME_NULLS => Some(NullBuffer::new(bits(&self.ints(rows)?))),
-                ONLY_NULLS => return Ok(new_null_array(data_type, rows)),
-                _ => return Err(corrupt("its NULLs have no known coding")),
+                SOME_NULLS if shape != Shape::Other => {
+                    Some(NullBuffer::new(bits(&self.ints(rows)?)))
+                }
+                ONLY_NULLS if shape != Shape::Other => return Ok(new_null_array(data_type, rows)),
+                _ => return Err(corrupt("it is of another type")),
             },
         };
         let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);

@@ -32,8 +32,9 @@ impl Writer {
         let start = self.len();
         self.plain_ints(values, DEEPEST);
         let enough = if self.for_scans { PCO_FROM_VALUES_FOR_SCANS } else { PCO_FROM_VALUES };
-        // A column that is down to a few bytes has nothing left for pco to find.
-        if values.len() >= enough && self.len() - start > PCO_FROM_VALUES / 2 {
+        // A column that is down to a few bytes, or to a bit a row, has little left for pco to find.
+        let little_bytes = if self.for_scans { values.len() / 8 } else { PCO_FROM_VALUES / 2 };
+        if values.len() >= enough && self.len() - start > little_bytes {
             let modelled = simple_compress(values, &pco::ChunkConfig::default());
             let modelled = modelled.expect("pco takes any integers in its default configuration");
             self.keep_shorter(start, |writer| {

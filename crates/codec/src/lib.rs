@@ -5,8 +5,11 @@
 //! number costs two bytes. A reader trusts nothing. Whatever it is given, it returns a value or a
 //! `Corrupt` error, and it never makes a column larger than its limit.
 //!
+//! A [`Block`] codes many batches of rows against each other, for keeping.
+//!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
+mod block;
 mod column;
 mod digest;
 mod floats;
@@ -17,6 +20,7 @@ mod rows;
 mod scalars;
 mod text;
 
+pub use block::{Block, BlockReader};
 pub use digest::digest;
 pub use scalars::{Reader, Writer};
 

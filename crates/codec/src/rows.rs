@@ -5,24 +5,28 @@
 //! be clearly smaller to be chosen.
 
 use arrow::{
-    array::{RecordBatch, RecordBatchOptions},
-    datatypes::SchemaRef,
+    array::{ArrayRef, RecordBatch, RecordBatchOptions},
+    datatypes::{DataType, SchemaRef},
 };
 use tallyfold_model::{Error, Result};
 
 use crate::{Reader, Writer, column::check_size, corrupt};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 impl Writer {
     /// A batch of rows, without its schema.
     pub fn rows(&mut self, rows: &RecordBatch) -> Result<()> {
-        check_size(rows.num_rows().saturating_mul(size_of::<i128>()))?;
+        self.columns(rows.num_rows(), rows.columns())
+    }
+
+    pub(crate) fn columns(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
+        check_size(rows.saturating_mul(size_of::<i128>()))?;
         self.u8(VERSION);
-        self.varint(rows.num_rows() as u64);
-        self.varint(rows.num_columns() as u64);
+        self.varint(rows as u64);
+        self.varint(columns.len() as u64);
         let mut part = Writer { out: Vec::new(), for_scans: true };
-        for column in rows.columns() {
+        for column in columns {
             part.out.clear();
             part.column(column)?;
             self.bytes(&part.out);
@@ -31,7 +35,23 @@ impl Writer {
     }
 }
 
-impl Reader<'_> {
+/// Rows whose columns have been found, and not yet decoded.
+pub(crate) struct CodedRows<'a> {
+    pub rows: usize,
+    pub columns: Vec<&'a [u8]>,
+    limit_bytes: usize,
+}
+
+impl CodedRows<'_> {
+    pub fn decode(&self, at: usize, data_type: &DataType) -> Result<ArrayRef> {
+        let bytes = self.columns.get(at).ok_or_else(|| corrupt("it is missing"))?;
+        let mut input = Reader::with_limit(bytes, self.limit_bytes);
+        let column = input.column(data_type, self.rows)?;
+        input.finish().map(|()| column)
+    }
+}
+
+impl<'a> Reader<'a> {
     /// The inverse of [`Writer::rows`]. `schema` is that of all the columns written, and
     /// `projection` says which of them to decode, in which order; `None` means all.
     pub fn rows(
@@ -39,27 +59,38 @@ impl Reader<'_> {
         schema: &SchemaRef,
         projection: Option<&[usize]>,
     ) -> Result<RecordBatch> {
-        let version = self.u8()?;
-        if version != VERSION {
-            return Err(Error::corrupt(format!("rows are in format {version}, not {VERSION}")));
-        }
-        let rows = self.count()?;
-        if self.count()? != schema.fields().len() {
+        let coded = self.coded_rows()?;
+        if coded.columns.len() != schema.fields().len() {
             return Err(Error::corrupt("rows have another number of columns than their schema"));
         }
-        let parts = schema.fields().iter().map(|_| self.bytes()).collect::<Result<Vec<_>>>()?;
         let wanted = match projection {
             Some(columns) => schema.project(columns).map_err(corrupt)?.into(),
             None => schema.clone(),
         };
         let columns = wanted.fields().iter().enumerate().map(|(at, field)| {
-            let part = parts[projection.map_or(at, |columns| columns[at])];
-            let mut part = Reader::with_limit(part, self.limit_bytes);
-            let column = part.column(field.data_type(), rows)?;
-            part.finish().map(|()| column)
+            coded.decode(projection.map_or(at, |columns| columns[at]), field.data_type())
         });
         let columns = columns.collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        RecordBatch::try_new_with_options(wanted, columns, &options).map_err(corrupt)
+        batch_of(wanted, columns, coded.rows)
     }
+
+    pub(crate) fn coded_rows(&mut self) -> Result<CodedRows<'a>> {
+        let version = self.u8()?;
+        if version != VERSION {
+            return Err(Error::corrupt(format!("rows are in format {version}, not {VERSION}")));
+        }
+        let rows = self.count()?;
+        let columns = (0..self.count()?).map(|_| self.bytes()).collect::<Result<_>>()?;
+        Ok(CodedRows { rows, columns, limit_bytes: self.limit_bytes })
+    }
+}
+
+/// A batch that keeps its length even if it has no columns.
+pub(crate) fn batch_of(
+    schema: SchemaRef,
+    columns: Vec<ArrayRef>,
+    rows: usize,
+) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema, columns, &options).map_err(corrupt)
 }

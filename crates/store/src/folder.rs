@@ -20,6 +20,7 @@ use crate::{
     batch::{Batch, CopyName},
     holdings::Holdings,
     log::{Log, Place},
+    piece::{self, Piece, Pieces},
     segment::{OpenSegment, Segment},
 };
 
@@ -28,6 +29,8 @@ pub struct Surroundings {
     pub host: Host,
     pub config: StoreConfig,
     pub damage_found: Notify,
+    /// One shard settles at a time, which bounds the memory and the cores that it takes.
+    pub settling: tokio::sync::Mutex<()>,
 }
 
 pub struct Folder {
@@ -43,9 +46,6 @@ pub struct Folder {
     pub may_need_upkeep: Notify,
     pub removed: CancellationToken,
 }
-
-/// Batches with their bytes.
-pub type Copies = Box<dyn Iterator<Item = Result<(Batch, Bytes)>> + Send>;
 
 /// Which batches a read is about.
 #[derive(Clone)]
@@ -112,7 +112,7 @@ impl Folder {
 
     /// All the batches of a selection, or an error. Which they are is settled at once; they are read
     /// as they are asked for.
-    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Copies> {
+    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Pieces> {
         let (holdings, span) = (self.holdings.lock(), selection.span);
         if holdings.cursor() < span.through {
             return Err(self.damaged());
@@ -136,13 +136,13 @@ impl Folder {
         let folder = self.clone();
         let settled = segments.into_iter().flat_map(move |segment| {
             let wanted = |b: &Batch| selection.takes(b) && !repaired.contains(&b.id.position());
-            let copies = folder.read_segment(segment, wanted);
-            copies.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
+            let pieces = folder.read_segment(segment, wanted);
+            pieces.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
         });
         let folder = self.clone();
         Ok(Box::new(settled.chain(loose.into_iter().map(move |(batch, place)| {
             let bytes = folder.read_copy(batch.id.copy_name(), &place);
-            Ok((batch, bytes.ok_or_else(|| folder.damaged())?))
+            Ok(Piece::Copy(batch, bytes.ok_or_else(|| folder.damaged())?))
         }))))
     }
 
@@ -164,7 +164,12 @@ impl Folder {
                 segment.as_ref().is_some_and(|segment| segment.span.contains(next.snapshot))
                     && !holdings.copies().contains_key(&next.copy_name())
             };
-            let run = wanted.iter().take_while(is_beside).count();
+            // Decoding is dear, so no more is read than is likely to fit.
+            let each_bytes = segment
+                .as_ref()
+                .map_or(0, |it| it.copies_bytes as usize / it.batches_written.max(1));
+            let most = (budget_bytes / each_bytes.max(1)).saturating_add(1);
+            let run = wanted.iter().take_while(is_beside).take(most).count();
             drop(holdings);
             let copies = match segment.filter(|_| run > 0) {
                 Some(segment) => self.fetch_settled(segment, &wanted[..run]),
@@ -188,7 +193,7 @@ impl Folder {
     ) -> Vec<Option<Bytes>> {
         let names: BTreeSet<_> = run.iter().map(Wanted::copy_name).collect();
         let read = self.read_segment(segment, |batch| names.contains(&batch.id.copy_name()));
-        let good = read.into_iter().flatten().flatten();
+        let good = read.into_iter().flat_map(piece::copies).flatten().flatten();
         let good = good.map(|(batch, bytes)| (batch.id.copy_name(), bytes));
         let good: BTreeMap<_, _> = good.collect();
         run.iter().map(|wanted| good.get(&wanted.copy_name()).cloned()).collect()
@@ -210,23 +215,22 @@ impl Folder {
         self: &Arc<Self>,
         segment: Arc<Segment>,
         wanted: impl Fn(&Batch) -> bool,
-    ) -> Result<Copies> {
+    ) -> Result<Pieces> {
         let (folder, read) = (self.clone(), self.open(&segment)?.read(&wanted));
-        Ok(Box::new(read.map(move |(batch, bytes)| match bytes {
-            Some(bytes) => Ok((batch, bytes)),
-            None => {
+        Ok(Box::new(read.map(move |piece| {
+            piece.map_err(|damaged| {
                 // Damage seldom comes alone, and finding it all spares a failed query for each.
                 if folder.holdings.lock().is_sound(&segment) {
                     folder.check_segment(&segment);
                 }
-                folder.report(&segment.path, |holdings| holdings.wear(&segment, [batch]));
-                Err(folder.damaged())
-            }
+                folder.report(&segment.path, |holdings| holdings.wear(&segment, damaged));
+                folder.damaged()
+            })
         })))
     }
 
     fn open(&self, segment: &Arc<Segment>) -> Result<OpenSegment> {
-        match OpenSegment::open(&self.around.host, &segment.path)? {
+        match segment.open(&self.around.host)? {
             Some(open) if segment.is_in(&open.listing) => Ok(open),
             _ if !self.holdings.lock().is_current(segment) => Err(self.overtaken()),
             _ => {
@@ -240,8 +244,7 @@ impl Folder {
     pub fn check_segment(&self, segment: &Arc<Segment>) {
         let Ok(open) = self.open(segment) else { return };
         let is_framed = open.has_its_length() && open.has_both_indexes();
-        let damaged = open.read(&|_| true).filter(|(_, bytes)| bytes.is_none());
-        let damaged: Vec<_> = damaged.map(|(batch, _)| batch).collect();
+        let damaged: Vec<_> = open.read(&|_| true).filter_map(Result::err).flatten().collect();
         if !is_framed || !damaged.is_empty() {
             self.report(&segment.path, |holdings| holdings.wear(segment, damaged));
         }

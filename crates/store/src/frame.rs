@@ -14,7 +14,7 @@ use tallyfold_model::{Code, Error, Result};
 pub const HEADER_BYTES: usize = 12;
 /// What a frame adds to its payload.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 1;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The frames of one file.
 #[derive(Clone, Copy)]
@@ -88,9 +88,9 @@ mod tests {
     fn another_version_is_refused_but_a_damaged_version_is_only_damage() {
         let (framing, mut frame) = (Framing::of("a"), Vec::new());
         framing.append(&mut frame, 0, &[]);
-        frame[HEADER_BYTES] = 2;
+        frame[HEADER_BYTES] = VERSION + 1;
         assert_eq!(framing.payload(&frame, 0), Ok(None));
-        frame[4..8].copy_from_slice(&crc32c(&[2]).to_le_bytes());
+        frame[4..8].copy_from_slice(&crc32c(&[VERSION + 1]).to_le_bytes());
         let checksum = framing.header_checksum(&frame, 0);
         frame[8..12].copy_from_slice(&checksum.to_le_bytes());
         assert_eq!(framing.payload(&frame, 0).unwrap_err().code, Code::Unsupported);

@@ -8,7 +8,8 @@
 //! all come down to an entry or a copy that is missing, and are all mended alike.
 //!
 //! Each shard has a folder. Copies and entries are appended to its `log`; committed batches then
-//! settle into immutable `segment`s. `holdings` is the account of both, kept in memory.
+//! settle into immutable `segment`s, where they are coded against each other. `holdings` is the
+//! account of both, kept in memory.
 //!
 //! This crate must not know about the network: others bring it entries and missing copies.
 
@@ -17,6 +18,7 @@ mod folder;
 mod frame;
 mod holdings;
 mod log;
+mod piece;
 mod reader;
 mod recovery;
 mod segment;

@@ -2,21 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{RecordBatch, RecordBatchOptions},
-    compute::concat,
-    datatypes::SchemaRef,
-};
-use tallyfold_codec::Reader;
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
-    folder::{Copies, Folder, Selection},
+    folder::{Folder, Selection},
     holdings::Holdings,
+    piece,
 };
 
-/// Small batches are joined until they have about this many rows, or took this many bytes on disk.
-const ENOUGH_ROWS: usize = 8192;
+/// Small batches are joined until they have about this many rows, or take this much memory.
+const ENOUGH_ROWS: usize = 4096;
 const ENOUGH_BYTES: usize = 1 << 20;
 
 /// Which rows to read. Whole batches are skipped or read, so the caller still filters the rows.
@@ -69,24 +65,24 @@ impl ShardReader {
     }
 
     /// The rows, in no promised order. `schema` is the whole table's. The iterator blocks, and gives
-    /// either every row or an error, after which it ends. Damage is a `Corrupt` error, and the batch
-    /// is lacking from then on.
+    /// either every row or an error, after which it ends. Damage is a `Corrupt` error, and the batches
+    /// that it touched are lacking from then on.
     pub fn scan(
         &self,
         scan: Scan,
         schema: &SchemaRef,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send + 'static + use<> {
         let Scan { span, times, keys, columns } = scan;
-        let mut copies = Some(if span.through > self.through {
+        let pieces = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
             self.folder.select(Selection { span, times, keys, floor: self.floor })
-        });
-        let schema = schema.clone();
+        };
+        let mut parts = Some(pieces.map(|pieces| piece::rows(pieces, schema.clone(), columns)));
         std::iter::from_fn(move || {
-            let next = copies.take()?.and_then(|mut rest| {
-                let rows = next_rows(&mut rest, &schema, &columns)?;
-                copies = Some(Ok(rest));
+            let next = parts.take()?.and_then(|mut rest| {
+                let rows = next_rows(&mut rest)?;
+                parts = Some(Ok(rest));
                 Ok(rows)
             });
             next.transpose()
@@ -94,33 +90,18 @@ impl ShardReader {
     }
 }
 
-fn next_rows(
-    copies: &mut Copies,
-    schema: &SchemaRef,
-    columns: &[usize],
-) -> Result<Option<RecordBatch>> {
+fn next_rows(rest: &mut impl Iterator<Item = Result<RecordBatch>>) -> Result<Option<RecordBatch>> {
     let (mut parts, mut rows, mut bytes) = (Vec::new(), 0, 0);
     while rows < ENOUGH_ROWS
         && bytes < ENOUGH_BYTES
-        && let Some((batch, copy)) = copies.next().transpose()?
+        && let Some(part) = rest.next().transpose()?
     {
-        // Bytes that pass their checksum and do not decode are not marked as damaged. Every replica
-        // has the same, and would give up its copy for the same mistake.
-        let part = Reader::new(&copy).rows(schema, Some(columns))?;
-        if part.num_rows() != batch.rows as usize {
-            return Err(Error::corrupt("a batch has another number of rows than its entry"));
-        }
-        (rows, bytes) = (rows + part.num_rows(), bytes + copy.len());
+        (rows, bytes) = (rows + part.num_rows(), bytes + part.get_array_memory_size());
         parts.push(part);
     }
     if parts.len() < 2 {
         return Ok(parts.pop());
     }
-    let joined = (0..columns.len())
-        .map(|at| concat(&parts.iter().map(|part| part.column(at).as_ref()).collect::<Vec<_>>()));
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    let joined = joined
-        .collect::<Result<_, _>>()
-        .and_then(|joined| RecordBatch::try_new_with_options(parts[0].schema(), joined, &options));
+    let joined = concat_batches(parts[0].schema_ref(), &parts);
     joined.map(Some).map_err(|error| Error::new(Code::TooLarge, error.to_string()))
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Floor, Result, Shard, Snapshot, Span};
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
     ShardReader, Status, Wanted,
@@ -27,8 +27,12 @@ pub struct StoreConfig {
     pub put_budget_bytes: u32,
     /// Committed batches settle into a segment once there are this many,
     pub segment_batches: usize,
-    /// or once they take this much.
+    /// or once they take this much,
     pub segment_bytes: u64,
+    /// or, if no more have come for a second, once they take this much.
+    pub quiet_segment_bytes: u64,
+    /// About so many rows of a segment are coded together. It is the most that one flaw can cost.
+    pub block_rows: usize,
     /// A shard's log is not rewritten to free less than this.
     pub log_slack_bytes: u64,
 }
@@ -39,6 +43,8 @@ impl Default for StoreConfig {
             put_budget_bytes: 64 << 20,
             segment_batches: 1024,
             segment_bytes: 4 << 20,
+            quiet_segment_bytes: 64 << 10,
+            block_rows: 1 << 16,
             log_slack_bytes: 64 << 10,
         }
     }
@@ -88,7 +94,8 @@ impl Store {
     /// opened, or that are in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
-        let around = Arc::new(Surroundings { host, config, damage_found: Notify::new() });
+        let (damage_found, settling) = Default::default();
+        let around = Arc::new(Surroundings { host, config, damage_found, settling });
         let job = around.clone();
         let (folders, last_generation) = around.host.io(move || recover(&job)).await?;
         let open = folders.into_iter().map(|folder| (folder.shard, OpenShard::start(folder)));

@@ -1,7 +1,8 @@
 //! A shard's two tasks: one saves copies, in groups; the other settles them and frees the log.
 //!
 //! The order of steps is what makes a crash harmless. A segment is durable, name and all, before the
-//! account forgets the copies in it. A log file is removed only once the account names no copy in it.
+//! account forgets the copies in it, or the segments that it replaces. A log file is removed only
+//! once the account names no copy in it.
 
 use std::{io::ErrorKind, sync::Arc, time::Duration};
 
@@ -12,7 +13,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use crate::{
     batch::{CopyName, Listing},
     folder::{Folder, Selection},
-    segment::Segment,
+    piece,
+    segment::{Draft, Segment},
 };
 
 /// A busy shard looks for chores this often, and an idle one never.
@@ -62,9 +64,14 @@ async fn keep_up(folder: &Arc<Folder>) {
         folder.may_need_upkeep.notified().await;
         tokio::time::sleep(REST).await;
     };
-    let mut was_failing = false;
+    let (mut was_failing, mut last_commit) = (false, Snapshot::EMPTY);
     while folder.removed.run_until_cancelled(due()).await.is_some() {
-        let outcome = do_chores(folder).await;
+        let commit = folder.holdings.lock().changed(Snapshot(u64::MAX));
+        let is_quiet = std::mem::replace(&mut last_commit, commit) == commit;
+        if !is_quiet {
+            folder.may_need_upkeep.notify_one();
+        }
+        let outcome = do_chores(folder, is_quiet).await;
         if let Err(error) = &outcome {
             if !was_failing {
                 tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
@@ -75,10 +82,12 @@ async fn keep_up(folder: &Arc<Folder>) {
     }
 }
 
-async fn do_chores(folder: &Arc<Folder>) -> Result<()> {
+async fn do_chores(folder: &Arc<Folder>, is_quiet: bool) -> Result<()> {
     loop {
+        let turn = folder.around.settling.lock().await;
+        let settled = run(folder, move |folder| folder.settle(is_quiet)).await;
+        drop(turn);
         // The log is freed even if settling failed, since that may have been for want of space.
-        let settled = run(folder, Folder::settle).await;
         run(folder, Folder::tidy_log).await?;
         if !settled? || folder.removed.is_cancelled() {
             return Ok(());
@@ -86,30 +95,43 @@ async fn do_chores(folder: &Arc<Folder>) -> Result<()> {
     }
 }
 
-async fn run<T: Send + 'static>(folder: &Arc<Folder>, chore: fn(&Arc<Folder>) -> T) -> T {
+async fn run<T: Send + 'static>(
+    folder: &Arc<Folder>,
+    chore: impl FnOnce(&Arc<Folder>) -> T + Send + 'static,
+) -> T {
     let job = folder.clone();
     folder.around.host.io(move || chore(&job)).await
 }
 
 impl Folder {
     /// Writes one segment, and says whether there was one to write.
-    fn settle(self: &Arc<Self>) -> Result<bool> {
+    fn settle(self: &Arc<Self>, is_quiet: bool) -> Result<bool> {
         let (trash, ripe, floor) = {
             let holdings = self.holdings.lock();
-            (holdings.trash.clone(), holdings.ripe_span(&self.around.config), holdings.floor())
+            (
+                holdings.trash.clone(),
+                holdings.ripe_span(&self.around.config, is_quiet),
+                holdings.floor(),
+            )
         };
         if !trash.is_empty() {
+            // What took their place may have been left by a killed process, with no durable name.
+            self.sync_names()?;
             trash.iter().try_for_each(|path| self.delete(path))?;
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
         let Some(span) = ripe else { return Ok(false) };
         let all = Selection { span, times: None, keys: KeySet::Any, floor };
-        let mut batches = self.select(all)?.collect::<Result<Vec<_>>>()?;
+        let mut batches = Vec::new();
+        for copies in piece::copies(self.select(all)?) {
+            batches.extend(copies?);
+        }
         batches.sort_unstable_by_key(|(batch, _)| batch.id.position());
         let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();
         let path = Segment::path(&self.path, span);
-        match Segment::write(&self.around.host, &path, &Listing { span, batches }, &copies) {
+        let draft = Draft::new(Listing { span, batches }, copies, self.around.config.block_rows);
+        match draft.write(&self.around.host, &path) {
             Ok(segment) => self.install(segment),
             Err(error) => return Err(error).inspect_err(|_| self.abandon(span, path)),
         }
@@ -117,6 +139,8 @@ impl Folder {
     }
 
     fn install(&self, segment: Segment) {
+        let replaced: Vec<_> = self.holdings.lock().segments(segment.span).cloned().collect();
+        replaced.iter().for_each(|old| old.keep_open(&self.around.host));
         let mut holdings = self.holdings.lock();
         holdings.trash.retain(|path| *path != segment.path);
         holdings.settle(segment);
@@ -129,7 +153,7 @@ impl Folder {
         // Should this fail too, the next try or the next start removes it.
         let _ = self.delete(&format!("{path}.draft"));
         let mut holdings = self.holdings.lock();
-        if holdings.segment_at(span.through).is_none() {
+        if holdings.segment_at(span.through).is_none_or(|segment| segment.path != path) {
             holdings.trash.push(path);
         }
     }

@@ -52,7 +52,7 @@ fn what_a_killed_process_left_unsynced_is_not_relied_on_by_the_next() {
 
 #[test]
 fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
-    for_seeds(400, async |mut world| {
+    for_seeds_and_setups(400, async |mut world| {
         for _life in 0..5 {
             world.machine.halt_after(world.draw(120));
             for _ in 0..30 {

@@ -114,7 +114,7 @@ fn a_log_deleted_under_a_running_store_is_written_again() {
 
 #[test]
 fn no_mix_of_damage_and_old_disks_gives_a_wrong_row() {
-    for_seeds(400, async |mut world| {
+    for_seeds_and_setups(400, async |mut world| {
         let mut old = DiskImage::default();
         for _ in 0..120 {
             let files = world.files("");

@@ -65,7 +65,7 @@ async fn a_batch_from_the_far_future_keeps_only_itself_on_the_disk() {
 
 #[test]
 fn no_mix_of_expiries_crashes_and_rot_revives_a_batch_or_loses_another() {
-    for_seeds(300, async |mut world| {
+    for_seeds_and_setups(300, async |mut world| {
         let mut floor = 0;
         for _life in 0..5 {
             world.machine.halt_after(world.draw(150));

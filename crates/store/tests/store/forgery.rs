@@ -30,8 +30,8 @@ fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
     [&file, rest].concat()
 }
 
-async fn story(mut mutator: Mutator) {
-    let mut world = World::new(0).await;
+async fn story(setup: Setup, mut mutator: Mutator) {
+    let mut world = World::of(setup, 0).await;
     world.save(9).await;
     rest().await;
     world.save(2).await;
@@ -62,7 +62,9 @@ async fn story(mut mutator: Mutator) {
 
 #[test]
 fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
-    for_cases(400, 2 * tallyfold_codec::LARGEST_COLUMN_BYTES, |mutator| {
-        runtime().block_on(story(mutator));
-    });
+    for setup in [APART, PAGED] {
+        for_cases(400, 2 * tallyfold_codec::LARGEST_COLUMN_BYTES, |mutator| {
+            runtime().block_on(story(setup, mutator));
+        });
+    }
 }

@@ -1,8 +1,11 @@
 //! The store against a plain model of the ledger, on a disk that fails in every way it may.
 
+mod blocks;
 mod crashes;
 mod damage;
+mod density;
 mod expiry;
 mod forgery;
+mod meters;
 mod stories;
 mod world;

@@ -17,8 +17,27 @@ pub const SHARD: Shard = Shard { table: TableId(3), partition: PartitionId(7) };
 pub const ROWS: u64 = 5;
 
 pub fn tiny() -> StoreConfig {
-    StoreConfig { segment_batches: 4, log_slack_bytes: 200, ..StoreConfig::default() }
+    StoreConfig {
+        segment_batches: 4,
+        block_rows: ROWS as usize,
+        log_slack_bytes: 200,
+        ..StoreConfig::default()
+    }
 }
+
+/// The sizes of a store, and what it is given.
+#[derive(Clone, Copy)]
+pub struct Setup {
+    block_rows: u64,
+    copy: fn(u64) -> Copy,
+}
+
+/// Each batch lies in its segment as the copy that it was.
+pub const APART: Setup = Setup { block_rows: ROWS, copy: Copy::new };
+/// Blocks of up to eight batches that share a roster, with a page for each.
+pub const PAGED: Setup = Setup { block_rows: 8 * ROWS, copy: Copy::repeating };
+/// As that, with many batches to a page.
+const CROWDED: Setup = Setup { block_rows: 200 * ROWS, ..PAGED };
 
 pub fn table() -> TableSpec {
     let column =
@@ -47,12 +66,22 @@ pub struct Copy {
 impl Copy {
     /// Its time is its serial, and its district that modulo three.
     pub fn new(serial: u64) -> Self {
+        Self::with(serial, StringArray::new_repeated(format!("d{}", serial % 3), ROWS as usize))
+    }
+
+    /// Each row has a district of its own, the same as in its producer's other batches.
+    fn repeating(serial: u64) -> Self {
+        let districts = (0..ROWS).map(|row| format!("d{}{row}", serial % 2));
+        Self::with(serial, StringArray::from_iter_values(districts))
+    }
+
+    fn with(serial: u64, districts: StringArray) -> Self {
         let count = ROWS as usize;
         let rows = RecordBatch::try_new(
             table().arrow_schema(),
             vec![
                 Arc::new(Int64Array::from(ids([serial]))),
-                Arc::new(StringArray::new_repeated(format!("d{}", serial % 3), count)),
+                Arc::new(districts),
                 Arc::new(TimestampMicrosecondArray::from(vec![serial as i64; count])),
             ],
         );
@@ -97,6 +126,7 @@ pub async fn rest() {
 }
 
 pub struct World {
+    setup: Setup,
     pub machine: MemoryMachine,
     host: Host,
     pub store: Store,
@@ -112,11 +142,16 @@ pub struct World {
 
 impl World {
     pub async fn new(seed: u64) -> Self {
+        Self::of(APART, seed).await
+    }
+
+    pub async fn of(setup: Setup, seed: u64) -> Self {
         let machine = MemoryMachine::new(seed);
         let host = Host::new(machine.clone());
-        let store = Store::open(host.clone(), tiny()).await.unwrap();
+        let store = Store::open(host.clone(), setup.config()).await.unwrap();
         let (committed, pending, acknowledged) = Default::default();
         Self {
+            setup,
             machine,
             host,
             store,
@@ -133,7 +168,7 @@ impl World {
         self.host.stop();
         self.host = Host::new(machine.clone());
         self.machine = machine;
-        self.store = Store::open(self.host.clone(), tiny()).await.unwrap();
+        self.store = Store::open(self.host.clone(), self.setup.config()).await.unwrap();
     }
 
     pub fn draw(&self, below: u64) -> u64 {
@@ -162,7 +197,7 @@ impl World {
 
     /// Sends so many new copies at once. They are pending whether or not this store took them.
     pub async fn send(&mut self, count: u64) -> Vec<Result<()>> {
-        let copies: Vec<_> = (self.serials..self.serials + count).map(Copy::new).collect();
+        let copies: Vec<_> = (self.serials..self.serials + count).map(self.setup.copy).collect();
         self.serials += count;
         let outcomes = join_all(copies.iter().map(|copy| copy.put(&self.store))).await;
         let saved = copies.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
@@ -237,7 +272,7 @@ impl World {
     pub async fn repair(&mut self) {
         self.feed();
         for wanted in self.store.lacking(SHARD, None, usize::MAX) {
-            if Copy::new(wanted.attempt.serial).put(&self.store).await.is_ok() {
+            if (self.setup.copy)(wanted.attempt.serial).put(&self.store).await.is_ok() {
                 self.acknowledged.insert(wanted.attempt.serial);
             }
         }
@@ -307,18 +342,35 @@ pub fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
 }
 
-/// Runs a story for each seed, and names the seed that fails.
 pub fn for_seeds(seeds: u64, story: impl AsyncFn(World)) {
-    struct Running(u64);
-    impl Drop for Running {
-        fn drop(&mut self) {
-            if std::thread::panicking() {
-                eprintln!("the seed was {}", self.0);
+    APART.for_seeds(seeds, story);
+}
+
+/// As [`for_seeds`], and with a quarter of the seeds for each kind of block.
+pub fn for_seeds_and_setups(seeds: u64, story: impl AsyncFn(World)) {
+    APART.for_seeds(seeds, &story);
+    PAGED.for_seeds(seeds / 4, &story);
+    CROWDED.for_seeds(seeds / 4, &story);
+}
+
+impl Setup {
+    fn config(self) -> StoreConfig {
+        StoreConfig { block_rows: self.block_rows as usize, ..tiny() }
+    }
+
+    /// Runs a story for each seed, and names the seed that fails.
+    pub fn for_seeds(self, seeds: u64, story: impl AsyncFn(World)) {
+        struct Running(u64, u64);
+        impl Drop for Running {
+            fn drop(&mut self) {
+                if std::thread::panicking() {
+                    eprintln!("the seed was {}, with blocks of {} rows", self.0, self.1);
+                }
             }
         }
-    }
-    for seed in 0..seeds {
-        let _running = Running(seed);
-        runtime().block_on(async { story(World::new(seed).await).await });
+        for seed in 0..seeds {
+            let _running = Running(seed, self.block_rows);
+            runtime().block_on(async { story(World::of(self, seed).await).await });
+        }
     }
 }

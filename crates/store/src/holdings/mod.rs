@@ -11,6 +11,7 @@
 //! segment is lost, and its entries with it, the cursor goes back to where it began.
 
 mod expiry;
+mod ripeness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use std::{
 use tallyfold_model::{Attempt, Floor, Snapshot, Span, WriterId};
 
 use crate::{
-    StoreConfig, Wanted,
+    Wanted,
     batch::{Batch, CopyName, Listing, Position},
     log::Place,
     segment::Segment,
@@ -241,13 +242,17 @@ impl Holdings {
         !fenced.is_empty()
     }
 
-    /// Puts a sound segment in place of the loose batches of its span, or of its worn self.
+    /// Puts a sound segment in place of all that is in its span: loose batches, and other segments.
     pub fn settle(&mut self, segment: Segment) {
         let settled = self.loose.extract_if(positions(segment.span), |_, _| true);
         for batch in settled.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);
         }
-        self.worn.remove(&segment.span.through);
+        for old in self.segments(segment.span).cloned().collect::<Vec<_>>() {
+            self.segments.remove(&old.span.through);
+            self.worn.remove(&old.span.through);
+            self.trash.extend((old.path != segment.path).then(|| old.path.clone()));
+        }
         self.segments.insert(segment.span.through, Arc::new(segment));
         self.pass_segments();
         // The floor may have risen while it was being written.
@@ -287,39 +292,5 @@ impl Holdings {
             self.cursor = self.cursor.min(segment.span.after);
             self.recorded = self.recorded.min(self.cursor);
         }
-    }
-
-    /// A span that should be written as a segment now: a worn one whose damage has been made good,
-    /// or enough batches in a row that are all held, or all that lie between two segments.
-    pub fn ripe_span(&self, config: &StoreConfig) -> Option<Span> {
-        let is_held = |span: &Span| self.lacking.range(positions(*span)).next().is_none();
-        let known = Span::through(self.cursor);
-        let mut worn = self.worn.range(..=self.cursor).map(|end| self.segments[end].span);
-        worn.find(is_held).or_else(|| {
-            self.gaps(known).into_iter().find_map(|gap| {
-                let is_enclosed = gap.through < self.cursor && self.loose(gap).next().is_some();
-                self.full_run(gap, config).or((is_enclosed && is_held(&gap)).then_some(gap))
-            })
-        })
-    }
-
-    fn full_run(&self, gap: Span, config: &StoreConfig) -> Option<Span> {
-        let (mut after, mut batches, mut bytes) = (gap.after, 0, 0);
-        let mut loose = self.loose(gap).peekable();
-        while let Some((batch, place)) = loose.next() {
-            let through = batch.id.snapshot;
-            match place {
-                Some(place) if through > after => {
-                    (batches, bytes) = (batches + 1, bytes + u64::from(place.length));
-                }
-                _ => (after, batches, bytes) = (through, 0, 0),
-            }
-            let ends_snapshot = loose.peek().is_none_or(|(next, _)| next.id.snapshot > through);
-            if ends_snapshot && (batches >= config.segment_batches || bytes >= config.segment_bytes)
-            {
-                return Some(Span { after, through });
-            }
-        }
-        None
     }
 }

@@ -1,0 +1,84 @@
+//! Reading a block: its roster once, and then any rows of any of its pages.
+
+use std::{ops::Range, slice, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::{Field, Schema, SchemaRef},
+};
+use tallyfold_model::{Error, Result};
+
+use super::stretches::{self, gather};
+use crate::{Reader, Writer, column::carrier, corrupt, rows::batch_of};
+
+/// Decodes some columns of the pages of one block.
+pub struct BlockReader {
+    schema: SchemaRef,
+    sources: Vec<Source>,
+    roster_rows: usize,
+}
+
+enum Source {
+    Roster(ArrayRef),
+    /// At this place among a page's own columns.
+    Page(usize),
+}
+
+impl BlockReader {
+    /// `schema` is that of all the columns, and `projection` says which to decode, in which order.
+    pub fn new(head: &[u8], schema: &Schema, projection: &[usize]) -> Result<Self> {
+        let mut input = Reader::new(head);
+        if input.bytes()?.len() != schema.fields().len() {
+            return Err(Error::corrupt("a block has another number of columns than its schema"));
+        }
+        let (is_shared, roster) = (input.ints(schema.fields().len())?, input.coded_rows()?);
+        let schema = Arc::new(schema.project(projection).map_err(corrupt)?);
+        let sources = projection.iter().zip(schema.fields()).map(|(&at, field)| {
+            let place = is_shared[..at].iter().filter(|&&other| other == is_shared[at]).count();
+            match is_shared[at] {
+                0 => Ok(Source::Page(place)),
+                _ => roster.decode(place, field.data_type()).map(Source::Roster),
+            }
+        });
+        Ok(Self { sources: sources.collect::<Result<_>>()?, schema, roster_rows: roster.rows })
+    }
+
+    /// For one who does not know the schema: every column, in a type that can hold it.
+    pub fn untyped(head: &[u8]) -> Result<Self> {
+        let tags = Reader::new(head).bytes()?;
+        let fields = tags.iter().map(|&tag| Ok(Field::new("", carrier(tag)?, true)));
+        let schema = Schema::new(fields.collect::<Result<Vec<_>>>()?);
+        Self::new(head, &schema, &Vec::from_iter(0..tags.len()))
+    }
+
+    /// Some ranges of a page's rows, which must be in order and apart.
+    pub fn rows(&self, page: &[u8], wanted: &[Range<usize>]) -> Result<RecordBatch> {
+        let mut input = Reader::new(page);
+        let own = input.coded_rows()?;
+        if wanted.iter().any(|range| range.end > own.rows) {
+            return Err(Error::corrupt("a page has fewer rows than its batches"));
+        }
+        let in_roster = match self.sources.iter().any(|from| matches!(from, Source::Roster(_))) {
+            true => stretches::read(&mut input, own.rows, self.roster_rows, wanted)?,
+            false => Vec::new(),
+        };
+        let sources = self.sources.iter().zip(self.schema.fields());
+        let columns = sources.map(|(source, field)| match source {
+            Source::Roster(column) => gather(column, &in_roster),
+            Source::Page(place) => gather(&own.decode(*place, field.data_type())?, wanted),
+        });
+        let rows = wanted.iter().map(Range::len).sum();
+        batch_of(self.schema.clone(), columns.collect::<Result<_>>()?, rows)
+    }
+
+    /// Each of some ranges of a page's rows, as [`Writer::rows`] writes it.
+    pub fn copies(&self, page: &[u8], wanted: &[Range<usize>]) -> Result<Vec<Vec<u8>>> {
+        let end = wanted.iter().map(|range| range.end).max().unwrap_or(0);
+        let rows = self.rows(page, slice::from_ref(&(0..end)))?;
+        let copies = wanted.iter().map(|range| {
+            let mut out = Writer::new();
+            out.rows(&rows.slice(range.start, range.len())).map(|()| out.into_bytes())
+        });
+        copies.collect()
+    }
+}

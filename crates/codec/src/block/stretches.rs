@@ -1,0 +1,84 @@
+//! How rows point into a roster: by stretches of consecutive places.
+//!
+//! A producer that always reports in one order gives a stretch for each gap in its report, and
+//! decoding is a few copies of memory. One that shuffles its rows gives a stretch for each row.
+
+use std::ops::Range;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array},
+    compute::take,
+};
+use tallyfold_model::Result;
+
+use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt};
+
+/// Stretches that are shorter than this on average are copied faster row by row.
+const LONG_ROWS: usize = 8;
+
+/// Each stretch is its distance from the end of the one before, and its length.
+pub fn write(out: &mut Writer, places: &[u32]) {
+    let mut end = 0;
+    let stretches = places.chunk_by(|a, b| a + 1 == *b).map(|stretch| {
+        let (start, length) = (i64::from(stretch[0]), stretch.len() as i64);
+        (start - std::mem::replace(&mut end, start + length), length)
+    });
+    let (jumps, lengths): (Vec<_>, Vec<_>) = stretches.unzip();
+    out.varint(jumps.len() as u64);
+    out.ints(&jumps);
+    out.ints(&lengths);
+}
+
+/// The parts of the roster that the `wanted` ones of a page's `rows` point to.
+pub fn read(
+    input: &mut Reader,
+    rows: usize,
+    roster_rows: usize,
+    wanted: &[Range<usize>],
+) -> Result<Vec<Range<usize>>> {
+    let misfit = || corrupt("its stretches do not fit it");
+    let count = Some(input.count()?).filter(|&count| count <= rows).ok_or_else(misfit)?;
+    input.afford(count, size_of::<Range<usize>>())?;
+    let (jumps, lengths) = (input.ints(count)?, input.ints(count)?);
+    let (mut parts, mut wanted) = (Vec::with_capacity(count), wanted);
+    let (mut row, mut end) = (0, 0usize);
+    for (jump, length) in jumps.into_iter().zip(lengths) {
+        let (start, length) = (end.wrapping_add(jump as usize), length as usize);
+        end = start.checked_add(length).filter(|&end| end <= roster_rows).ok_or_else(misfit)?;
+        while wanted.first().is_some_and(|range| range.end <= row) {
+            wanted = &wanted[1..];
+        }
+        for range in wanted.iter().take_while(|range| range.start < row + length) {
+            let (from, to) = (range.start.saturating_sub(row), length.min(range.end - row));
+            parts.push(start + from..start + to);
+        }
+        row += length;
+    }
+    (row == rows).then_some(parts).ok_or_else(misfit)
+}
+
+/// These parts of a column, one after another.
+pub fn gather(column: &ArrayRef, parts: &[Range<usize>]) -> Result<ArrayRef> {
+    if let [only] = parts {
+        return Ok(column.slice(only.start, only.len()));
+    }
+    let rows: usize = parts.iter().map(Range::len).sum();
+    let bytes = match column.as_string_opt::<i32>().map(|text| text.value_offsets()) {
+        Some(ends) => parts.iter().map(|part| (ends[part.end] - ends[part.start]) as usize).sum(),
+        None => rows * size_of::<i128>(),
+    };
+    if bytes > LARGEST_COLUMN_BYTES {
+        return Err(corrupt("it is too large"));
+    }
+    if rows < parts.len() * LONG_ROWS {
+        let places = parts.iter().cloned().flatten().map(|place| place as u32);
+        return take(column, &UInt32Array::from_iter_values(places), None).map_err(corrupt);
+    }
+    let data = column.to_data();
+    let mut gathered = MutableArrayData::new(vec![&data], false, rows);
+    parts
+        .iter()
+        .try_for_each(|part| gathered.try_extend(0, part.start, part.end))
+        .map_err(corrupt)?;
+    Ok(make_array(gathered.freeze()))
+}

@@ -1,0 +1,81 @@
+//! Batches as they come off the disk, and their decoding into rows or back into copies.
+//!
+//! Bytes that pass their checksum and do not decode are an error, but are not marked as damaged.
+//! Every replica has the same, and would give up its copy for the same mistake.
+
+use std::ops::Range;
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use bytes::Bytes;
+use tallyfold_codec::{BlockReader, Reader};
+use tallyfold_model::{Error, Result};
+
+use crate::batch::Batch;
+
+/// What one read gives.
+pub enum Piece {
+    Copy(Batch, Bytes),
+    /// Some batches of a page, in order, each with its rows there.
+    Page {
+        head: Bytes,
+        page: Bytes,
+        batches: Vec<(Batch, Range<usize>)>,
+    },
+}
+
+pub type Pieces = Box<dyn Iterator<Item = Result<Piece>> + Send>;
+
+/// Decodes a block's head once for all the pages that come in a row.
+#[derive(Default)]
+struct LastBlock(Option<(Bytes, BlockReader)>);
+
+impl LastBlock {
+    fn reader(
+        &mut self,
+        head: Bytes,
+        open: impl FnOnce(&[u8]) -> Result<BlockReader>,
+    ) -> Result<&BlockReader> {
+        let reader = match self.0.take() {
+            Some((last, reader)) if last.as_ptr() == head.as_ptr() => reader,
+            _ => open(&head)?,
+        };
+        Ok(&self.0.insert((head, reader)).1)
+    }
+}
+
+/// Some columns of each piece's rows. `schema` is the whole table's.
+pub fn rows(
+    pieces: Pieces,
+    schema: SchemaRef,
+    columns: Vec<usize>,
+) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    let mut block = LastBlock::default();
+    pieces.map(move |piece| match piece? {
+        Piece::Copy(batch, copy) => {
+            let rows = Reader::new(&copy).rows(&schema, Some(&columns))?;
+            (rows.num_rows() == batch.rows as usize)
+                .then_some(rows)
+                .ok_or_else(|| Error::corrupt("a batch has another number of rows than its entry"))
+        }
+        Piece::Page { head, page, batches } => {
+            let runs = batches.chunk_by(|(_, a), (_, b)| a.end == b.start);
+            let wanted: Vec<_> = runs.map(|run| run[0].1.start..run[run.len() - 1].1.end).collect();
+            let open = |head: &[u8]| BlockReader::new(head, &schema, &columns);
+            block.reader(head, open)?.rows(&page, &wanted)
+        }
+    })
+}
+
+/// Each piece's batches, with the bytes that they were put as.
+pub fn copies(pieces: Pieces) -> impl Iterator<Item = Result<Vec<(Batch, Bytes)>>> {
+    let mut block = LastBlock::default();
+    pieces.map(move |piece| match piece? {
+        Piece::Copy(batch, copy) => Ok(vec![(batch, copy)]),
+        Piece::Page { head, page, batches } => {
+            let (batches, wanted): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
+            let copies = block.reader(head, BlockReader::untyped)?.copies(&page, &wanted)?;
+            let tight = copies.into_iter().map(|copy| copy.into_boxed_slice().into());
+            Ok(batches.into_iter().zip(tight).collect())
+        }
+    })
+}

@@ -1,0 +1,99 @@
+//! Budgets: the bytes that a settled row takes, and the bytes that a scan reads.
+
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_model::*;
+use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
+
+use crate::{
+    meters::{HOUR_MICROS, Traffic, copy_of, table},
+    world::{SHARD, rest},
+};
+
+struct Settled {
+    machine: MemoryMachine,
+    store: Store,
+    entries: Vec<Entry>,
+}
+
+impl Settled {
+    /// Saves batches in some bursts with a pause after each, and checks that all come back.
+    async fn new(traffic: Traffic, batches: usize, bursts: usize) -> Self {
+        let machine = MemoryMachine::new(0);
+        let store = Store::open(Host::new(machine.clone()), StoreConfig::default()).await.unwrap();
+        let (mut entries, mut copies) = (Vec::new(), Vec::new());
+        for (entry, rows) in traffic.batches().take(batches) {
+            let copy = copy_of(&rows);
+            store.put(SHARD, entry.attempt, entry.digest, copy.clone()).await.unwrap();
+            store
+                .follow(SHARD, Span::through(entry.snapshot), std::slice::from_ref(&entry))
+                .unwrap();
+            entries.push(entry);
+            copies.push(Some(copy));
+            if entries.len() % (batches / bursts) == 0 {
+                rest().await;
+            }
+        }
+        let wanted = entries.iter().map(Wanted::from).collect();
+        assert!(store.read(SHARD, wanted, usize::MAX).await == copies);
+        Self { machine, store, entries }
+    }
+
+    fn assert_bytes_a_row(&self, budget: f64) {
+        let rows: u32 = self.entries.iter().map(|entry| entry.rows).sum();
+        let each = self.machine.used_bytes() as f64 / f64::from(rows);
+        assert!(each <= budget, "a row takes {each:.3} B");
+    }
+
+    /// Scans, checks that it got the rows of the right batches, and says how much of the disk it read.
+    fn share_read(&self, times: Option<TimeSpan>, keys: KeySet) -> f64 {
+        let wanted = self.entries.iter().filter(|Entry { extent, .. }| {
+            times.is_none_or(|times| extent.times.unwrap().overlaps(times))
+                && keys.overlaps(&extent.keys)
+        });
+        let expected: usize = wanted.map(|entry| entry.rows as usize).sum();
+        let (reader, before) = (self.store.local_reader(SHARD).unwrap(), self.machine.read_bytes());
+        let scan = Scan { span: Span::through(reader.through()), times, keys, columns: vec![0, 5] };
+        let rows = reader.scan(scan, &table().arrow_schema()).map(|rows| rows.unwrap().num_rows());
+        assert_eq!(rows.sum::<usize>(), expected);
+        (self.machine.read_bytes() - before) as f64 / self.machine.used_bytes() as f64
+    }
+}
+
+fn hours(first: i64, end: i64) -> Option<TimeSpan> {
+    Some(TimeSpan { first: first * HOUR_MICROS, last: end * HOUR_MICROS - 1 })
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_dense_and_a_scan_reads_little_more_than_its_hours_or_its_district() {
+    let settled = Settled::new(Traffic { collectors: 30, ..Traffic::HISTORY }, 240, 1).await;
+    settled.assert_bytes_a_row(1.5);
+    let share = settled.share_read(hours(42, 48), KeySet::Any);
+    assert!(share < 0.25, "an eighth of the hours reads {share:.2}");
+    let share = settled.share_read(None, KeySet::Only([ClusterKey::Text("d03".into())].into()));
+    assert!(share < 0.3, "a fifth of the districts reads {share:.2}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_batches_are_dense_and_late_ones_do_not_spoil_the_pruning() {
+    let settled = Settled::new(Traffic::LIVE, 1000, 1).await;
+    settled.assert_bytes_a_row(2.2);
+    let share = settled.share_read(hours(-48, 0), KeySet::Any);
+    assert!(share < 0.4, "the late twentieth reads {share:.2}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trickle_becomes_dense_as_its_segments_merge() {
+    Settled::new(Traffic::LIVE, 800, 8).await.assert_bytes_a_row(2.3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_in_no_steady_order_still_share_a_roster() {
+    Settled::new(Traffic::SHUFFLED, 1000, 1).await.assert_bytes_a_row(3.4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_batches_share_what_they_can() {
+    Settled::new(Traffic { collectors: 250, ..Traffic::SCATTERED }, 1000, 1)
+        .await
+        .assert_bytes_a_row(2.8);
+}
