@@ -167,6 +167,17 @@ impl Ledger {
         life.raft.metrics().borrow_watched().membership_config.voter_ids().collect()
     }
 
+    /// On the leader, how many entries of the log each replica lacks. Elsewhere, nothing.
+    pub fn lags(&self) -> Vec<(NodeId, u64)> {
+        let Ok(life) = self.0.life() else { return Vec::new() };
+        let metrics = life.raft.metrics().borrow_watched().clone();
+        let lag = |(replica, has): (NodeId, Option<consensus::LogId>)| {
+            let last = metrics.last_log_index.unwrap_or(0);
+            (replica, last.saturating_sub(has.map_or(0, |id| id.index)))
+        };
+        metrics.replication.into_iter().flatten().map(lag).collect()
+    }
+
     /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
     /// have changed since. Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {

@@ -14,6 +14,7 @@ mod fold;
 mod gateway;
 mod grain;
 mod hedge;
+mod log;
 mod messages;
 mod partial;
 mod plan;
@@ -22,6 +23,7 @@ mod tree;
 mod worker;
 
 pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
+pub use log::QueryId;
 pub use messages::Edge;
 pub use worker::Worker;
 

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Purpose, Request};
 
+use crate::log::{QueryId, Serial};
+
 /// One life of the gateway that a question came from. The numbers that it gives to questions and
 /// directories mean something only together with this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,9 +19,17 @@ pub struct Origin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub origin: Origin,
+    /// Only for the logs.
+    pub serial: Serial,
     pub table: TableId,
     pub fragment: Wording,
     pub privacy: Privacy,
+}
+
+impl Task {
+    pub fn query(&self) -> QueryId {
+        QueryId { gateway: self.origin.gateway, serial: self.serial }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ mod connect;
 mod demo;
 mod http;
 mod load;
+mod log;
+mod memory;
 mod security;
 mod serve;
 mod settings;
@@ -20,9 +22,6 @@ use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tallyfold_workload::bench;
 use tokio::signal::unix::{SignalKind, signal};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Statistics over data that stays where it is stored.
 #[derive(Parser)]

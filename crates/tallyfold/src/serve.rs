@@ -2,7 +2,6 @@
 
 use std::{
     fs::{File, TryLockError},
-    io::{self, IsTerminal},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -14,7 +13,6 @@ use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Node};
 use tokio::time::{Instant, sleep};
-use tracing_subscriber::EnvFilter;
 
 use crate::{
     http,
@@ -33,18 +31,16 @@ pub fn run(args: Args) -> Result<()> {
         nix::unistd::setsid().context("leaving the terminal's session")?;
     }
     let settings = args.settings()?;
-    let filter = EnvFilter::try_from_env("TALLYFOLD_LOG");
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| "warn,openraft=error,tallyfold=info".into()))
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
+    if args.check {
+        return Ok(());
+    }
+    crate::log::start(&settings)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
         .max_blocking_threads(settings.cores + DISK_THREADS)
         .enable_all()
         .build()?;
+    runtime.spawn(crate::memory::give_back());
     let outcome = runtime.block_on(serve(&settings));
     // All that was acknowledged is durable already, so nothing is worth waiting for.
     std::mem::forget(runtime);
@@ -104,6 +100,8 @@ fn config(settings: &Settings, me: Member) -> Config {
     config.query.fan_in = settings.fan_in;
     config.query.groups_budget_bytes = settings.groups_budget_bytes;
     config.query.rollups_budget_bytes = settings.rollups_budget_bytes;
+    config.query.lexicons_budget_bytes = settings.lexicons_budget_bytes;
+    config.query.cache_budget_bytes = settings.cache_budget_bytes;
     config
 }
 

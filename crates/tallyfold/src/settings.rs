@@ -51,6 +51,10 @@ pub struct Args {
     #[command(flatten)]
     #[serde(skip)]
     tuning: Tuning,
+    /// Only check that the settings are valid
+    #[arg(long)]
+    #[serde(skip)]
+    pub check: bool,
     /// Leave the terminal's session, so as to outlive it
     #[arg(long, hide = true)]
     #[serde(skip)]
@@ -60,8 +64,7 @@ pub struct Args {
 /// Settings that have no flag of their own.
 #[derive(clap::Args, Default)]
 pub struct Tuning {
-    /// Any other node setting: threads, cores, max_batch_bytes, upload_budget_bytes,
-    /// replace_after_ms, fan_in, groups_budget_bytes, rollups_budget_bytes, tether
+    /// Any node setting; docs/configuration.md lists them
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
     pub assignments: Vec<(String, toml::Value)>,
 }
@@ -84,7 +87,7 @@ pub enum Role {
 }
 
 /// Everything that a node can be told. Those without a comment are explained in [`Args`].
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     pub id: String,
@@ -114,6 +117,13 @@ pub struct Settings {
     pub groups_budget_bytes: usize,
     /// The memory that this worker's rollups may take.
     pub rollups_budget_bytes: usize,
+    /// The memory that this worker's lists of each column's values may take.
+    pub lexicons_budget_bytes: usize,
+    /// The memory that standing questions may take here.
+    pub cache_budget_bytes: usize,
+    /// Which events are logged, unless `TALLYFOLD_LOG` says.
+    pub log: String,
+    pub log_format: crate::log::Format,
     /// A file. The node stops as soon as no other process holds a lock on it.
     pub tether: Option<PathBuf>,
 }
@@ -141,6 +151,10 @@ impl Default for Settings {
             fan_in: query.fan_in,
             groups_budget_bytes: query.groups_budget_bytes,
             rollups_budget_bytes: query.rollups_budget_bytes,
+            lexicons_budget_bytes: query.lexicons_budget_bytes,
+            cache_budget_bytes: query.cache_budget_bytes,
+            log: "warn,openraft=error,tallyfold=info".into(),
+            log_format: crate::log::Format::Auto,
             tether: None,
         }
     }
@@ -196,5 +210,36 @@ impl Settings {
         let (ledger, gateway, worker) = (is(Role::Ledger), is(Role::Gateway), is(Role::Worker));
         let roles = Roles { ledger, gateway, worker };
         Ok(Member { id: self.id.parse()?, site: self.site.clone(), peer, roles, retiring: false })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use serde_json::{Map, Value, from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn the_document_has_every_setting_with_its_default() {
+        let rows = include_str!("../../../docs/configuration.md").lines();
+        let rows = rows.filter_map(|row| row.strip_prefix("| `")?.split_once("` | "));
+        // A default that is not in backticks is none, or depends on the machine.
+        let default = |rest: &'static str| rest.strip_prefix('`')?.split('`').next();
+        let mut documented: BTreeMap<_, _> =
+            rows.map(|(name, rest)| (name, default(rest))).collect();
+        documented.retain(|name, _| !name.starts_with("TALLYFOLD_"));
+
+        for (name, actual) in from_value::<Map<_, _>>(json!(Settings::default())).unwrap() {
+            let Some(given) = documented.remove(&*name) else {
+                panic!("docs/configuration.md lacks {name}, whose default is {actual}")
+            };
+            match given {
+                Some(given) => assert_eq!(json!(given.parse::<toml::Value>().unwrap()), actual),
+                None => assert!(actual == Value::Null || ["threads", "cores"].contains(&&*name)),
+            }
+        }
+        assert!(documented.is_empty(), "there are no such settings: {documented:?}");
     }
 }

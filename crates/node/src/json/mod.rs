@@ -35,6 +35,7 @@ pub fn answer(
             "complete": missing.is_empty(),
             "missing": Value::from_iter(missing.iter().map(gap)),
             "session": session,
+            "query_id": stats.query().to_string(),
             "stats": costs(&stats, elapsed_ms, trace),
         });
         Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())

@@ -191,7 +191,7 @@ impl Gathering {
         let fragment =
             number.map_or_else(|| Wording::Spelled(self.plan.encoded.clone()), Wording::Numbered);
         let (origin, table, privacy) = (gateway.origin, self.plan.table.id, self.privacy.clone());
-        let task = Task { origin, table, fragment, privacy };
+        let task = Task { origin, serial: stats.query().serial, table, fragment, privacy };
         let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces).await;
         let gathered = gathered.inspect_err(|error| {
             // Which one is not said. That of `cluster_by` seldom needs a worker's help, so it goes last.

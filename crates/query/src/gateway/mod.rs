@@ -8,7 +8,13 @@ mod question;
 mod run;
 mod session;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
 
 use arrow::{
     array::{RecordBatch, StringArray},
@@ -17,7 +23,7 @@ use arrow::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_sql::{Accuracy, Fragment, OutputColumn, Planner, Query, Statement, error_of};
 use tokio::{
@@ -31,6 +37,7 @@ use crate::{
     QueryConfig,
     error::OrModelError,
     hedge::Hedger,
+    log::{Log, QueryId},
     messages::{Origin, Recall, Strays},
     plan::Plan,
     region::open_ended,
@@ -49,6 +56,8 @@ struct Shared {
     running: Arc<Semaphore>,
     directories: Directories,
     cache: Cache,
+    log: Log,
+    asked: AtomicU32,
 }
 
 impl Gateway {
@@ -64,6 +73,9 @@ impl Gateway {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
             directories: Directories::default(),
+            log: Log::new(),
+            // So that ids differ from those of its last life.
+            asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes),
             tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
             ledger,
@@ -84,7 +96,11 @@ impl Gateway {
 
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
     pub async fn ask(&self, question: Question) -> Result<Answer> {
-        self.0.ask(question).await
+        let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+        let query = QueryId { gateway: self.0.origin.gateway, serial };
+        let mut line = self.0.log.begin(query, "query", Some(&question.sql));
+        let answer = line.note(self.0.ask(question, Stats::of(query)).await)?;
+        Ok(Answer { rows: answer.rows.map(move |rows| line.note(rows)).boxed(), ..answer })
     }
 }
 
@@ -125,7 +141,8 @@ impl Shared {
         })
     }
 
-    async fn ask(self: &Arc<Self>, question: Question) -> Result<Answer> {
+    async fn ask(self: &Arc<Self>, question: Question, stats: Stats) -> Result<Answer> {
+        question.rights.require(Right::Read)?;
         let full = |_| Error::new(Code::Overloaded, "this gateway is running too many queries");
         let running = self.running.clone().try_acquire_owned().map_err(full)?;
         let deadline = Instant::now() + question.timeout.min(LONGEST_TIMEOUT);
@@ -152,14 +169,15 @@ impl Shared {
         let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
         let mut answer = match statement.await? {
             Statement::Query(query) => {
-                self.answer(&query, &question, catalog, newest, session, deadline).await?
+                self.answer(&query, &question, catalog, newest, session, deadline, stats).await?
             }
             Statement::Explain { analyze, query } => {
                 let mut lines = explain::plan(self, &catalog, newest, query.clone())?;
-                let mut answer = Answer::without_rows(newest, session.to_string());
+                let mut answer = Answer::without_rows(newest, session.to_string(), stats.clone());
                 if analyze {
-                    answer =
-                        self.answer(&query, &question, catalog, newest, session, deadline).await?;
+                    answer = self
+                        .answer(&query, &question, catalog, newest, session, deadline, stats)
+                        .await?;
                     let count = answer
                         .rows
                         .by_ref()
@@ -177,10 +195,12 @@ impl Shared {
                 answer
             }
             change => {
+                question.rights.require(Right::Admin)?;
                 let snapshot = timeout_at(deadline, self.change_catalog(change)).await;
                 Answer::without_rows(
                     snapshot.map_err(|_| too_late(&question))??,
                     session.to_string(),
+                    stats,
                 )
             }
         };
@@ -194,6 +214,7 @@ impl Shared {
         Ok(answer)
     }
 
+    #[allow(clippy::too_many_arguments)]
     async fn answer(
         self: &Arc<Self>,
         query: &Query,
@@ -202,6 +223,7 @@ impl Shared {
         newest: Snapshot,
         session: Session,
         deadline: Instant,
+        stats: Stats,
     ) -> Result<Answer> {
         let snapshot = question.as_of.unwrap_or(newest);
         if newest < snapshot {
@@ -214,7 +236,7 @@ impl Shared {
             snapshot,
             may_cache: question.cache && question.as_of.is_none(),
             on_unreachable: question.on_unreachable,
-            stats: Stats::default(),
+            stats,
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),

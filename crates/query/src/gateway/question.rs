@@ -6,10 +6,11 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Extent, PartitionId, Result, Snapshot, Table};
+use tallyfold_model::{Extent, PartitionId, Result, Rights, Snapshot, Table};
 use tallyfold_sql::OutputColumn;
 
 use crate::Edge;
+use crate::QueryId;
 
 /// One SQL statement, and how to run it.
 #[derive(Clone, Debug)]
@@ -26,10 +27,12 @@ pub struct Question {
     pub timeout: Duration,
     /// Whether it may use what earlier questions left behind, and leave something for later ones.
     pub cache: bool,
+    /// What its asker may do.
+    pub rights: Rights,
 }
 
 impl Question {
-    /// A new client's question, with the default settings.
+    /// A new client's question, with the default settings and every right.
     pub fn new(sql: impl Into<String>) -> Self {
         Self {
             sql: sql.into(),
@@ -38,6 +41,7 @@ impl Question {
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
             cache: true,
+            rights: Rights::ALL,
         }
     }
 }
@@ -72,8 +76,8 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub(crate) fn without_rows(snapshot: Snapshot, session: String) -> Self {
-        let (columns, missing, stats) = Default::default();
+    pub(crate) fn without_rows(snapshot: Snapshot, session: String, stats: Stats) -> Self {
+        let (columns, missing) = Default::default();
         Self {
             columns,
             rows: Box::pin(futures::stream::empty()),
@@ -104,7 +108,7 @@ pub struct Missing {
 
 /// What a question has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<Mutex<Costs>>);
+pub struct Stats(Arc<Mutex<Costs>>, QueryId);
 
 #[derive(Debug, Default)]
 pub(crate) struct Costs {
@@ -124,6 +128,15 @@ impl Costs {
 }
 
 impl Stats {
+    pub(crate) fn of(query: QueryId) -> Self {
+        Self(Arc::default(), query)
+    }
+
+    /// What the nodes' logs call the question.
+    pub fn query(&self) -> QueryId {
+        self.1
+    }
+
     /// The bytes of requests and partials that went from one node to another. Where questions share
     /// a wave, the one that set it off pays for all.
     pub fn bytes_moved(&self) -> u64 {

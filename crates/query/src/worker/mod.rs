@@ -16,6 +16,7 @@ mod strays;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tallyfold_host::{Admitted, Backlog, Host};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
@@ -36,6 +37,7 @@ use self::{
 use crate::{
     QueryConfig,
     hedge::Hedger,
+    log::Log,
     messages::{Census, Fold, Folded, Merge, Origin, Probe, Pulse, Recall, Task, Values, Wording},
     plan::Plan,
     tree::{Gathered, Tree},
@@ -64,6 +66,7 @@ pub struct Worker {
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
+    log: Log,
 }
 
 impl Worker {
@@ -90,6 +93,7 @@ impl Worker {
             strays: StrayLists::new(net.clone()),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
+            log: Log::new(),
             tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
             net: net.clone(),
             scanner,
@@ -99,8 +103,14 @@ impl Worker {
         });
         host.spawn(worker.clone().keep_house());
         let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
-        net.serve(move |_, request| folder.clone().fold(request));
-        net.serve(move |_, request| merger.clone().merge(request));
+        net.serve(move |_, request: Fold| {
+            let mut line = folder.log.begin(request.0.query(), "fold", None);
+            folder.clone().fold(request).map(move |folded| line.note(folded))
+        });
+        net.serve(move |_, request: Merge| {
+            let mut line = merger.log.begin(request.0.query(), "merge", None);
+            merger.clone().merge(request).map(move |merged| line.note(merged))
+        });
         net.serve(move |_, request| counter.clone().census(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }

@@ -54,6 +54,7 @@ fn needed(method: &Method, route: &str) -> Option<Right> {
         ("GET", "/v1/tables") => None,
         ("PUT", BATCH) => Some(Right::Write),
         ("GET", BATCH | "/v1/tables/{table}/batches" | "/v1/cluster") => Some(Right::Read),
+        // The gateway asks for more if the statement changes anything.
         ("POST", "/v1/query") => Some(Right::Read),
         _ => Some(Right::Admin),
     }

@@ -58,7 +58,17 @@ pub async fn page(State(app): Shared) -> impl IntoResponse {
 
     let mut page = String::new();
     prometheus_client::encoding::text::encode(&mut page, &registry).expect("a String takes all");
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], classic(&page))
+}
+
+/// The library writes OpenMetrics. The older format, which every scraper reads, differs only in
+/// that a counter is declared under its full name.
+fn classic(page: &str) -> String {
+    let counters =
+        page.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counters.fold(page.replace("# EOF\n", ""), |page, name| {
+        page.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
 }
 
 fn node(registry: &mut Registry, node: &Node) {
@@ -70,6 +80,38 @@ fn node(registry: &mut Registry, node: &Node) {
         registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);
         let leads = ConstGauge::new(i64::from(ledger.leader() == Some(me.id)));
         registry.register("ledger_leader", "Whether this node leads the ledger", leads);
+        let caught_up = ConstGauge::new(i64::from(ledger.is_caught_up()));
+        registry.register(
+            "ledger_caught_up",
+            "Whether it has recovered and hears from a leader",
+            caught_up,
+        );
+        let lags = Family::<Labels, Gauge>::default();
+        for (replica, entries) in ledger.lags() {
+            lags.get_or_create(&vec![("replica", replica.to_string())]).set(entries as i64);
+        }
+        registry.register(
+            "ledger_lag_entries",
+            "On the leader: entries that a replica lacks",
+            lags,
+        );
+    }
+    if let Ok(store) = node.store() {
+        let shards: Vec<_> = store.shards().into_iter().filter_map(|it| store.status(it)).collect();
+        let mut gauge =
+            |name, help, total: u64| registry.register(name, help, ConstGauge::new(total as i64));
+        gauge(
+            "store_batches",
+            "Batches that it should hold",
+            shards.iter().map(|it| it.batches).sum(),
+        );
+        gauge(
+            "store_disk_bytes",
+            "Size of its copies",
+            shards.iter().map(|it| it.disk_bytes).sum(),
+        );
+        let lacking = shards.iter().map(|shard| shard.lacking).sum();
+        gauge("repair_backlog_batches", "Batches that it has yet to fetch", lacking);
     }
 }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Request, State},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_model::{Catalog, Column, Snapshot, Table};
+use tallyfold_model::{Catalog, Column, Rights, Snapshot, Table};
 use tallyfold_query::{OnUnreachable, Question};
 use tokio::time::Instant;
 
@@ -31,7 +31,11 @@ struct Asked {
 }
 
 /// If the client hangs up, this future or its stream is dropped, which stops the query everywhere.
-pub async fn ask(State(app): Shared, request: Request) -> Reply {
+pub async fn ask(
+    State(app): Shared,
+    Extension(rights): Extension<Rights>,
+    request: Request,
+) -> Reply {
     let asked: Asked = app.uploads.json(request).await?;
     let arrived = Instant::now();
     let question = Question {
@@ -40,6 +44,7 @@ pub async fn ask(State(app): Shared, request: Request) -> Reply {
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
         timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
         cache: asked.cache.unwrap_or(true),
+        rights,
         ..Question::new(asked.sql)
     };
     let answer = app.node.front()?.gateway.ask(question).await?;

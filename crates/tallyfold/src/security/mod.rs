@@ -70,18 +70,20 @@ impl Guard {
 
     /// Gives a new token's secret, once every gateway honours it.
     pub async fn issue(&self, token: Token) -> Result<String> {
-        let secret = new_secret();
+        let (secret, name) = (new_secret(), token.name.clone());
         self.node.ledger()?.add_token(hash(&secret), token).await?;
+        tracing::info!(name, "created a token");
         sleep(LEASE_AND_SLACK).await;
         Ok(secret)
     }
 
     /// Returns once no gateway honours the token.
     pub async fn revoke(&self, name: String) -> Result<()> {
-        let outcome = self.node.ledger()?.revoke_token(name).await;
+        let outcome = self.node.ledger()?.revoke_token(name.clone()).await;
+        let outcome = outcome.map(|_| tracing::info!(name, "revoked a token"));
         // Even if there is no such token: an earlier try may have revoked it a moment ago.
         sleep(LEASE_AND_SLACK).await;
-        outcome.map(drop)
+        outcome
     }
 }
 

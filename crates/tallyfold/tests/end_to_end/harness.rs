@@ -34,12 +34,23 @@ impl Cluster {
     }
 
     pub fn with_settings(nodes: usize, settings: &[&str]) -> Self {
+        Self::with_options(
+            nodes,
+            settings.iter().map(|setting| format!("--set={setting}")).collect(),
+        )
+    }
+
+    /// Its clients have the root token.
+    pub fn secure(nodes: usize) -> Self {
+        Self::with_options(nodes, vec!["--secure".into()])
+    }
+
+    fn with_options(nodes: usize, mut options: Vec<String>) -> Self {
         let folder = TempDir::new().unwrap();
         let tether_path = folder.path().join("tether");
         let tether = File::create(&tether_path).unwrap();
         tether.lock().unwrap();
-        let mut options = vec![format!("--set=tether={}", tether_path.display())];
-        options.extend(settings.iter().map(|setting| format!("--set={setting}")));
+        options.push(format!("--set=tether={}", tether_path.display()));
         let (binary, dir) = (BINARY.into(), folder.path().join("cluster"));
         let spec = Spec { binary, dir, nodes, sites: 3, base_port: None, options };
         Self { local: LocalCluster::start(spec).unwrap(), _tether: tether, _folder: folder }

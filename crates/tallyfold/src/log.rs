@@ -1,0 +1,33 @@
+//! What a node says on standard error: a line of JSON for each event, or text for a person.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::EnvFilter;
+
+use crate::settings::Settings;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// Text on a terminal, and JSON anywhere else.
+    Auto,
+    Json,
+    Text,
+}
+
+pub fn start(settings: &Settings) -> Result<()> {
+    let levels = std::env::var("TALLYFOLD_LOG").unwrap_or_else(|_| settings.log.clone());
+    let filter = EnvFilter::try_new(&levels).with_context(|| format!("log levels {levels:?}"))?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A full disk must not turn a line that cannot be written into a panic.
+    let log = log.log_internal_errors(false);
+    match (settings.log_format, io::stderr().is_terminal()) {
+        (Format::Json, _) | (Format::Auto, false) => {
+            log.json().flatten_event(true).with_span_list(false).init();
+        }
+        (_, is_terminal) => log.with_ansi(is_terminal).init(),
+    }
+    Ok(())
+}
