@@ -19,8 +19,10 @@ use crate::messages::Probe;
 
 /// A reply is overdue after this long, and so is the reply to a probe.
 const OVERDUE: Duration = Duration::from_millis(60);
-/// The gap between probes doubles up to this. No progress over such a gap is a stall.
+/// The gap between probes doubles up to this.
 const LONGEST_GAP: Duration = Duration::from_millis(480);
+/// No progress for this long is a stall. Encoding a large partial is one step, and takes a while.
+const STUCK: Duration = Duration::from_millis(1200);
 /// A node that leaves a probe unanswered for this long is out of reach.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A node that stalled is asked last for this long.
@@ -103,7 +105,7 @@ impl Hedger {
     async fn watch(&self, node: NodeId, probe: &Probe, stall: &mpsc::Sender<NodeId>) -> Error {
         let mut stall = Some(stall);
         let mut report = || stall.take().map(|stall| stall.try_send(node));
-        let (mut gap, mut progress) = (OVERDUE, None);
+        let (mut gap, mut progress) = (OVERDUE, (None, Instant::now()));
         loop {
             sleep(gap).await;
             let mut call = pin!(self.net.call(node, probe, SILENCE));
@@ -118,13 +120,15 @@ impl Hedger {
                 Ok(pulse) => pulse,
                 Err(error) => return error,
             };
+            if progress.0 != Some(pulse.progress) {
+                progress = (Some(pulse.progress), Instant::now());
+            }
             // A merger may well be idle while it waits for others.
-            let is_stuck =
-                probe.0.is_some() && gap == LONGEST_GAP && progress == Some(pulse.progress);
+            let is_stuck = probe.0.is_some() && progress.1.elapsed() >= STUCK;
             if is_stuck || !pulse.is_caught_up {
                 report();
             }
-            (gap, progress) = (LONGEST_GAP.min(gap * 2), Some(pulse.progress));
+            gap = LONGEST_GAP.min(gap * 2);
         }
     }
 }

@@ -5,6 +5,8 @@
 //! the same. Whatever a share comes back without, the node then fetches for itself, so a merger
 //! that dies costs only its own share.
 
+use std::{collections::VecDeque, pin::pin};
+
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
 use tallyfold_host::Host;
@@ -66,11 +68,24 @@ impl Tree {
         let ask = |share| async move { (self.ask(task, layout, share).await, share) }.boxed();
         let shares = pieces.chunks(share_size(pieces.len(), self.config.fan_in));
         let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
-        while let Some((reply, share)) = asked.next().await {
+        let mut arrived = VecDeque::new();
+        while let Some((reply, share)) = match arrived.pop_front() {
+            None => asked.next().await,
+            waiting => waiting,
+        } {
             let left_out = match reply {
                 Ok(reply) => {
                     let Folded { coverage, states, .. } = reply;
-                    partial = self.host.compute(move || partial.absorb(&coverage, &states)).await?;
+                    let mut merge =
+                        pin!(self.host.compute(move || partial.absorb(&coverage, &states)));
+                    // The other calls go on meanwhile, or a hedge that has lost would not be cancelled.
+                    partial = loop {
+                        tokio::select! {
+                            biased;
+                            merged = &mut merge => break merged?,
+                            Some(next) = asked.next() => arrived.push_back(next),
+                        }
+                    };
                     self.config.check_groups(partial.heap_bytes())?;
                     rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
                     unregistered.extend(reply.unregistered);
