@@ -19,6 +19,7 @@ mod messages;
 mod partial;
 mod plan;
 mod region;
+mod sieve;
 mod tree;
 mod worker;
 

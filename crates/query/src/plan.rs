@@ -16,6 +16,7 @@ use crate::{
     error::OrModelError,
     fold::{CellTypes, Grouping, RowLimit, Selection, batch_of},
     region::Region,
+    sieve::Sieve,
 };
 
 /// The part of a question that runs where the rows are.
@@ -44,6 +45,16 @@ pub struct GroupPlan {
     pub types: CellTypes,
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
+    /// Which of them are needed, unless all are.
+    pub sieve: Option<Sieve>,
+}
+
+impl GroupPlan {
+    /// Those of some finished groups that may be needed.
+    pub fn sifted(&self, groups: &[RecordBatch]) -> Result<RecordBatch> {
+        let all = concat_batches(&self.finished, groups).or_model()?;
+        self.sieve.as_ref().map_or_else(|| Ok(all.clone()), |sieve| sieve.apply(&all))
+    }
 }
 
 impl Plan {
@@ -62,7 +73,10 @@ impl Plan {
                 let fields: Vec<_> =
                     constant.into_iter().chain(output.fields().iter().cloned()).collect();
                 let finished = Arc::new(Schema::new(fields));
-                (selection, Target::Groups(Arc::new(GroupPlan { grouping, types, finished })))
+                let sieve = (!fragment.sieve.is_open())
+                    .then(|| Sieve::compile(planner, &fragment.sieve, &finished, keys.len()));
+                let groups = GroupPlan { sieve: sieve.transpose()?, grouping, types, finished };
+                (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
                 let wanted =
@@ -96,7 +110,7 @@ impl Plan {
         let Some(groups) = self.groups() else {
             return concat_batches(&self.output, rows).or_model();
         };
-        let rows = concat_batches(&groups.finished, rows).or_model()?;
+        let rows = groups.sifted(rows)?;
         if groups.finished.fields().len() == self.output.fields().len() {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =

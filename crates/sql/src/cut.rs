@@ -29,7 +29,9 @@ use crate::{
     Fragment, Measure, Shape,
     error::{carry, unsupported},
     expand::call_of,
-    session, statistic_of, table_of,
+    session,
+    sieve::{Sieve, Trail},
+    statistic_of, table_of,
     typing::{Typer, check_size, fold, renamed},
 };
 
@@ -77,6 +79,7 @@ struct Groups {
     fragment: usize,
     /// The same for each column that follows from the keys alone.
     columns: Vec<Option<Expr>>,
+    trail: Option<Trail>,
 }
 
 fn must_move_rows(what: &str, table: &Table) -> DataFusionError {
@@ -87,7 +90,7 @@ fn must_move_rows(what: &str, table: &Table) -> DataFusionError {
 }
 
 /// `expr` with each column replaced by what it stands for, if all are known.
-fn inline(
+pub(crate) fn inline(
     expr: &Expr,
     schema: &DFSchema,
     known: impl Fn(usize) -> Option<Expr>,
@@ -177,12 +180,17 @@ impl Cutter {
                 from.columns = columns.collect::<Result<_>>()?;
                 LogicalPlan::Projection(projection)
             }
-            (step @ (LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_)), _) => step,
-            (step, _) => {
-                groups = None;
-                step
-            }
+            (step, _) => step,
         };
+        if let Some(from) = &mut groups
+            && let Some(trail) = from.trail.take()
+        {
+            from.trail = trail.follow(&step, &schema, &mut self.fragments[from.fragment].sieve)?;
+        }
+        let groups = groups.filter(|_| {
+            use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
+            matches!(step, Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_))
+        });
         let step = step.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
         Ok(Part::Results(self.at_gateway(step)?, groups))
     }
@@ -290,13 +298,15 @@ impl Cutter {
         for measure in measures {
             positions.push(own_keys.len() + position(&mut own_measures, measure));
         }
+        let fragment = self.fragments.len();
+        let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
+        let output = DFSchema::try_from(slot.schema().inner().clone())?;
         // With no keys there is a group even of no rows, so no filter can move below it.
         let groups = (!keys.is_empty()).then(|| {
             let mut columns: Vec<_> = keys.into_iter().map(Some).collect();
             columns.resize(positions.len(), None);
-            Groups { fragment: self.fragments.len(), columns }
+            Groups { fragment, columns, trail: Some(Trail::new(output, &positions)) }
         });
-        let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
         Ok(Part::Results(picked(slot, &positions, names)?, groups))
     }
 
@@ -339,7 +349,8 @@ impl Cutter {
                 "a query may pass over tables {MOST_FRAGMENTS} times at most"
             )));
         }
-        let fragment = Fragment { table: rows.table.id, filter: rows.filter, shape };
+        let fragment =
+            Fragment { table: rows.table.id, filter: rows.filter, shape, sieve: Sieve::default() };
         let slot = session::slot(
             self.fragments.len(),
             fragment.output_schema(&rows.table).map_err(carry)?,

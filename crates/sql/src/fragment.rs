@@ -16,7 +16,7 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{error_of, type_name};
+use crate::{Sieve, error_of, type_name};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -28,6 +28,8 @@ pub struct Fragment {
     pub filter: Vec<Expr>,
     /// What is made of those rows.
     pub shape: Shape,
+    /// Which groups are needed. More may be given. It is open unless there are keys.
+    pub sieve: Sieve,
 }
 
 /// What a fragment yields.
@@ -111,6 +113,15 @@ impl fmt::Display for Fragment {
         }
         if !self.filter.is_empty() {
             write!(f, " where {}", list(&self.filter, " AND "))?;
+        }
+        if let Some(having) = &self.sieve.having {
+            write!(f, " having {}", written(having))?;
+        }
+        if let Some(limit) = self.sieve.limit {
+            write!(f, ", the first {limit}")?;
+        }
+        for (rank, (value, options)) in self.sieve.order.iter().enumerate() {
+            write!(f, "{} {} {options}", if rank == 0 { " by" } else { "," }, written(value))?;
         }
         Ok(())
     }

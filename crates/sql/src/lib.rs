@@ -8,7 +8,8 @@
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
 //! 4. `expand` turns grouping sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
-//! 6. `cut` replaces all that reads a table's rows by a [`Fragment`].
+//! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
+//!    of its groups are needed.
 //! 7. `session` runs the rest on the fragments' results, when [`Query::finish`] is called.
 //!
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
@@ -27,6 +28,7 @@ mod planner;
 mod query;
 mod scalar;
 mod session;
+mod sieve;
 mod syntax;
 mod types;
 mod typing;
@@ -40,5 +42,6 @@ pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};
 pub use scalar::date_bin;
+pub use sieve::Sieve;
 pub use tallyfold_summary::Statistic;
 pub use types::type_name;

@@ -3,7 +3,10 @@
 //! Columns and our own functions go by number, so a dashboard's fragment takes tens of bytes.
 //! Equal fragments have equal bytes.
 
-use arrow::{compute::SortOptions, datatypes::DataType};
+use arrow::{
+    compute::SortOptions,
+    datatypes::{DataType, Schema, SchemaRef},
+};
 use bytes::Bytes;
 use datafusion::{
     common::{DFSchema, ScalarValue},
@@ -14,7 +17,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
-    Fragment, Measure, Shape, error_of,
+    Fragment, Measure, Shape, Sieve, error_of,
     names::FUNCTIONS,
     scalar,
     types::{INTERVAL, TIMESTAMP},
@@ -81,7 +84,8 @@ const OPERATORS: [Operator; 24] = {
 impl Fragment {
     /// The bytes that [`crate::Planner::decode`] reads.
     pub fn encode(&self, table: &Table) -> Result<Bytes> {
-        let mut to = Encoder { out: Writer::new(), table };
+        let (rows, output) = (table.spec.arrow_schema(), self.output_schema(table)?);
+        let mut to = Encoder { out: Writer::new(), schema: &rows };
         to.out.u8(VERSION);
         to.out.varint(self.table.0.into());
         to.list(&self.filter)?;
@@ -108,16 +112,39 @@ impl Fragment {
                 to.out.varint(*limit as u64);
             }
         }
+        if !self.sieve.is_open() {
+            to.schema = &output;
+            to.sieve(&self.sieve)?;
+        }
         Ok(to.out.into_bytes().into())
     }
 }
 
+/// Whether an expression over such columns has a wire form.
+pub(crate) fn can_send(expr: &Expr, schema: &Schema) -> bool {
+    let mut to = Encoder { out: Writer::new(), schema };
+    to.expr(expr).is_ok_and(|()| {
+        let bytes = to.out.into_bytes();
+        Decoder { input: Reader::new(&bytes), schema: schema.clone().into() }.expr(0).is_ok()
+    })
+}
+
 struct Encoder<'a> {
     out: Writer,
-    table: &'a Table,
+    schema: &'a Schema,
 }
 
 impl Encoder<'_> {
+    fn sieve(&mut self, Sieve { having, order, limit }: &Sieve) -> Result<()> {
+        self.list(having)?;
+        self.list(order.iter().map(|(value, _)| value))?;
+        for (_, by) in order {
+            self.out.u8(u8::from(by.descending) << 1 | u8::from(by.nulls_first));
+        }
+        self.out.varint(limit.map_or(0, |limit| (limit as u64).saturating_add(1)));
+        Ok(())
+    }
+
     fn list<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>) -> Result<()> {
         let exprs: Vec<_> = exprs.into_iter().collect();
         self.out.varint(exprs.len() as u64);
@@ -135,7 +162,7 @@ impl Encoder<'_> {
             || Error::new(Code::Unsupported, format!("{expr} cannot be sent to a table's rows"));
         match expr {
             Expr::Column(column) => {
-                let at = self.table.spec.columns.iter().position(|c| c.name == column.name);
+                let at = self.schema.index_of(&column.name).ok();
                 match at.ok_or_else(refuse)? {
                     at @ ..128 => self.out.u8(COLUMN + at as u8),
                     at => {
@@ -211,7 +238,7 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
     let table = catalog.tables.get(&id);
     let table =
         table.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {id}")))?;
-    let mut from = Decoder { input, table };
+    let mut from = Decoder { input, schema: table.spec.arrow_schema() };
     let filter = from.list(0)?;
     let shape = match (from.input.u8()?, from.list(0)?, from.input.count()?) {
         (GROUPS, keys, count) => {
@@ -234,8 +261,13 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         }
         _ => return Err(malformed()),
     };
-    from.input.finish()?;
-    Ok(Fragment { table: id, filter, shape })
+    let mut fragment = Fragment { table: id, filter, shape, sieve: Sieve::default() };
+    let has_keys = matches!(&fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty());
+    if has_keys && from.input.remaining() > 0 {
+        from.schema = fragment.output_schema(table)?;
+        fragment.sieve = from.sieve()?;
+    }
+    from.input.finish().map(|()| fragment)
 }
 
 fn malformed() -> Error {
@@ -244,10 +276,24 @@ fn malformed() -> Error {
 
 struct Decoder<'a> {
     input: Reader<'a>,
-    table: &'a Table,
+    schema: SchemaRef,
 }
 
 impl<'a> Decoder<'a> {
+    fn sieve(&mut self) -> Result<Sieve> {
+        let (mut having, values) = (self.list(0)?, self.list(0)?);
+        if !matches!(self.types(&having)?[..], [] | [DataType::Boolean]) {
+            return Err(malformed());
+        }
+        let options = self.input.raw(values.len())?.iter();
+        let options = options.map(|by| SortOptions::new(by & 2 != 0, by & 1 != 0));
+        Ok(Sieve {
+            having: having.pop(),
+            order: values.into_iter().zip(options).collect(),
+            limit: (self.input.varint()? as usize).checked_sub(1),
+        })
+    }
+
     fn list(&mut self, depth: usize) -> Result<Vec<Expr>> {
         (0..self.input.count()?).map(|_| self.expr(depth)).collect()
     }
@@ -325,12 +371,12 @@ impl<'a> Decoder<'a> {
     }
 
     fn types<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<DataType>> {
-        let rows = DFSchema::try_from(self.table.spec.arrow_schema()).map_err(error_of)?;
+        let rows = DFSchema::try_from(self.schema.clone()).map_err(error_of)?;
         exprs.into_iter().map(|expr| expr.get_type(&rows).map_err(|_| malformed())).collect()
     }
 
     fn column(&self, at: usize) -> Result<Expr> {
-        Ok(ident(&self.table.spec.columns.get(at).ok_or_else(malformed)?.name))
+        Ok(ident(self.schema.fields().get(at).ok_or_else(malformed)?.name()))
     }
 
     fn literal(&mut self, data_type: &DataType) -> Result<Expr> {

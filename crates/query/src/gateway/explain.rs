@@ -72,9 +72,18 @@ fn steps(
         ("pruned", format!("{} of {all} partitions", all - asked)),
         ("rollup", rollup(gateway, catalog, &plan)),
         ("finished locally", locality(&plan, &scope)),
+        ("dropped early", dropped(&plan).into()),
         ("cached", cached),
         ("merged", format!("{asked} partials, through a tree of depth {depth}")),
     ])
+}
+
+fn dropped(plan: &Plan) -> &'static str {
+    match plan.groups().and_then(|groups| groups.sieve.as_ref()) {
+        None => "nothing",
+        Some(sieve) if sieve.is_by_keys => "all but each partition's first keys",
+        Some(_) => "the groups that HAVING or LIMIT does not need, wherever they are finished",
+    }
 }
 
 fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {

@@ -291,6 +291,7 @@ impl Gathering {
         let finish = move || partial.take_changes(&expected).map(|rows| (partial, rows));
         let (partial, rows) = gateway.tree.host.compute(finish).await?;
         self.partial = Some(partial);
-        Ok(Reached::Whole { rows, is_anew: std::mem::take(&mut self.is_anew) })
+        let is_anew = std::mem::take(&mut self.is_anew) || !self.plan.fragment.sieve.is_open();
+        Ok(Reached::Whole { rows, is_anew })
     }
 }

@@ -3,14 +3,19 @@
 //! Each statistic goes in whichever form is smaller. A set, a sketch or a histogram is finished
 //! where it is. But n, Σx and Σx² take about six bytes, and the sum, mean and variance that come of
 //! them twenty, so those are finished at the gateway.
+//!
+//! Under a sieve a group may stop being needed, or start, without a row of its own having changed.
+//! So a partition then sends all its needed groups each time, and they replace all that it sent.
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{ArrayRef, Int64Array, RecordBatch},
     datatypes::DataType,
 };
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::Result;
+use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
 use crate::{
@@ -23,8 +28,11 @@ fn travels_as_state((kind, input): &(Kind, DataType)) -> bool {
 }
 
 /// Some groups of a worker's cells, which must hold all the rows of each.
-pub fn write(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Bytes> {
+pub fn write(plan: &GroupPlan, cells: &Cells, groups: &[usize], by: PartitionId) -> Result<Bytes> {
     let mut out = Writer::new();
+    if plan.sieve.is_some() {
+        out.varint(by.0.into());
+    }
     out.varint(groups.len() as u64);
     cells.keys().columns(groups)?.iter().try_for_each(|column| out.column(column))?;
     for (states, _) in
@@ -32,20 +40,54 @@ pub fn write(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Bytes>
     {
         states.summaries().encode(groups, &mut out);
     }
-    for (statistic, state) in &plan.grouping.statistics {
-        match &cells.states()[*state] {
-            _ if travels_as_state(&plan.types.states[*state]) => {}
-            StateColumn::Summaries(states) => out.column(&states.finish(statistic, groups)?)?,
-            StateColumn::Members(members) => {
-                let counts = groups.iter().map(|&group| members.of(group).len() as i64);
-                out.column(&arrow::array::Int64Array::from_iter_values(counts))?;
-            }
+    for (nth, (_, state)) in plan.grouping.statistics.iter().enumerate() {
+        if !travels_as_state(&plan.types.states[*state]) {
+            out.column(&statistic(plan, cells, groups, nth)?)?;
         }
     }
     Ok(out.into_bytes().into())
 }
 
+/// The plan's nth statistic of some groups, as far as these cells know them.
+pub fn statistic(
+    plan: &GroupPlan,
+    cells: &Cells,
+    groups: &[usize],
+    nth: usize,
+) -> Result<ArrayRef> {
+    let (statistic, state) = &plan.grouping.statistics[nth];
+    match &cells.states()[*state] {
+        StateColumn::Summaries(states) => states.finish(statistic, groups),
+        StateColumn::Members(members) => {
+            let counts = groups.iter().map(|&group| members.of(group).len() as i64);
+            Ok(Arc::new(Int64Array::from_iter_values(counts)))
+        }
+    }
+}
+
+/// The positions in `groups` of those that the plan's sieve keeps.
+pub fn needed(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<usize>> {
+    let Some(sieve) = &plan.sieve else { return Ok((0..groups.len()).collect()) };
+    let keys = cells.keys().columns(groups)?;
+    sieve.choose(groups.len(), |at| match keys.get(at) {
+        Some(key) => Ok(key.clone()),
+        None => statistic(plan, cells, groups, at - keys.len()),
+    })
+}
+
+/// Forgets what was written under a sieve and has since been replaced.
+pub fn keep_latest(written: &mut Vec<Bytes>) -> Result<()> {
+    let by_partition = written.drain(..).map(|groups| Ok((Reader::new(&groups).varint()?, groups)));
+    let mut latest = BTreeMap::new();
+    latest.extend(by_partition.collect::<Result<Vec<_>>>()?);
+    written.extend(latest.into_values());
+    Ok(())
+}
+
 pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
+    if plan.sieve.is_some() {
+        input.varint()?;
+    }
     let count = input.count()?;
     let keys = plan.types.keys.iter().map(|key| input.column(key, count));
     let mut columns = keys.collect::<Result<Vec<ArrayRef>>>()?;

@@ -141,7 +141,8 @@ impl Partial {
     }
 
     /// The finished rows that have changed since the last call, provided that the partial covers
-    /// exactly what the ledger expects. A later row of a group replaces an earlier one.
+    /// exactly what the ledger expects. A later row of a group replaces an earlier one. Under a
+    /// sieve they are all the needed rows, changed or not.
     pub fn take_changes(&mut self, expected: &Coverage) -> Result<Vec<RecordBatch>> {
         if self.coverage != *expected {
             let message = format!("a result covers {:?}, not {expected:?}", self.coverage);
@@ -152,7 +153,12 @@ impl Partial {
                 let read = |bytes: Bytes| {
                     finished::read(plan, Reader::with_limit(&bytes, self.limit_bytes))
                 };
-                finished.drain(..).map(read).chain([open.take_changes()]).collect()
+                if plan.sieve.is_none() {
+                    return finished.drain(..).map(read).chain([open.take_changes()]).collect();
+                }
+                finished::keep_latest(finished)?;
+                let all = finished.iter().cloned().map(read).chain([open.take_all()]);
+                Ok(vec![plan.sifted(&all.collect::<Result<Vec<_>>>()?)?])
             }
             Body::Rows(first) => Ok(vec![first.best()?]),
         }

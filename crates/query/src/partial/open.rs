@@ -131,6 +131,12 @@ impl OpenGroups {
         })
     }
 
+    /// Every group, finished.
+    pub fn take_all(&mut self) -> Result<RecordBatch> {
+        self.changed = (0..self.len()).collect();
+        self.take_changes()
+    }
+
     /// The groups that have changed since the last call, finished.
     pub fn take_changes(&mut self) -> Result<RecordBatch> {
         let mut groups = std::mem::take(&mut self.changed);

@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
@@ -36,6 +37,17 @@ impl Known {
     /// Whether anything will be sent that replaces, and so must be worked out from all the rows.
     pub fn needs_whole(&self) -> bool {
         self.is_alone || !self.keys.is_empty() || !self.counts.is_empty()
+    }
+
+    /// For each key, whether no other partition can hold its group.
+    fn are_private(&self, keys: &[ArrayRef]) -> Vec<bool> {
+        let mut is_private = vec![self.is_alone; keys[0].len()];
+        for (key, strays) in &self.keys {
+            let fingerprints = is_private.iter_mut().zip(fingerprint::of_column(&keys[*key]));
+            fingerprints
+                .for_each(|(is_private, it)| *is_private |= !strays.fingerprints.contains(it));
+        }
+        is_private
     }
 }
 
@@ -76,12 +88,7 @@ impl Export {
     fn write(&self, news: &Cells, with_rows: usize, whole: Option<&Cells>) -> Result<Bytes> {
         let groups = news.keys().sorted();
         let keys = news.keys().columns(&groups)?;
-        let mut is_private = vec![self.known.is_alone; groups.len()];
-        for (key, strays) in &self.known.keys {
-            let fingerprints = is_private.iter_mut().zip(fingerprint::of_column(&keys[*key]));
-            fingerprints
-                .for_each(|(is_private, it)| *is_private |= !strays.fingerprints.contains(it));
-        }
+        let is_private = self.known.are_private(&keys);
         let in_whole =
             whole.map_or_else(|| Ok(groups.clone()), |whole| whole.keys().find(&keys))?;
         let (mut done, mut open, mut open_in_whole) = (Vec::new(), Vec::new(), Vec::new());
@@ -93,7 +100,21 @@ impl Export {
                 done.push(in_whole);
             }
         }
-        let whole = whole.unwrap_or(news);
+        let plan = &self.folder.plan;
+        if let Some(whole) = whole.filter(|_| plan.sieve.is_some()) {
+            done = whole.keys().sorted();
+            let mut is_private = self.known.are_private(&whole.keys().columns(&done)?).into_iter();
+            done.retain(|_| is_private.next() == Some(true));
+        }
+        let (whole, has_private) = (whole.unwrap_or(news), !done.is_empty());
+        if let Some(sieve) = &plan.sieve {
+            done = picked(&done, &finished::needed(plan, whole, &done)?);
+            // A key that is not among the first here is not among the first of all, now or later.
+            if sieve.is_by_keys {
+                let first = finished::needed(plan, news, &open)?;
+                (open, open_in_whole) = (picked(&open, &first), picked(&open_in_whole, &first));
+            }
+        }
         let mut outgoing =
             Outgoing { keys: news.keys().columns(&open)?, states: Vec::new(), tallies: Vec::new() };
         for state in 0..news.states().len() {
@@ -102,7 +123,7 @@ impl Export {
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
-        let done = (!done.is_empty()).then(|| finished::write(&self.folder.plan, whole, &done));
+        let done = has_private.then(|| finished::write(plan, whole, &done, self.partition));
         encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 
@@ -138,6 +159,10 @@ impl Export {
         let tallies = strays.iter().flat_map(|it| in_whole.iter().map(|&group| tally(it, group)));
         Ok((states, tallies.collect()))
     }
+}
+
+fn picked(groups: &[usize], positions: &[usize]) -> Vec<usize> {
+    positions.iter().map(|&at| groups[at]).collect()
 }
 
 fn members(cells: &Cells, state: usize) -> &Members {

@@ -67,6 +67,10 @@ impl Reading {
         shape: &CellShape,
         question: &Plan,
     ) -> Option<Self> {
+        // What a sieve has dropped, another question may need.
+        if !standing.fragment.sieve.is_open() && standing.fragment != question.fragment {
+            return None;
+        }
         let first = standing.groups()?.types.keys.len();
         let column =
             |measure| Some(first + measures(standing).iter().position(|had| had == measure)?);

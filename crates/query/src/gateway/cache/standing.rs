@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_model::{Code, ColumnType, Error, Result, Snapshot};
-use tallyfold_sql::{Fragment, Shape};
+use tallyfold_model::{Code, ColumnType, Error, Result, Snapshot, Table};
+use tallyfold_sql::{Fragment, Shape, Sieve};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::sheet::Sheet;
 use crate::{
     cell_shape::{Bucket, CellShape},
-    fold::Keys,
+    fold::{Keys, identifying_column},
     gateway::{
         Shared, Stats,
         gathering::{Gathering, Reached},
@@ -34,17 +34,18 @@ pub struct Normal {
 
 impl Normal {
     pub fn of(plan: &Plan) -> Self {
-        let as_it_is = || Self {
-            family: plan.fragment.clone(),
-            fragment: plan.fragment.clone(),
-            bucket: None,
-        };
-        Self::by_bucket(plan).unwrap_or_else(as_it_is)
+        let mut fragment = plan.fragment.clone();
+        if has_few_groups(plan) {
+            fragment.sieve = Sieve::default();
+        }
+        let by_bucket =
+            Self::by_bucket(&plan.table, &fragment).filter(|_| fragment.sieve.is_open());
+        by_bucket.unwrap_or_else(|| Self { family: fragment.clone(), fragment, bucket: None })
     }
 
-    fn by_bucket(plan: &Plan) -> Option<Self> {
-        let time = &plan.table.spec.columns[plan.table.spec.time_column?];
-        let (column, mut family) = (time.name.clone(), plan.fragment.clone());
+    fn by_bucket(table: &Table, fragment: &Fragment) -> Option<Self> {
+        let time = &table.spec.columns[table.spec.time_column?];
+        let (column, mut family) = (time.name.clone(), fragment.clone());
         let Shape::Groups { keys, .. } = &mut family.shape else { return None };
         let (at, grain) =
             (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, &column)?)))?;
@@ -63,6 +64,18 @@ impl Normal {
             bucket: Some(Bucket { column, grain }),
         })
     }
+}
+
+/// Whether it is a dashboard's: by buckets of time, and perhaps by `cluster_by`. Kept without its
+/// sieve, such a question can slide and be shared, which spares more than the sieve would.
+fn has_few_groups(plan: &Plan) -> bool {
+    let (spec, Some(groups)) = (&plan.table.spec, plan.groups()) else { return false };
+    let grain = |key| Grain::naming(key, spec.time_column_name()?).filter(|it| it.width > 1);
+    let is_cluster =
+        |key| identifying_column(key, spec).is_some_and(|at| Some(at) == spec.cluster_by);
+    let keys = &groups.grouping.keys;
+    keys.iter().any(|key| grain(key).is_some())
+        && keys.iter().all(|key| grain(key).is_some() || is_cluster(key))
 }
 
 pub struct Standing {
