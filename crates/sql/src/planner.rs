@@ -81,6 +81,10 @@ impl Default for Planner {
 }
 
 impl Planner {
+    /// The stack that planning may need. On a thread with less, each statement maps one of its own.
+    /// Only the pages that are touched cost anything.
+    pub const STACK_BYTES: usize = 64 << 20;
+
     /// All of its queries together may hold `memory_bytes` in [`Query::finish`]. Beyond that, sorts
     /// and aggregates spill into the folder if there is one, and otherwise the query fails.
     pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
@@ -218,7 +222,6 @@ fn typed(
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where
 /// in `sql` it failed.
 fn guarded<T>(sql: &str, plan: impl FnOnce() -> datafusion::error::Result<T>) -> Result<T> {
-    // Only the pages that are touched cost anything.
-    const STACK_BYTES: usize = 64 << 20;
-    stacker::grow(STACK_BYTES, plan).map_err(|error| syntax::place(error_of(error), sql))
+    stacker::maybe_grow(Planner::STACK_BYTES, Planner::STACK_BYTES, plan)
+        .map_err(|error| syntax::place(error_of(error), sql))
 }

@@ -37,6 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     crate::log::start(&settings)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
+        .thread_stack_size(tallyfold_sql::Planner::STACK_BYTES + (2 << 20))
         .max_blocking_threads(settings.cores + DISK_THREADS)
         .enable_all()
         .build()?;

@@ -3,6 +3,8 @@
 //! Integers keep all their digits and doubles round-trip. Decimals are strings, as are NaN and the
 //! infinities, for which JSON has no numbers. Timestamps are RFC 3339. All else is its text.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use arrow::{
     array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch},
     compute::cast,
@@ -68,6 +70,19 @@ fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
         DataType::Timestamp(unit, Some(_)) => {
             let since_1970 = cast(column, &DataType::Int64)?;
             values(&cast(&since_1970, &DataType::Timestamp(*unit, None))?)
+        }
+        // Writing a time is slow, and an answer has the same few again and again.
+        DataType::Timestamp(_, None) => {
+            let (text, mut written) = (ArrayFormatter::try_new(column, &TEXT)?, BTreeMap::new());
+            let times = cast(column, &DataType::Int64)?;
+            let write = |(row, time): (usize, Option<i64>)| match written.entry(time) {
+                Entry::Vacant(_) if time.is_none() => Ok(Value::Null),
+                Entry::Vacant(new) => {
+                    Ok(new.insert(Value::from(text.value(row).try_to_string()?)).clone())
+                }
+                Entry::Occupied(known) => Ok(known.get().clone()),
+            };
+            times.as_primitive::<Int64Type>().iter().enumerate().map(write).collect()
         }
         _ => {
             let text = ArrayFormatter::try_new(column, &TEXT)?;
