@@ -1,7 +1,11 @@
 //! A whole cluster of real nodes in one thread, on machines and wires in memory.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -10,8 +14,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{Format, Receipt};
-use tallyfold_ledger::Storage;
-use tallyfold_model::{BatchId, Member, NodeId, Result, Roles, Snapshot};
+use tallyfold_ledger::{Ledger, Storage};
+use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Config, Front, Node, json};
 use tallyfold_query::Question;
@@ -79,6 +83,8 @@ pub fn text(value: &Value) -> String {
 
 pub struct Cluster {
     pub setup: &'static Setup,
+    pub wires: MemoryNetwork,
+    ledger: Ledger,
     machines: Vec<MemoryMachine>,
     fronts: Vec<Front>,
     requests: AtomicUsize,
@@ -114,7 +120,8 @@ impl Cluster {
             timeout(PATIENCE, node.ready()).await.expect("a node never joins").unwrap();
         }
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
-        Self { setup, machines, fronts, requests: AtomicUsize::new(0) }
+        let ledger = nodes[0].ledger().unwrap().clone();
+        Self { setup, wires, ledger, machines, fronts, requests: AtomicUsize::new(0) }
     }
 
     /// Each request goes to the next gateway.
@@ -133,9 +140,24 @@ impl Cluster {
     }
 
     pub async fn put(&self, question: Question) -> Result<Reply> {
-        let answer = self.front().gateway.ask(question).await?;
+        self.put_at(self.requests.fetch_add(1, Ordering::Relaxed), question).await
+    }
+
+    pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
+        let answer = self.fronts[gateway % self.fronts.len()].gateway.ask(question).await?;
         let body: Vec<u8> = json::answer(answer, Instant::now(), false).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+    }
+
+    pub fn layout(&self) -> Arc<Layout> {
+        self.ledger.layout()
+    }
+
+    /// Where each batch of a table went, by its producer and number.
+    pub async fn partitions_of(&self, table: &str) -> Result<BTreeMap<(String, u64), PartitionId>> {
+        let (_, pages) = self.front().list(table, Snapshot::EMPTY, None).await?;
+        let batches = pages.try_concat().await?.into_iter();
+        Ok(batches.map(|batch| ((batch.producer, batch.seq), batch.partition)).collect())
     }
 
     /// What all nodes have read from their disks.

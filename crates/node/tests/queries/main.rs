@@ -3,6 +3,7 @@
 //! - `script::*` runs each file in `scripts/` on each of the [`SETUPS`].
 //! - `same_bits::*` gives every setup the same random batches in another order, and demands the
 //!   same exact results of all.
+//! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
@@ -10,6 +11,7 @@
 mod cluster;
 mod random;
 mod script;
+mod shortcuts;
 
 use std::ops::Range;
 
@@ -25,6 +27,9 @@ fn main() {
             let name = format!("script::{stem}::{}", setup.name);
             trials.push(trial(name, async move || script::run(&file, setup).await));
         }
+    }
+    for &(name, story) in shortcuts::STORIES {
+        trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
     }
     for seed in seeds(0..4) {
         let test = async move || random::run(seed, None).await;
