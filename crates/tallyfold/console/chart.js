@@ -38,7 +38,7 @@ function shapeOf({ columns, rows }) {
   if (rows.length < 2 || !measures.length || labels.some((at) => !columns[at].exact)) return null;
   const time = labels.find((at) => isTime(columns[at]));
   const nameOf = (row) => labels.filter((at) => at !== time).map((at) => text(row[at])).join(" · ");
-  return { keyOf: keyOf(width), nameOf, time, measures };
+  return { keyOf: keyOf(width), nameOf, time, measures, title: labels.map((at) => columns[at].name).join(" · ") };
 }
 
 async function show(sql, answer, shape, measure, signal) {
@@ -47,7 +47,7 @@ async function show(sql, answer, shape, measure, signal) {
   const valueOf = (row) => (row?.[measure] != null && Number.isFinite(+row[measure]) ? +row[measure] : null);
   const render = (band, caption) => {
     const points = answer.rows.map((row) => ({ row, name: shape.nameOf(row), value: valueOf(row), band: band(row) }));
-    const { data, omitted, ...options } = shape.time === undefined ? bars(points, column) : lines(points, column, shape.time);
+    const { data, omitted, ...options } = shape.time === undefined ? bars(points, column, shape.title) : lines(points, column, shape.time);
     plot?.destroy();
     plot = new uPlot({ width: byId("chart").clientWidth, height: HEIGHT, ...options }, data, byId("chart"));
     byId("band").textContent = `${caption} ${omitted ? `${omitted} more are not drawn.` : ""}`;
@@ -99,19 +99,19 @@ function lines(points, column, time) {
   };
 }
 
-function bars(points, column) {
+function bars(points, column, title) {
   const drawn = points.slice(0, MOST_BARS);
   const names = (_, ticks) => ticks.map((at) => drawn[at]?.name.replace(/^(.{11}).{2,}/su, "$1…") ?? "");
   const bar = { label: column.name, stroke: COLOURS[0], fill: `${COLOURS[0]}66`, paths: uPlot.paths.bars({ size: [0.7, 70] }) };
   return {
     data: [drawn.map((_, at) => at), ...arrays(drawn)],
     omitted: points.length - drawn.length,
-    series: [{ label: " ", value: (_, at) => drawn[at]?.name ?? "–" }, { ...bar, points: { show: false }, value: withBand }, { ...edge }, { ...edge }],
+    series: [{ label: title, value: (_, at) => drawn[at]?.name ?? "–" }, { ...bar, points: { show: false }, value: withBand }, { ...edge }, { ...edge }],
     scales: {
       x: { time: false, range: [-0.5, drawn.length - 0.5] },
       y: { range: (_, low, high) => uPlot.rangeNum(Math.min(0, low), Math.max(0, high), 0.05, true) },
     },
-    axes: [axis({ values: names, incrs: [1, 2, 5, 10, 20, 50], grid: { show: false } }), valueAxis],
+    axes: [axis({ values: names, incrs: [1, 2, 5, 10, 20, 50], grid: { show: false }, size: 30 }), valueAxis],
     hooks: { draw: [whiskers] },
   };
 }

@@ -44,7 +44,7 @@ function show({ ledger_leader: leader, healthy, nodes, partitions }) {
 
 function tile(node, partitions, leader) {
   const trouble = !node.alive ? "down" : node.disk_failing ? "disk failing" : node.retiring ? "retiring" : !node.caught_up && "catching up";
-  const role = node.id === leader ? "leader" : node.roles.includes("gateway") ? "gateway" : node.roles.join(", ");
+  const role = node.id === leader ? "leader" : node.roles.includes("gateway") ? "gateway" : node.voter ? "voter" : node.roles.at(-1);
   const copy = ({ id, rows, replicas, under_replicated: isShort }) =>
     html("i", { class: isShort ? "short" : "", title: `Partition ${id}: ${count(rows, "row")}, on ${replicas.join(", ")}` }, `${id}`);
   return html(

@@ -19,11 +19,14 @@ use std::{
     cell::Cell, mem::replace, ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::{ProgressBar, ProgressDrawTarget};
-use tallyfold_model::TableSpec;
-use tallyfold_workload::{client::Failure, gateways::Gateways};
+use tallyfold_model::{Code, TableSpec};
+use tallyfold_workload::{
+    client::{Failure, Receipt},
+    gateways::Gateways,
+};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use self::{
@@ -102,6 +105,8 @@ struct Load<'a> {
     progress: ProgressBar,
     new_rows: Cell<u64>,
     old_rows: Cell<u64>,
+    /// Those of batches that lie wholly beyond the table's retention.
+    expired_rows: Cell<u64>,
     snapshot: Cell<u64>,
 }
 
@@ -122,17 +127,13 @@ impl Loader {
         );
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
-        let (new_rows, old_rows, snapshot) = Default::default();
-        let load = Load { loader: self, source, progress, new_rows, old_rows, snapshot };
+        let (new_rows, old_rows, expired_rows, snapshot) = Default::default();
+        let load =
+            Load { loader: self, source, progress, new_rows, old_rows, expired_rows, snapshot };
         let cutter = Cutter::new(rows, self.table.columns.len(), saved.spans(&load.source));
         let outcome = load.send_all(cutter, saved).await;
         load.progress.finish_and_clear();
-
-        let (new, old) = (load.new_rows.get(), load.old_rows.get());
-        let mut summary = format!("{} added to {}", count(new, "row", "rows"), self.table.name);
-        if old > 0 {
-            summary += &format!(", {} there already", count(old, "was", "were"));
-        }
+        let summary = load.summary();
         if let Err(error) = outcome {
             bail!("{shown}: {error:#}\n{summary}. Running this again never counts a row twice.");
         }
@@ -201,21 +202,37 @@ impl Load<'_> {
         Ok(())
     }
 
-    async fn save(&self, batch: Batch) -> Result<Range<u64>> {
+    async fn save(&self, Batch { rows, place, arrow }: Batch) -> Result<Range<u64>> {
         let Loader { table, gateways, .. } = self.loader;
-        let (producer, seq) = self.source.batch(batch.rows.start);
-        let tried = gateways.put(&table.name, &producer, seq, &batch.arrow, BATCH_TIMEOUT).await;
-        let receipt = tried.outcome.map_err(|failure| match failure {
-            Failure::Refused(refusal) if refusal.status == 409 => {
-                identity::changed(&format!("{} have changed", batch.place))
+        let (producer, seq) = self.source.batch(rows.start);
+        let tried = gateways.put(&table.name, &producer, seq, &arrow, BATCH_TIMEOUT).await;
+        let tally = match tried.outcome {
+            Ok(Receipt { snapshot, duplicate, .. }) => {
+                self.snapshot.update(|newest| newest.max(snapshot));
+                // After a retry, a duplicate may be this run's own first attempt.
+                if duplicate && tried.retries == 0 { &self.old_rows } else { &self.new_rows }
             }
-            failure => anyhow!("{} may not be saved: {failure}", batch.place),
-        })?;
-        // After a retry, a duplicate may be this run's own first attempt.
-        let is_old = receipt.duplicate && tried.retries == 0;
-        (if is_old { &self.old_rows } else { &self.new_rows }).update(|rows| rows + receipt.rows);
-        self.snapshot.update(|snapshot| snapshot.max(receipt.snapshot));
-        self.progress.set_message(count(self.new_rows.get() + self.old_rows.get(), "row", "rows"));
-        Ok(batch.rows)
+            Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
+                &self.expired_rows
+            }
+            Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => {
+                return Err(identity::changed(&format!("something in {place} has changed")));
+            }
+            Err(failure) => bail!("{place} may not be saved: {failure}"),
+        };
+        tally.update(|before| before + rows.end - rows.start);
+        self.progress.set_message(self.summary());
+        Ok(rows)
+    }
+
+    fn summary(&self) -> String {
+        let added = count(self.new_rows.get(), "row", "rows");
+        let mut summary = format!("{added} added to {}", self.loader.table.name);
+        for (rows, fate) in [(&self.old_rows, "there already"), (&self.expired_rows, "too old")] {
+            if rows.get() > 0 {
+                summary += &format!(", {} {fate}", count(rows.get(), "was", "were"));
+            }
+        }
+        summary
     }
 }

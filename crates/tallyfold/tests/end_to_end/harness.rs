@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
-    process::{Command, Output},
+    process::{Command, Output, Stdio},
     time::{Duration, Instant},
 };
 
@@ -75,6 +75,22 @@ impl Cluster {
     /// Sends batch `p/seq` of the table `t`.
     pub async fn put(&self, gateway: usize, seq: u64, csv: &str) -> Result<Receipt, Failure> {
         self.client(gateway).put("t", "p", seq, Format::Csv, csv.to_owned().into()).await
+    }
+
+    /// A client command, aimed at the first gateway and run in the cluster's folder.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(args).current_dir(self.local.dir());
+        command.env("TALLYFOLD_URL", self.node(0).http.to_string());
+        command
+    }
+
+    pub fn run(&self, args: &[&str], input: &[u8]) -> Output {
+        let mut command = self.command(args);
+        let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = piped.spawn().unwrap();
+        child.stdin.take().unwrap().write_all(input).unwrap();
+        child.wait_with_output().unwrap()
     }
 
     /// What `tallyfold cluster COMMAND --dir DIR` prints.

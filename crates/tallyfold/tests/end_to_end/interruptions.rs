@@ -81,4 +81,12 @@ async fn a_partial_answer_says_what_it_lacks() {
         "cluster_by": [7], "times": {"first": time, "last": time},
     });
     assert_eq!(json!(partial.missing), json!([gap]));
+
+    for format in ["table", "csv", "json"] {
+        let args = ["sql", "--on-unreachable=partial", "--format", format];
+        let run = cluster.run(&args, b"SELECT count(*) FROM t");
+        let warning = format!("PARTIAL ANSWER: it lacks {} rows", lost.rows);
+        assert!(String::from_utf8_lossy(&run.stderr).contains(&warning), "{run:?}");
+        assert_eq!(run.status.code(), Some(3));
+    }
 }

@@ -9,6 +9,8 @@ mod documents;
 mod faults;
 mod harness;
 mod interruptions;
+mod load;
 mod operations;
 mod security;
+mod shell;
 mod verify;

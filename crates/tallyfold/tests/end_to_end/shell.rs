@@ -1,0 +1,40 @@
+//! `tallyfold sql`, as a script sees it.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, text};
+
+#[tokio::test]
+async fn a_script_stops_at_its_first_mistake_and_points_at_it() {
+    let cluster = Cluster::start(1);
+    let script = "CREATE TABLE t (kwh INT); -- a comment;\nSELECT 'é;' AS a;\n\n\
+        SELECT 1,\n\t'é', sum(kwj) FROM t; SELECT 'never'";
+    let run = cluster.run(&["sql"], script.as_bytes());
+    assert_eq!(run.status.code(), Some(1));
+    assert!(text(&run.stdout).contains(" é;\n1 row · snapshot "), "{}", text(&run.stdout));
+    assert!(!text(&run.stdout).contains("never"));
+    let complaint = [
+        "error: there is no column \"kwj\"; did you mean \"kwh\"? [bad_sql]",
+        "  5 |  'é', sum(kwj) FROM t",
+        "                ^^^",
+    ];
+    assert_eq!(Vec::from_iter(text(&run.stderr).lines()), complaint);
+}
+
+#[tokio::test]
+async fn each_format_loses_nothing_and_a_table_cannot_drive_the_terminal() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT, s TEXT)").await;
+    let csv = "n,s\n1,\n2,\"\"\n3,\"a,\"\"b\"\"\nc\"\n9007199254740993,\x1b[2J\n";
+    cluster.put(0, 0, csv).await.unwrap();
+    let printed =
+        |format, sql| text(&cluster.run(&["sql", "--format", format, "-c", sql], b"").stdout);
+
+    let all = "SELECT * FROM t ORDER BY n LIMIT 9";
+    assert_eq!(printed("csv", all), csv);
+    let answer: Value = serde_json::from_str(&printed("json", all)).unwrap();
+    assert_eq!(answer["rows"][3], json!([9007199254740993u64, "\x1b[2J"]));
+    assert!(printed("table", all).contains(" 9007199254740993   \\u{1b}[2J\n"));
+    let estimate = printed("table", "SELECT approx_count_distinct(n) AS ns FROM t");
+    assert!(estimate.ends_with("32 B of rows\nns is within 2%, at 99% confidence\n"), "{estimate}");
+}
