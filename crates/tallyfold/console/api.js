@@ -26,9 +26,12 @@ export async function call(path, body, signal) {
     }).catch((error) => {
       throw signal?.aborted ? error : new Error("the gateway does not answer");
     });
-    const reply = await response.text().then(parse).catch((error) => {
-      throw signal?.aborted ? error : new Error("the answer broke off");
-    });
+    const reply = await response
+      .text()
+      .then(parse)
+      .catch((error) => {
+        throw signal?.aborted ? error : new Error("the answer broke off");
+      });
     if (response.ok) return reply;
     if (response.status !== 401) throw Object.assign(new Error(), reply.error);
     if (token === sessionStorage.getItem("token")) await askForToken(token ? reply.error.message : "");

@@ -12,7 +12,9 @@ const MOST_BARS = 200;
 let plot;
 let drawing;
 
-new ResizeObserver(() => plot?.setSize({ width: byId("chart").clientWidth, height: HEIGHT })).observe(byId("chart"));
+new ResizeObserver(() => plot?.setSize({ width: byId("chart").clientWidth, height: HEIGHT })).observe(
+  byId("chart"),
+);
 
 export function showChart(sql, answer) {
   const shape = shapeOf(answer);
@@ -20,7 +22,8 @@ export function showChart(sql, answer) {
   byId("figure").hidden = !shape;
   if (!shape) return;
   const choose = (measure) => {
-    const button = (at) => html("button", { "aria-pressed": at === measure, click: () => choose(at) }, answer.columns[at].name);
+    const button = (at) =>
+      html("button", { "aria-pressed": at === measure, click: () => choose(at) }, answer.columns[at].name);
     byId("measures").replaceChildren(...shape.measures.map(button));
     drawing?.abort();
     drawing = new AbortController();
@@ -37,8 +40,18 @@ function shapeOf({ columns, rows }) {
   const measures = columns.flatMap((column, at) => (at >= width && isNumeric(column) ? [at] : []));
   if (rows.length < 2 || !measures.length || labels.some((at) => !columns[at].exact)) return null;
   const time = labels.find((at) => isTime(columns[at]));
-  const nameOf = (row) => labels.filter((at) => at !== time).map((at) => text(row[at])).join(" · ");
-  return { keyOf: keyOf(width), nameOf, time, measures, title: labels.map((at) => columns[at].name).join(" · ") };
+  const nameOf = (row) =>
+    labels
+      .filter((at) => at !== time)
+      .map((at) => text(row[at]))
+      .join(" · ");
+  return {
+    keyOf: keyOf(width),
+    nameOf,
+    time,
+    measures,
+    title: labels.map((at) => columns[at].name).join(" · "),
+  };
 }
 
 async function show(sql, answer, shape, measure, signal) {
@@ -46,17 +59,32 @@ async function show(sql, answer, shape, measure, signal) {
   const { kind, epsilon, confidence } = column.bound ?? {};
   const valueOf = (row) => (row?.[measure] != null && Number.isFinite(+row[measure]) ? +row[measure] : null);
   const render = (band, caption) => {
-    const points = answer.rows.map((row) => ({ row, name: shape.nameOf(row), value: valueOf(row), band: band(row) }));
-    const { data, omitted, ...options } = shape.time === undefined ? bars(points, column, shape.title) : lines(points, column, shape.time);
+    const points = answer.rows.map((row) => ({
+      row,
+      name: shape.nameOf(row),
+      value: valueOf(row),
+      band: band(row),
+    }));
+    const { data, omitted, ...options } =
+      shape.time === undefined ? bars(points, column, shape.title) : lines(points, column, shape.time);
     plot?.destroy();
     plot = new uPlot({ width: byId("chart").clientWidth, height: HEIGHT, ...options }, data, byId("chart"));
     byId("band").textContent = `${caption} ${omitted ? `${omitted} more are not drawn.` : ""}`;
   };
   if (kind === "relative") {
-    const band = (row) => valueOf(row) !== null && [valueOf(row) / (1 + epsilon), valueOf(row) / (1 - epsilon)];
-    return render(band, `The band is ${promise(column)}. It holds each true value at ${percent(confidence)} confidence.`);
+    const band = (row) =>
+      valueOf(row) !== null && [valueOf(row) / (1 + epsilon), valueOf(row) / (1 - epsilon)];
+    return render(
+      band,
+      `The band is ${promise(column)}. It holds each true value at ${percent(confidence)} confidence.`,
+    );
   }
-  render(() => null, column.exact ? "Exact, so there is no band." : `No band can be drawn: ${column.name} is ${promise(column)}.`);
+  render(
+    () => null,
+    column.exact
+      ? "Exact, so there is no band."
+      : `No band can be drawn: ${column.name} is ${promise(column)}.`,
+  );
   const around = kind === "rank" && (await neighbours(sql, answer, epsilon, signal).catch(() => null));
   if (!around || signal.aborted) return;
   const [low, high] = around.map((rows) => new Map(rows.map((row) => [shape.keyOf(row), valueOf(row)])));
@@ -67,15 +95,29 @@ async function show(sql, answer, shape, measure, signal) {
 }
 
 const axis = (more) => ({ stroke: AXIS, grid: { stroke: GRID, width: 1 }, ticks: { show: false }, ...more });
-const valueAxis = axis({ size: 70, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString("en", { notation: Math.abs(tick) < 1e6 ? "standard" : "compact", maximumSignificantDigits: 6 })) });
+const valueAxis = axis({
+  size: 70,
+  values: (_, ticks) =>
+    ticks.map((tick) =>
+      tick.toLocaleString("en", {
+        notation: Math.abs(tick) < 1e6 ? "standard" : "compact",
+        maximumSignificantDigits: 6,
+      }),
+    ),
+});
 
 /** A line's three arrays, and their three series: the value, then the band's edges. */
-const arrays = (points) => [(it) => it?.value, (it) => it?.band?.[0], (it) => it?.band?.[1]].map((get) => points.map((it) => get(it) ?? null));
+const arrays = (points) =>
+  [(it) => it?.value, (it) => it?.band?.[0], (it) => it?.band?.[1]].map((get) =>
+    points.map((it) => get(it) ?? null),
+  );
 const edge = { class: "edge", width: 0, stroke: "transparent", points: { show: false }, spanGaps: true };
 
 function withBand(plot, value, series, at) {
   if (value == null) return "–";
-  const [shown, low, high] = [0, 1, 2].map((next) => plot.data[series + next][at]?.toLocaleString("en", { maximumSignificantDigits: 7 }));
+  const [shown, low, high] = [0, 1, 2].map((next) =>
+    plot.data[series + next][at]?.toLocaleString("en", { maximumSignificantDigits: 7 }),
+  );
   return low && high ? `${shown} (${low} to ${high})` : shown;
 }
 
@@ -88,7 +130,11 @@ function lines(points, column, time) {
   }
   const drawn = [...byName].slice(0, COLOURS.length);
   const times = [...new Set(drawn.flatMap(([, line]) => [...line.keys()]))].sort((a, b) => a - b);
-  const series = ([name], nth) => [{ label: name || column.name, stroke: COLOURS[nth], width: 2, spanGaps: true, value: withBand }, { ...edge }, { ...edge }];
+  const series = ([name], nth) => [
+    { label: name || column.name, stroke: COLOURS[nth], width: 2, spanGaps: true, value: withBand },
+    { ...edge },
+    { ...edge },
+  ];
   return {
     data: [times, ...drawn.flatMap(([, line]) => arrays(times.map((it) => line.get(it))))],
     omitted: byName.size - drawn.length,
@@ -102,11 +148,21 @@ function lines(points, column, time) {
 function bars(points, column, title) {
   const drawn = points.slice(0, MOST_BARS);
   const names = (_, ticks) => ticks.map((at) => drawn[at]?.name.replace(/^(.{11}).{2,}/su, "$1…") ?? "");
-  const bar = { label: column.name, stroke: COLOURS[0], fill: `${COLOURS[0]}66`, paths: uPlot.paths.bars({ size: [0.7, 70] }) };
+  const bar = {
+    label: column.name,
+    stroke: COLOURS[0],
+    fill: `${COLOURS[0]}66`,
+    paths: uPlot.paths.bars({ size: [0.7, 70] }),
+  };
   return {
     data: [drawn.map((_, at) => at), ...arrays(drawn)],
     omitted: points.length - drawn.length,
-    series: [{ label: title, value: (_, at) => drawn[at]?.name ?? "–" }, { ...bar, points: { show: false }, value: withBand }, { ...edge }, { ...edge }],
+    series: [
+      { label: title, value: (_, at) => drawn[at]?.name ?? "–" },
+      { ...bar, points: { show: false }, value: withBand },
+      { ...edge },
+      { ...edge },
+    ],
     scales: {
       x: { time: false, range: [-0.5, drawn.length - 0.5] },
       y: { range: (_, low, high) => uPlot.rangeNum(Math.min(0, low), Math.max(0, high), 0.05, true) },
@@ -117,13 +173,18 @@ function bars(points, column, title) {
 }
 
 function whiskers(plot) {
-  const { ctx, data: [places, , lows, highs] } = plot;
+  const {
+    ctx,
+    data: [places, , lows, highs],
+  } = plot;
   const reach = Math.min(8 * devicePixelRatio, plot.bbox.width / places.length / 4);
   const path = new Path2D();
   for (const at of places.filter((at) => lows[at] !== null && highs[at] !== null)) {
     const x = plot.valToPos(at, "x", true);
     const [low, high] = [lows[at], highs[at]].map((value) => plot.valToPos(value, "y", true));
-    path.addPath(new Path2D(`M${x - reach} ${low}h${2 * reach}M${x} ${low}V${high}M${x - reach} ${high}h${2 * reach}`));
+    path.addPath(
+      new Path2D(`M${x - reach} ${low}h${2 * reach}M${x} ${low}V${high}M${x - reach} ${high}h${2 * reach}`),
+    );
   }
   ctx.save();
   Object.assign(ctx, { strokeStyle: WHISKER, lineWidth: 1.5 * devicePixelRatio }).stroke(path);

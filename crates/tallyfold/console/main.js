@@ -41,7 +41,11 @@ function showBusy(isBusy) {
 
 /** The last answer goes, so that it cannot be taken for this question's. */
 function showError(error, sql) {
-  const anew = html("button", { click: () => (forgetSession(), run()) }, "Begin a new session, which may see less");
+  const anew = html(
+    "button",
+    { click: () => (forgetSession(), run()) },
+    "Begin a new session, which may see less",
+  );
   byId("error").replaceChildren(...explain(error, sql), error.code === "would_go_backwards" ? anew : "");
   byId("error").hidden = false;
   byId("answer").hidden = true;
@@ -60,11 +64,20 @@ async function showTables() {
   const entry = (table, nth) =>
     html(
       "details",
-      { name: "table", ...(nth === 0 && { open: "" }), toggle: ({ target }) => target.open && suggest(table) },
+      {
+        name: "table",
+        ...(nth === 0 && { open: "" }),
+        toggle: ({ target }) => target.open && suggest(table),
+      },
       html("summary", {}, table.name),
       html("ul", {}, table.columns.map(column)),
     );
-  const advice = html("p", { class: "quiet" }, "None yet. Make one with ", html("code", {}, "tallyfold load --create TABLE FILE"));
+  const advice = html(
+    "p",
+    { class: "quiet" },
+    "None yet. Make one with ",
+    html("code", {}, "tallyfold load --create TABLE FILE"),
+  );
   byId("examples").replaceChildren();
   byId("tables").replaceChildren(...(tables.length ? tables.map(entry) : [advice]));
 }

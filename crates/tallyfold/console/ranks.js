@@ -18,13 +18,17 @@ function shifted(sql, by) {
   const tokens = sql.match(TOKEN).filter((token) => !/^(--|\/\*)/.test(token));
   const named = (pattern) => tokens.flatMap((token, at) => (pattern.test(token) ? [at] : []));
   const calls = named(/^approx_(quantile|median)$/i);
-  if (!calls.length || named(/^(select|over|now|current_\w+|localtimestamp|\w+_timestamp)$/i).length > 1) return null;
+  if (!calls.length || named(/^(select|over|now|current_\w+|localtimestamp|\w+_timestamp)$/i).length > 1)
+    return null;
   for (const call of calls) {
     let [end, depth] = [call, 0];
     do depth += { "(": 1, ")": -1 }[tokens[++end]] ?? 0;
     while (end < tokens.length && (depth > 0 || tokens[end] !== ")"));
     const clamp = (q) => +Math.min(1, Math.max(0, q + by)).toFixed(9);
-    const [comma, q] = tokens.slice(call, end).flatMap((token, at) => (token.trim() ? [call + at] : [])).slice(-2);
+    const [comma, q] = tokens
+      .slice(call, end)
+      .flatMap((token, at) => (token.trim() ? [call + at] : []))
+      .slice(-2);
     if (/median/i.test(tokens[call])) [tokens[call], tokens[end]] = ["approx_quantile", `, ${clamp(0.5)})`];
     else if (tokens[comma] === "," && /^\d*\.?\d+$/.test(tokens[q])) tokens[q] = `${clamp(+tokens[q])}`;
     else return null;

@@ -26,10 +26,16 @@ function facts({ rows, snapshot, complete, stats }) {
   const saving = stats.row_bytes / stats.bytes_moved;
   const fewer = saving >= 2 && saving < Infinity ? `, ${Math.round(saving).toLocaleString("en")}× fewer` : "";
   return [
-    fact(count(rows.length, "row"), stats.rows_covered ? `from ${compact(stats.rows_covered)}` : "in the answer"),
+    fact(
+      count(rows.length, "row"),
+      stats.rows_covered ? `from ${compact(stats.rows_covered)}` : "in the answer",
+    ),
     fact(`snapshot ${snapshot}`, complete ? "complete" : "PARTIAL"),
     fact(`${stats.elapsed_ms.toFixed(1)} ms`, "at the gateway"),
-    fact(`${bytes(stats.bytes_moved)} moved`, stats.row_bytes ? `for ${bytes(stats.row_bytes)} of rows${fewer}` : "between nodes"),
+    fact(
+      `${bytes(stats.bytes_moved)} moved`,
+      stats.row_bytes ? `for ${bytes(stats.row_bytes)} of rows${fewer}` : "between nodes",
+    ),
   ];
 }
 
@@ -40,7 +46,8 @@ function shortfall(missing) {
       {},
       `Partition ${partition} of ${table}: ${count(rows, "row")} after snapshot ${after}`,
       times && `, from ${times.first} to ${times.last}`,
-      keys && `, of ${keys.slice(0, SHOWN_KEYS).map(text).join(", ")}${keys.length > SHOWN_KEYS ? ", …" : ""}`,
+      keys &&
+        `, of ${keys.slice(0, SHOWN_KEYS).map(text).join(", ")}${keys.length > SHOWN_KEYS ? ", …" : ""}`,
     );
   const rows = missing.reduce((sum, it) => sum + it.rows, 0);
   const more = missing.length > SHOWN_GAPS && html("li", {}, `and ${missing.length - SHOWN_GAPS} more`);
@@ -59,13 +66,19 @@ function table({ columns, rows }) {
       column.name,
       html("small", { class: column.exact ? "" : "estimate" }, promise(column)),
     );
-  const cell = (value, at) => html("td", { class: value === null ? `${kinds[at]} quiet` : kinds[at] }, text(value));
+  const cell = (value, at) =>
+    html("td", { class: value === null ? `${kinds[at]} quiet` : kinds[at] }, text(value));
   return html(
     "table",
     {},
-    rows.length > SHOWN_ROWS && html("caption", {}, `The first ${SHOWN_ROWS.toLocaleString("en")} of ${count(rows.length, "row")}`),
+    rows.length > SHOWN_ROWS &&
+      html("caption", {}, `The first ${SHOWN_ROWS.toLocaleString("en")} of ${count(rows.length, "row")}`),
     html("thead", {}, html("tr", {}, columns.map(heading))),
-    html("tbody", {}, rows.slice(0, SHOWN_ROWS).map((row) => html("tr", {}, row.map(cell)))),
+    html(
+      "tbody",
+      {},
+      rows.slice(0, SHOWN_ROWS).map((row) => html("tr", {}, row.map(cell))),
+    ),
   );
 }
 
@@ -75,8 +88,12 @@ export function explain(error, sql) {
   const parts = [html("strong", {}, error.message.slice(place.length))];
   if (place) {
     const letters = [...(sql.split("\n")[line - 1] ?? "")];
-    const [, word, after] = /^([\p{L}\p{N}_]+|'[^']*'?|"[^"]*"?|.?)(.*)$/su.exec(letters.slice(column - 1).join(""));
-    parts.push(html("pre", {}, `${line} | `, letters.slice(0, column - 1).join(""), html("mark", {}, word), after));
+    const [, word, after] = /^([\p{L}\p{N}_]+|'[^']*'?|"[^"]*"?|.?)(.*)$/su.exec(
+      letters.slice(column - 1).join(""),
+    );
+    parts.push(
+      html("pre", {}, `${line} | `, letters.slice(0, column - 1).join(""), html("mark", {}, word), after),
+    );
   }
   return parts;
 }

@@ -18,7 +18,12 @@ function grow(edges) {
     const key = `${level} ${parent}`;
     const children = calls.get(key) ?? calls.set(key, new Map()).get(key);
     const known = children.get(child) ?? { bytes: 0, calls: 0 };
-    children.set(child, { name: child, isLocal: child === parent, bytes: known.bytes + bytes, calls: known.calls + 1 });
+    children.set(child, {
+      name: child,
+      isLocal: child === parent,
+      bytes: known.bytes + bytes,
+      calls: known.calls + 1,
+    });
   }
   const weigh = (nodes) => nodes.reduce((sum, node) => sum + node.bytes + weigh(node.children), 0);
   const below = (name, level) => {
@@ -39,7 +44,9 @@ function draw(root) {
   const place = (node, parent) => {
     Object.assign(node, { parent, x: parent ? parent.x + STEP : 1 });
     node.children.forEach((child) => place(child, node));
-    node.y = node.children.length ? (node.children[0].y + node.children.at(-1).y) / 2 : ROW * (0.5 + leaves++);
+    // In a tall tree a parent stays near the top, so that the gateway is seen without scrolling.
+    const [first, last] = [node.children[0], node.children.at(-1)];
+    node.y = first ? Math.min((first.y + last.y) / 2, first.y + 4 * ROW) : ROW * (0.5 + leaves++);
     nodes.push(node);
   };
   place(root);
@@ -49,11 +56,24 @@ function draw(root) {
       "g",
       { class: isLocal ? "edge local" : "edge", "data-bytes": moved },
       calls && svg("title", {}, `${count(calls, "call")}, ${count(moved, "byte")}`),
-      svg("path", { d: `M${parent.x + BOX} ${parent.y}c30 0 20 ${y - parent.y} 50 ${y - parent.y}H${x}`, "stroke-width": 1 + 3 * Math.sqrt(moved / heaviest) }),
+      svg("path", {
+        d: `M${parent.x + BOX} ${parent.y}c30 0 20 ${y - parent.y} 50 ${y - parent.y}H${x}`,
+        "stroke-width": 1 + 3 * Math.sqrt(moved / heaviest),
+      }),
       svg("text", { x: x - 5, y: y - 6 }, isLocal ? "local" : bytes(moved)),
     );
   const box = ({ parent, name, x, y }) =>
-    svg("g", { class: parent ? "box" : "box root" }, svg("rect", { x, y: y - 10, width: BOX, height: 20, rx: 5 }), svg("text", { x: x + BOX / 2, y: y + 4 }, name));
+    svg(
+      "g",
+      { class: parent ? "box" : "box root" },
+      svg("rect", { x, y: y - 10, width: BOX, height: 20, rx: 5 }),
+      svg("text", { x: x + BOX / 2, y: y + 4 }, name),
+    );
   const [width, height] = [Math.max(...nodes.map((node) => node.x)) + BOX + 1, ROW * leaves + 6];
-  return svg("svg", { viewBox: `0 -6 ${width} ${height}`, width, role: "img" }, nodes.filter((node) => node.parent).map(edge), nodes.map(box));
+  return svg(
+    "svg",
+    { viewBox: `0 -6 ${width} ${height}`, width, role: "img" },
+    nodes.filter((node) => node.parent).map(edge),
+    nodes.map(box),
+  );
 }

@@ -124,24 +124,21 @@ fn stated(field: &FieldRef) -> Result<(String, Option<ColumnType>)> {
 fn guess_csv(opening: &[u8]) -> Result<Guesses> {
     let mut text = Text::new(opening, Format::Csv)?;
     let names = text.names()?;
-    // The opening's last row may be cut off, so it is left unread.
-    let mut rows = 0;
-    let mut counter = Text::new(opening, Format::Csv)?;
-    while counter.advance()?.is_some() {
-        rows += 1;
+    match &names[..] {
+        [] => return Ok(Vec::new()),
+        [one] if one.contains(['\t', ';']) => bail!("its fields must be separated by commas"),
+        _ => {}
     }
-    for _ in usize::from(opening.len() == OPENING_BYTES)..rows {
-        text.advance()?;
+    // Stops well short of the opening's last row, which may be cut off.
+    let mut sampled_bytes = 0;
+    while sampled_bytes < OPENING_BYTES / 2
+        && let Some(bytes) = text.advance()?
+    {
+        sampled_bytes += bytes;
     }
-    let as_text = |name: &String| Column {
-        name: name.clone(),
-        column_type: ColumnType::Text,
-        nullable: true,
-    };
-    if names.is_empty() {
-        return Ok(Vec::new());
-    }
-    let sample = text.take(0..0)?.read(&plain_table("", names.iter().map(as_text).collect()))?;
+    let (column_type, nullable) = (ColumnType::Text, true);
+    let columns = names.iter().map(|name| Column { name: name.clone(), column_type, nullable });
+    let sample = text.take(0..0)?.read(&plain_table("", columns.collect()))?;
     let types = sample
         .columns()
         .iter()
@@ -231,6 +228,8 @@ mod tests {
             "n (BigInt), x (Double), zip (Text), serial (Text), ok (Boolean), day (Date), \
              at (Timestamp), none None"
         );
+        assert_eq!(spelled(guess_csv(b"\"\",a\n0,x\n").unwrap()), "index (BigInt), a (Text)");
+        assert!(guess_csv(b"a;b\n1;2\n").is_err());
         let ndjson =
             "{\"z\": 1, \"a\": \"7\"}\n{\"z\": 1.5, \"at\": \"2024-01-31 10:00:00\"}\n{\"z";
         assert_eq!(

@@ -60,6 +60,10 @@ impl<R: BufRead> Text<R> {
             Self { reader, format, header, header_lines, blank_is_row, body, lines, ahead };
         if format == Format::Csv {
             text.read_record()?;
+            // Data frames write their index first, without a name.
+            if let [b',', ..] | [b'"', b'"', b',', ..] = text.body[..] {
+                text.body.splice(..if text.body[0] == b'"' { 2 } else { 0 }, *b"index");
+            }
             text.header = text.body.clone();
             text.header_lines = text.lines.end - 1;
             text.lines.start = text.lines.end;

@@ -9,7 +9,8 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-const BINARY = process.env.TALLYFOLD ?? fileURLToPath(new URL("../../../../target/debug/tallyfold", import.meta.url));
+const BINARY =
+  process.env.TALLYFOLD ?? fileURLToPath(new URL("../../../../target/debug/tallyfold", import.meta.url));
 const CHROMIUM = process.env.CHROMIUM ?? `${execFileSync("which", ["chromium"])}`.trim();
 const MARKUP = "<img src=x onerror=alert(1)>";
 
@@ -35,7 +36,12 @@ async function open(t, scheme, ...flags) {
   page.on("request", (request) => request.url().startsWith(url) || mishaps.push(request.url()));
   page.on("console", (message) => /Content Security/.test(message.text()) && mishaps.push(message.text()));
   // Keeps the chart's data where the test can read it.
-  await page.addInitScript(() => addEventListener("load", () => (uPlot = new Proxy(uPlot, { construct: (Plot, args) => (window.plot = new Plot(...args)) }))));
+  await page.addInitScript(() =>
+    addEventListener(
+      "load",
+      () => (uPlot = new Proxy(uPlot, { construct: (Plot, args) => (window.plot = new Plot(...args)) })),
+    ),
+  );
   const ask = async (sql) => {
     await page.fill("#sql", sql);
     await page.press("#sql", "Control+Enter");
@@ -47,11 +53,26 @@ async function open(t, scheme, ...flags) {
 test("an analyst's visit", async (t) => {
   const { nodes, url, page, ask } = await open(t, "http", "--nodes", "12", "--set", "fan_in=2");
   const options = "time_column = 'ts', cluster_by = 'zone', placement = 'scattered'";
-  tallyfold(["sql", "--url", url, "-c", `CREATE TABLE t (id BIGINT, zone TEXT, ts TIMESTAMP, kwh INT, "${MARKUP}" INT) WITH (${options})`]);
+  tallyfold([
+    "sql",
+    "--url",
+    url,
+    "-c",
+    `CREATE TABLE t (id BIGINT, zone TEXT, ts TIMESTAMP, kwh INT, "${MARKUP}" INT) WITH (${options})`,
+  ]);
   for (let seq = 0; seq < 40; seq++) {
-    const row = (_, n) => `${seq * 100 + n},${seq % 2 ? MARKUP : "b"},2026-01-01T0${seq % 4}:00:00Z,${n + 1}\n`;
+    const row = (_, n) =>
+      `${seq * 100 + n},${seq % 2 ? MARKUP : "b"},2026-01-01T0${seq % 4}:00:00Z,${n + 1}\n`;
     const body = `id,zone,ts,kwh\n${Array.from({ length: 100 }, row).join("")}`;
-    assert.ok((await fetch(`${url}/v1/tables/t/batches/p/${seq}`, { method: "PUT", headers: { "content-type": "text/csv" }, body })).ok);
+    assert.ok(
+      (
+        await fetch(`${url}/v1/tables/t/batches/p/${seq}`, {
+          method: "PUT",
+          headers: { "content-type": "text/csv" },
+          body,
+        })
+      ).ok,
+    );
   }
   await page.goto(url);
 
@@ -65,8 +86,15 @@ test("an analyst's visit", async (t) => {
   });
 
   await t.test("data is shown as it is, and never as markup", async () => {
-    await ask(`SELECT zone, 9007199254740993 + count("${MARKUP}") AS "${MARKUP}" FROM t GROUP BY 1 ORDER BY 1`);
-    assert.deepEqual(await page.locator("#rows td").allTextContents(), [MARKUP, "9007199254740993", "b", "9007199254740993"]);
+    await ask(
+      `SELECT zone, 9007199254740993 + count("${MARKUP}") AS "${MARKUP}" FROM t GROUP BY 1 ORDER BY 1`,
+    );
+    assert.deepEqual(await page.locator("#rows td").allTextContents(), [
+      MARKUP,
+      "9007199254740993",
+      "b",
+      "9007199254740993",
+    ]);
     assert.equal(await page.locator("img").count(), 0);
     await ask(`SELECT '${MARKUP}',\n sum(kwj) FROM t`);
     assert.equal(await page.textContent("#error mark"), "kwj");
@@ -75,11 +103,16 @@ test("an analyst's visit", async (t) => {
   });
 
   await t.test("the bands hold the true values", async () => {
-    await ask("SELECT ts, approx_count_distinct(id), approx_quantile(abs(kwh), 0.505) AS q FROM t GROUP BY 1");
+    await ask(
+      "SELECT ts, approx_count_distinct(id), approx_quantile(abs(kwh), 0.505) AS q FROM t GROUP BY 1",
+    );
     const holds = async (truth) => {
       const [, , lows, highs] = await page.evaluate(() => plot.data);
       assert.equal(lows.length, 4);
-      assert.ok(lows.every((low, at) => 0.9 * truth < low && low <= truth && truth <= highs[at] && low < highs[at]), `${lows} ${highs}`);
+      assert.ok(
+        lows.every((low, at) => 0.9 * truth < low && low <= truth && truth <= highs[at] && low < highs[at]),
+        `${lows} ${highs}`,
+      );
     };
     await holds(1000);
     await page.click("#measures button:text-is('q')");
@@ -91,22 +124,32 @@ test("an analyst's visit", async (t) => {
     const answering = page.waitForResponse("**/v1/query");
     await ask("SELECT sum(id * 3) FROM t");
     const { tree } = (await (await answering).json()).stats;
-    const drawn = await page.$$eval("#tree .edge", (edges) => edges.reduce((sum, edge) => sum + +edge.dataset.bytes, 0));
+    const drawn = await page.$$eval("#tree .edge", (edges) =>
+      edges.reduce((sum, edge) => sum + +edge.dataset.bytes, 0),
+    );
     assert.ok(tree.some((edge) => edge.level === 2));
-    assert.equal(drawn, tree.reduce((sum, edge) => sum + edge.bytes, 0));
+    assert.equal(
+      drawn,
+      tree.reduce((sum, edge) => sum + edge.bytes, 0),
+    );
   });
 
   await t.test("a lost partition shows on the map and over the answer", async () => {
     await page.waitForSelector("#health:text('12 nodes: healthy')");
     const { partitions } = await (await fetch(`${url}/v1/cluster`)).json();
     const lost = partitions.findLast((it) => it.rows > 0 && !it.replicas.includes("n0"));
-    nodes.filter((node) => lost.replicas.includes(node.id)).forEach((node) => process.kill(node.pid, "SIGKILL"));
+    nodes
+      .filter((node) => lost.replicas.includes(node.id))
+      .forEach((node) => process.kill(node.pid, "SIGKILL"));
     await page.waitForSelector(".node.bad >> nth=2");
     await page.selectOption("#on-unreachable", "partial");
     await ask("SELECT zone, max(id * 5) FROM t GROUP BY 1");
     assert.match(await page.textContent("#error"), /Begin a new session/);
     await page.click("#error button");
-    assert.match(await page.innerText("#partial:visible"), new RegExp(`Partial answer: it lacks ${lost.rows.toLocaleString("en")} rows`));
+    assert.match(
+      await page.innerText("#partial:visible"),
+      new RegExp(`Partial answer: it lacks ${lost.rows.toLocaleString("en")} rows`),
+    );
     assert.equal(await page.locator("img").count(), 0);
   });
 });
