@@ -25,7 +25,7 @@ impl Writer {
         self.u8(VERSION);
         self.varint(rows as u64);
         self.varint(columns.len() as u64);
-        let mut part = Writer { out: Vec::new(), for_scans: true };
+        let mut part = Writer::for_scans();
         for column in columns {
             part.out.clear();
             part.column(column)?;

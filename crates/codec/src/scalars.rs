@@ -18,6 +18,11 @@ impl Writer {
         Self::default()
     }
 
+    /// An empty buffer for bytes that stay on their node, where speed is worth a few of them.
+    pub fn for_scans() -> Self {
+        Self { out: Vec::new(), for_scans: true }
+    }
+
     /// The bytes written so far.
     pub fn len(&self) -> usize {
         self.out.len()

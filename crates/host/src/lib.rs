@@ -22,13 +22,15 @@ pub use memory::{DiskImage, MemoryMachine};
 /// A piece of work that would stall an async task.
 pub type Job = Box<dyn FnOnce() + Send>;
 
-/// Where slow work runs. The two are kept apart so that a long scan never delays an fsync.
+/// Where slow work runs. They are kept apart so that a long scan delays no fsync and no dashboard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// Waits for the disk.
     Disk,
     /// Keeps a core busy. Only so many run at once, in order of arrival.
     Compute,
+    /// Keeps a core busy for a long question. It has a queue of its own, and half as many cores.
+    Background,
 }
 
 /// A real or simulated machine.
@@ -84,6 +86,14 @@ impl Host {
     /// Runs work that keeps a core busy.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_in(Lane::Compute, work).await
+    }
+
+    /// Runs one of many steps that keep a core busy.
+    pub async fn background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run_in(Lane::Background, work).await
     }
 
     async fn run_in<T: Send + 'static>(

@@ -20,6 +20,7 @@ use crate::{Disk, File, Job, Lane, Machine};
 pub struct LocalMachine {
     root: PathBuf,
     cores: Arc<Semaphore>,
+    background_cores: Arc<Semaphore>,
 }
 
 impl LocalMachine {
@@ -27,7 +28,9 @@ impl LocalMachine {
     pub fn new(root: impl AsRef<Path>, cores: usize) -> Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
-        Ok(Self { root, cores: Arc::new(Semaphore::new(cores)) })
+        let [cores, background_cores] =
+            [cores, cores.div_ceil(2)].map(Semaphore::new).map(Arc::new);
+        Ok(Self { root, cores, background_cores })
     }
 }
 
@@ -40,7 +43,11 @@ fn make_folder(folder: &Path) -> Result<()> {
 
 impl Machine for LocalMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
-        let cores = (lane == Lane::Compute).then(|| self.cores.clone());
+        let cores = match lane {
+            Lane::Disk => None,
+            Lane::Compute => Some(self.cores.clone()),
+            Lane::Background => Some(self.background_cores.clone()),
+        };
         let work = async move {
             let core = match cores {
                 Some(cores) => cores.acquire_owned().await.ok(),

@@ -19,7 +19,7 @@ use tallyfold_ingest::{Intake, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
 use tallyfold_model::{Code, Error, Member, Result};
 use tallyfold_net::Net;
-use tallyfold_query::{Gateway, QueryConfig, Worker};
+use tallyfold_query::{Gateway, Memory, QueryConfig, Worker};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 
@@ -37,14 +37,16 @@ pub struct Config {
     pub ingest: tallyfold_ingest::Config,
     /// Limits on queries.
     pub query: QueryConfig,
+    /// It has the budget, and the folder, for sorts and joins over the results of fragments.
+    pub planner: Planner,
 }
 
 impl Config {
     /// The defaults. `seeds` are the peer addresses of the ledger's voters.
     pub fn new(me: Member, seeds: Vec<String>, storage: Storage) -> Self {
         let ledger = tallyfold_ledger::Config::new(me, seeds);
-        let (store, ingest, query) = Default::default();
-        Self { ledger, storage, store, ingest, query }
+        let (store, ingest, query, planner) = Default::default();
+        Self { ledger, storage, store, ingest, query, planner }
     }
 }
 
@@ -61,9 +63,9 @@ pub struct Node {
 impl Node {
     /// Opens the disk and starts every role, without waiting for any other node.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
-        let Config { ledger: ledger_config, storage, store, ingest, query } = config;
+        let Config { ledger: ledger_config, storage, store, ingest, query, planner } = config;
         let me = ledger_config.me.clone();
-        let planner = Arc::new(Planner::default());
+        let (planner, memory) = (Arc::new(planner), Memory::new(&query));
         let mut node =
             Self { me: me.clone(), host: host.clone(), ledger: None, front: None, worker: None };
 
@@ -75,7 +77,14 @@ impl Node {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
                     intake: Intake::start(&ingest, host.clone(), net.clone(), ledger.clone()),
-                    gateway: Gateway::start(host.clone(), net, ledger.clone(), planner, query),
+                    gateway: Gateway::start(
+                        host.clone(),
+                        net,
+                        ledger.clone(),
+                        planner,
+                        query,
+                        memory.clone(),
+                    ),
                     steward,
                     ledger: ledger.clone(),
                     host: host.clone(),
@@ -87,7 +96,7 @@ impl Node {
             let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
             Replica::start(&ingest, host.clone(), net.clone(), store.clone(), follower.clone());
-            Worker::start(host, net, store.clone(), follower.clone(), planner, query);
+            Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
             node.worker = Some((store, follower));
         }
         Ok(node)

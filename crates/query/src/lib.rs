@@ -4,6 +4,7 @@
 //! partitions may hold rows that matter. Each of those is folded by a [`Worker`] that has a copy,
 //! from a rollup if one fits and from rows if not. The partials merge on their way up a tree, each
 //! carrying its coverage, and the gateway finishes the result only if the coverage is whole.
+//! Groups that are too many for that are shuffled instead: spilled, and merged a slice at a time.
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
@@ -15,16 +16,20 @@ mod gateway;
 mod grain;
 mod hedge;
 mod log;
+mod memory;
+mod merger;
 mod messages;
 mod partial;
 mod plan;
 mod region;
 mod sieve;
+mod slice;
 mod tree;
 mod worker;
 
 pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
 pub use log::QueryId;
+pub use memory::Memory;
 pub use messages::Edge;
 pub use worker::Worker;
 
@@ -35,8 +40,12 @@ pub struct QueryConfig {
     pub fan_in: usize,
     /// The most questions that a gateway takes at once, and the most tasks that a worker does.
     pub most_running: usize,
-    /// The most memory that one question's groups may take on one node.
+    /// The most memory that the groups of all questions take on one node.
     pub groups_budget_bytes: usize,
+    /// A question is shuffled if its partials might take more memory than this between them.
+    pub gather_bytes: usize,
+    /// About the memory that one slice of a shuffle takes.
+    pub slice_bytes: usize,
     /// The most memory that a worker's rollups take. One that does not fit is not kept.
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's lists of each column's values take.
@@ -45,26 +54,29 @@ pub struct QueryConfig {
     pub cache_budget_bytes: usize,
 }
 
-impl Default for QueryConfig {
-    fn default() -> Self {
+impl QueryConfig {
+    /// The limits for a node with this much memory, of which they share out three quarters.
+    pub fn within(memory_bytes: usize) -> Self {
+        let sixteenth = memory_bytes / 16;
         Self {
             fan_in: 64,
             most_running: 256,
-            groups_budget_bytes: 1 << 30,
-            rollups_budget_bytes: 1 << 30,
-            lexicons_budget_bytes: 192 << 20,
-            cache_budget_bytes: 256 << 20,
+            groups_budget_bytes: 6 * sixteenth,
+            gather_bytes: 3 * sixteenth,
+            // A larger one would keep a core from other work for too long.
+            slice_bytes: (memory_bytes / 48).min(16 << 20),
+            rollups_budget_bytes: 3 * sixteenth,
+            lexicons_budget_bytes: 2 * sixteenth,
+            cache_budget_bytes: sixteenth,
         }
     }
 }
 
-impl QueryConfig {
-    fn check_groups(&self, heap_bytes: usize) -> tallyfold_model::Result<()> {
-        if heap_bytes <= self.groups_budget_bytes {
-            return Ok(());
-        }
-        let budget = self.groups_budget_bytes >> 20;
-        let message = format!("the groups of this query need more than {budget} MiB on one node");
-        Err(tallyfold_model::Error::new(tallyfold_model::Code::TooLarge, message))
+/// What a node takes itself to have, unless it is told.
+pub const DEFAULT_MEMORY_BYTES: usize = 4 << 30;
+
+impl Default for QueryConfig {
+    fn default() -> Self {
+        Self::within(DEFAULT_MEMORY_BYTES)
     }
 }

@@ -1,11 +1,14 @@
 //! What the nodes of a merge tree say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Purpose, Request};
 
 use crate::log::{QueryId, Serial};
+use crate::slice::{Sample, Slice};
 
 /// One life of the gateway that a question came from. The numbers that it gives to questions and
 /// directories mean something only together with this.
@@ -162,6 +165,64 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 
+/// Names one shuffle.
+pub type Ticket = [u8; 8];
+
+/// How long a worker keeps what it has parked, if it hears nothing of it.
+pub const LEASE: Duration = Duration::from_secs(20);
+
+/// Fold your copy of this piece, and keep its groups for a shuffle.
+#[derive(Serialize, Deserialize)]
+pub struct Park(pub Ticket, pub Task, pub Piece);
+
+/// The reply to a [`Park`].
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub samples: Vec<Sample>,
+    pub rows_scanned: u64,
+}
+
+/// Renews the lease on all that is parked under a ticket, or ends it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Keep {
+    pub ticket: Ticket,
+    pub is_wanted: bool,
+}
+
+/// Send those of a partition's parked groups that lie in this slice.
+#[derive(Serialize, Deserialize)]
+pub struct Pull {
+    pub ticket: Ticket,
+    pub partition: PartitionId,
+    pub slice: Slice,
+}
+
+/// The reply to a [`Pull`].
+#[derive(Serialize, Deserialize)]
+pub struct Pulled {
+    pub coverage: Coverage,
+    pub states: Bytes,
+}
+
+/// Pull this slice from all of these, and finish its groups.
+#[derive(Serialize, Deserialize)]
+pub struct MergeSlice {
+    pub ticket: Ticket,
+    pub task: Task,
+    /// Each partition, the snapshot that it must be covered through, and who has it parked.
+    pub sources: Vec<(PartitionId, Snapshot, NodeId)>,
+    pub slice: Slice,
+}
+
+/// The reply to a [`MergeSlice`].
+#[derive(Serialize, Deserialize)]
+pub enum Merged {
+    /// With what each source sent.
+    Rows { rows: Bytes, pulled_bytes: Vec<u32> },
+    /// These sources did not send theirs.
+    Lost(Vec<PartitionId>),
+}
+
 macro_rules! requests {
     ($($id:literal: $request:ty => $reply:ty,)*) => {$(
         impl Request for $request {
@@ -178,4 +239,8 @@ requests! {
     67: Census => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
+    90: Park => Outline,
+    91: Keep => (),
+    92: Pull => Pulled,
+    93: MergeSlice => Merged,
 }

@@ -104,6 +104,10 @@ impl Plan {
         }
     }
 
+    pub fn has_group_by(&self) -> bool {
+        matches!(&self.fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty())
+    }
+
     /// The fragment's result, from all its finished rows. Groups come in the order of their keys,
     /// so that ties under a `LIMIT` fall the same way however the answer was gathered.
     pub fn present(&self, rows: &[RecordBatch]) -> Result<RecordBatch> {
@@ -111,7 +115,7 @@ impl Plan {
             return concat_batches(&self.output, rows).or_model();
         };
         let rows = groups.sifted(rows)?;
-        if groups.finished.fields().len() == self.output.fields().len() {
+        if self.has_group_by() {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =
                 keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();

@@ -5,7 +5,7 @@
 //! the same. Whatever a share comes back without, the node then fetches for itself, so a merger
 //! that dies costs only its own share.
 
-use std::{collections::VecDeque, pin::pin};
+use std::{collections::VecDeque, pin::pin, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
@@ -14,7 +14,7 @@ use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, S
 use tallyfold_net::Request;
 
 use crate::{
-    QueryConfig,
+    Memory, QueryConfig,
     hedge::Hedger,
     messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task},
     partial::Partial,
@@ -30,6 +30,7 @@ pub struct Tree {
     pub host: Host,
     pub hedger: Hedger,
     pub config: QueryConfig,
+    pub memory: Arc<Memory>,
 }
 
 /// As much of a question as could be reached.
@@ -64,7 +65,7 @@ impl Tree {
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
         let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
-        let mut rows_scanned = 0u64;
+        let (mut rows_scanned, grant) = (0u64, self.memory.grant());
         let ask = |share| async move { (self.ask(task, layout, share).await, share) }.boxed();
         let shares = pieces.chunks(share_size(pieces.len(), self.config.fan_in));
         let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
@@ -86,7 +87,7 @@ impl Tree {
                             Some(next) = asked.next() => arrived.push_back(next),
                         }
                     };
-                    self.config.check_groups(partial.heap_bytes())?;
+                    grant.resize(partial.heap_bytes())?;
                     rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
                     unregistered.extend(reply.unregistered);
                     edges.extend(reply.below);
@@ -141,7 +142,8 @@ impl Tree {
         holders
     }
 
-    async fn call<R: Request>(
+    /// Asks the first of these nodes that answers.
+    pub async fn call<R: Request>(
         &self,
         nodes: &[NodeId],
         request: &R,

@@ -75,6 +75,11 @@ impl States {
         self.column.heap_bytes()
     }
 
+    /// The memory that one group takes.
+    pub fn bytes_of(&self, group: usize) -> usize {
+        self.column.bytes_of(group)
+    }
+
     /// Gives row i to group `groups[i]`, unless it is NULL. Fastest where groups come in runs.
     pub fn add(&mut self, groups: &[usize], values: &dyn Array) -> Result<()> {
         assert_eq!(groups.len(), values.len(), "each row has one group");
@@ -185,6 +190,7 @@ trait AnyColumn: Send + Sync {
     fn len(&self) -> usize;
     fn resize(&mut self, groups: usize);
     fn heap_bytes(&self) -> usize;
+    fn bytes_of(&self, group: usize) -> usize;
     fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
@@ -238,6 +244,10 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn heap_bytes(&self) -> usize {
         self.states.capacity() * size_of::<S>() + self.owned_bytes
+    }
+
+    fn bytes_of(&self, group: usize) -> usize {
+        size_of::<S>() + self.states[group].heap_bytes()
     }
 
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {

@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
         .thread_stack_size(tallyfold_sql::Planner::STACK_BYTES + (2 << 20))
-        .max_blocking_threads(settings.cores + DISK_THREADS)
+        .max_blocking_threads(settings.cores + settings.cores.div_ceil(2) + DISK_THREADS)
         .enable_all()
         .build()?;
     runtime.spawn(crate::memory::give_back());

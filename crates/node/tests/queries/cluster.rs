@@ -39,7 +39,16 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
+    SHUFFLED,
 ];
+
+/// Every fold spills after each batch, and every question is merged a few groups at a time.
+pub const SHUFFLED: Setup = Setup {
+    name: "shuffled",
+    nodes: 8,
+    sites: 2,
+    tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (0, 2000),
+};
 
 /// What the others are compared with: one node that takes no shortcut, and folds every row.
 pub const PLAIN: Setup = Setup {

@@ -1,10 +1,16 @@
 //! A table of groups: for each key, one state of each kind that the question needs.
 
-use arrow::{array::ArrayRef, datatypes::DataType};
+use arrow::{
+    array::{ArrayRef, UInt64Array},
+    compute::take_arrays,
+    datatypes::DataType,
+};
+use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
 use super::{Keys, Members};
+use crate::error::OrModelError;
 
 /// The types of a table of groups. Both ends of the wire derive it from the question.
 #[derive(Clone, Debug)]
@@ -67,6 +73,49 @@ impl Cells {
             StateColumn::Members(members) => members.heap_bytes(),
         });
         self.keys.heap_bytes() + states.sum::<usize>()
+    }
+
+    /// About the memory that one group takes.
+    pub fn bytes_of(&self, group: usize) -> usize {
+        let states = self.states.iter().map(|column| match column {
+            StateColumn::Summaries(states) => states.bytes_of(group),
+            StateColumn::Members(members) => members.bytes_of(group),
+        });
+        self.keys.bytes_of(group) + states.sum::<usize>()
+    }
+
+    /// Writes some groups just as they are, for this node's own disk.
+    pub fn write(&self, groups: &[usize], out: &mut Writer) -> Result<()> {
+        out.varint(groups.len() as u64);
+        self.keys.columns(groups)?.iter().try_for_each(|column| out.column(column))?;
+        self.states.iter().try_for_each(|column| match column {
+            StateColumn::Summaries(states) => {
+                states.encode(groups, out);
+                Ok(())
+            }
+            StateColumn::Members(members) => members.write(groups, out),
+        })
+    }
+
+    /// Merges in what [`Self::write`] wrote: those groups that `pick` chooses by their keys.
+    pub fn read(
+        &mut self,
+        types: &CellTypes,
+        input: &mut Reader,
+        pick: impl FnOnce(&[ArrayRef]) -> Result<Vec<usize>>,
+    ) -> Result<()> {
+        let count = input.count()?;
+        let keys = types.keys.iter().map(|key| input.column(key, count));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let states = self.states.iter().zip(&types.states).map(|(like, (kind, of))| match like {
+            StateColumn::Summaries(_) => {
+                States::decode(*kind, of, count, input).map(StateColumn::Summaries)
+            }
+            StateColumn::Members(_) => Members::read(count, input).map(StateColumn::Members),
+        });
+        let (states, picked) = (states.collect::<Result<Vec<_>>>()?, pick(&keys)?);
+        let places = UInt64Array::from_iter_values(picked.iter().map(|&at| at as u64));
+        self.merge_under(&take_arrays(&keys, &places, None).or_model()?, &states, &picked).map(drop)
     }
 
     /// The group of each row's key. Groups that are new have seen no rows.

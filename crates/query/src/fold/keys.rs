@@ -36,6 +36,11 @@ impl Keys {
         self.rows.size() + self.numbers.allocation_size()
     }
 
+    /// About the memory that one key takes, with its place in the table.
+    pub fn bytes_of(&self, number: usize) -> usize {
+        self.rows.row(number).data().len() + 16
+    }
+
     /// The number of each row's key, adding those that are new.
     pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
         by_runs(&self.converter.clone(), columns, |row| Some(self.number_one(row)))

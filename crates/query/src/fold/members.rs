@@ -8,6 +8,8 @@ use arrow::{
     datatypes::UInt32Type,
 };
 use roaring::RoaringBitmap;
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::Result;
 
 /// What a bitmap's containers take besides their values.
 const CONTAINER_BYTES: usize = 32;
@@ -30,6 +32,24 @@ impl Members {
 
     pub fn heap_bytes(&self) -> usize {
         self.sets.capacity() * size_of::<RoaringBitmap>() + self.owned_bytes
+    }
+
+    pub fn bytes_of(&self, group: usize) -> usize {
+        size_of::<RoaringBitmap>() + owned_bytes(&self.sets[group])
+    }
+
+    pub fn write(&self, groups: &[usize], out: &mut Writer) -> Result<()> {
+        let mut bytes = Vec::new();
+        groups.iter().try_for_each(|&group| self.sets[group].serialize_into(&mut bytes))?;
+        out.bytes(&bytes);
+        Ok(())
+    }
+
+    pub fn read(groups: usize, input: &mut Reader) -> Result<Self> {
+        let mut bytes = input.bytes()?;
+        let sets = (0..groups).map(|_| RoaringBitmap::deserialize_from(&mut bytes));
+        let sets = sets.collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { owned_bytes: sets.iter().map(owned_bytes).sum(), sets })
     }
 
     /// Gives the number in row i to group `groups[i]`, unless it is NULL.
@@ -60,13 +80,13 @@ impl Members {
     }
 
     fn change(&mut self, group: usize, change: impl FnOnce(&mut RoaringBitmap)) {
-        let bytes = |set: &RoaringBitmap| match set.is_empty() {
-            true => 0,
-            false => set.serialized_size() + CONTAINER_BYTES,
-        };
         let set = &mut self.sets[group];
-        let before = bytes(set);
+        let before = owned_bytes(set);
         change(set);
-        self.owned_bytes = self.owned_bytes + bytes(set) - before;
+        self.owned_bytes = self.owned_bytes + owned_bytes(set) - before;
     }
+}
+
+fn owned_bytes(set: &RoaringBitmap) -> usize {
+    if set.is_empty() { 0 } else { set.serialized_size() + CONTAINER_BYTES }
 }

@@ -40,7 +40,7 @@ pub struct Gathering {
 }
 
 /// What the partial has of one partition.
-struct Held {
+pub struct Held {
     through: Snapshot,
     /// The version of each directory's strays that it was made with.
     strays: Vec<u32>,
@@ -77,7 +77,64 @@ impl Scope {
         Ok(Self { all, asked, directories })
     }
 
-    fn privacy(&self) -> Privacy {
+    /// Has the partitions that are due register their values, and returns those out of reach.
+    pub async fn take_census(
+        &self,
+        Shared { tree, ledger, directories, .. }: &Shared,
+        is_due: impl Fn(&Directory, PartitionId) -> bool,
+        stats: &Stats,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        for directory in &self.directories {
+            let due: Vec<_> =
+                self.asked.iter().filter(|it| is_due(directory, it.partition)).collect();
+            let unreached =
+                directory.take_census(tree, ledger, &due, stats).await.inspect_err(|error| {
+                    if error.code == Code::Conflict {
+                        directories.give_up(directory, &self.all);
+                    }
+                })?;
+            if !unreached.is_empty() {
+                return Ok(unreached);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// A worker that says `Conflict` cannot serve some directory, and does not say which. That of
+    /// `cluster_by` seldom needs a worker's help, so it goes last.
+    pub fn heed(&self, gateway: &Shared, plan: &Plan, error: &Error) {
+        let is_clustered = |it: &&Arc<Directory>| Some(it.column) == plan.table.spec.cluster_by;
+        let suspect = self.directories.iter().min_by_key(is_clustered);
+        if let Some(suspect) = suspect.filter(|_| error.code == Code::Conflict) {
+            gateway.directories.give_up(suspect, &self.all);
+        }
+    }
+
+    /// A piece for each shard, from where what is held ends. Each directory is read at one stroke:
+    /// a value that two of the shards share is then a stray of both, or of neither.
+    pub fn pieces(&self, held: &BTreeMap<PartitionId, Held>) -> Vec<Piece> {
+        let registers: Vec<_> = self.directories.iter().map(|it| it.register.lock()).collect();
+        let piece = |shard: &ShardStatus| {
+            let (partition, held) = (shard.partition, held.get(&shard.partition));
+            let listings = registers.iter().enumerate().map(|(at, register)| {
+                let (registered, strays) =
+                    (register.registered(partition), register.strays(partition).len() as u32);
+                Listing {
+                    registered,
+                    strays,
+                    strays_before: held.map_or(strays, |held| held.strays[at]),
+                }
+            });
+            let span = Span {
+                after: held.map_or(Snapshot::EMPTY, |held| held.through),
+                through: shard.changed,
+            };
+            Piece { partition, span, batches: shard.batches, listings: listings.collect() }
+        };
+        self.asked.iter().map(piece).collect()
+    }
+
+    pub fn privacy(&self) -> Privacy {
         let proof = |it: &Arc<Directory>| Proof { column: it.column, directory: it.id };
         match self.asked.len() {
             1 => Privacy::Alone,
@@ -159,29 +216,21 @@ impl Gathering {
         scope: &Scope,
         stats: &Stats,
     ) -> Result<Vec<(PartitionId, Error)>> {
-        let Shared { tree, ledger, directories, .. } = gateway;
-        for directory in &scope.directories {
-            let is_due = |shard: &&ShardStatus| {
-                directory.lacks(shard.partition)
-                    || self.held.get(&shard.partition).is_some_and(|it| it.is_unregistered)
-            };
-            let due: Vec<_> = scope.asked.iter().filter(is_due).collect();
-            let unreached =
-                directory.take_census(tree, ledger, &due, stats).await.inspect_err(|error| {
-                    if error.code == Code::Conflict {
-                        directories.give_up(directory, &scope.all);
-                    }
-                })?;
-            if !unreached.is_empty() {
-                return Ok(unreached);
-            }
+        let Shared { tree, ledger, .. } = gateway;
+        let is_due = |directory: &Directory, partition| {
+            directory.lacks(partition)
+                || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
+        };
+        let unreached = scope.take_census(gateway, is_due, stats).await?;
+        if !unreached.is_empty() {
+            return Ok(unreached);
         }
         self.held.values_mut().for_each(|held| held.is_unregistered = false);
 
-        let mut pieces = self.pieces(scope);
+        let mut pieces = scope.pieces(&self.held);
         if self.has_new_stray_keys(scope, &pieces) {
             self.begin_again(gateway)?;
-            pieces = self.pieces(scope);
+            pieces = scope.pieces(&self.held);
         }
         let pieces = self.pass_over_idle(gateway, pieces)?;
         if pieces.is_empty() {
@@ -193,22 +242,13 @@ impl Gathering {
         let (origin, table, privacy) = (gateway.origin, self.plan.table.id, self.privacy.clone());
         let task = Task { origin, serial: stats.query().serial, table, fragment, privacy };
         let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces).await;
-        let gathered = gathered.inspect_err(|error| {
-            // Which one is not said. That of `cluster_by` seldom needs a worker's help, so it goes last.
-            let suspect = scope
-                .directories
-                .iter()
-                .min_by_key(|it| Some(it.column) == self.plan.table.spec.cluster_by);
-            suspect
-                .filter(|_| error.code == Code::Conflict)
-                .inspect(|it| directories.give_up(it, &scope.all));
-        });
+        let gathered = gathered.inspect_err(|error| scope.heed(gateway, &self.plan, error));
         let Gathered { partial: news, unreached, unregistered, rows_scanned, edges } = gathered?;
         stats.costs().note_round(edges, rows_scanned, news.open_groups());
 
         let partial = self.take_partial();
         let partial = tree.host.compute(move || partial.merge(news)).await?;
-        tree.config.check_groups(partial.heap_bytes())?;
+        tree.memory.grant().resize(partial.heap_bytes())?;
         self.partial = Some(partial);
         for piece in
             pieces.iter().filter(|piece| unreached.iter().all(|(lost, _)| *lost != piece.partition))
@@ -216,30 +256,6 @@ impl Gathering {
             self.hold(piece, unregistered.contains(&piece.partition));
         }
         Ok(unreached)
-    }
-
-    /// A piece for each shard, from where the partial ends. Each directory is read at one stroke:
-    /// a value that two of the shards share is then a stray of both, or of neither.
-    fn pieces(&self, scope: &Scope) -> Vec<Piece> {
-        let registers: Vec<_> = scope.directories.iter().map(|it| it.register.lock()).collect();
-        let piece = |shard: &ShardStatus| {
-            let (partition, held) = (shard.partition, self.held.get(&shard.partition));
-            let listings = registers.iter().enumerate().map(|(at, register)| {
-                let (registered, strays) =
-                    (register.registered(partition), register.strays(partition).len() as u32);
-                Listing {
-                    registered,
-                    strays,
-                    strays_before: held.map_or(strays, |held| held.strays[at]),
-                }
-            });
-            let span = Span {
-                after: held.map_or(Snapshot::EMPTY, |held| held.through),
-                through: shard.changed,
-            };
-            Piece { partition, span, batches: shard.batches, listings: listings.collect() }
-        };
-        scope.asked.iter().map(piece).collect()
     }
 
     /// A group that was finished in one partition may now have rows in another, and cannot be mended.

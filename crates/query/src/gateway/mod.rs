@@ -7,6 +7,7 @@ mod gathering;
 mod question;
 mod run;
 mod session;
+mod shuffle;
 
 use std::{
     collections::BTreeSet,
@@ -34,7 +35,7 @@ use tokio::{
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{cache::Cache, directory::Directories, run::Run, session::Session};
 use crate::{
-    QueryConfig,
+    Memory, QueryConfig,
     error::OrModelError,
     hedge::Hedger,
     log::{Log, QueryId},
@@ -68,6 +69,7 @@ impl Gateway {
         ledger: Ledger,
         planner: Arc<Planner>,
         config: QueryConfig,
+        memory: Arc<Memory>,
     ) -> Self {
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
@@ -77,7 +79,7 @@ impl Gateway {
             // So that ids differ from those of its last life.
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes),
-            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
+            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config, memory },
             ledger,
             planner,
         });
@@ -236,6 +238,7 @@ impl Shared {
             snapshot,
             may_cache: question.cache && question.as_of.is_none(),
             on_unreachable: question.on_unreachable,
+            deadline,
             stats,
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),

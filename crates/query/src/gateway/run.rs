@@ -4,10 +4,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use datafusion::{
-    execution::SendableRecordBatchStream, physical_plan::stream::RecordBatchStreamAdapter,
+    error::DataFusionError, execution::SendableRecordBatchStream,
+    physical_plan::stream::RecordBatchStreamAdapter,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, Query};
+use tokio::time::Instant;
 
 use super::{
     Missing, OnUnreachable, Shared, Stats,
@@ -30,6 +33,7 @@ pub struct Run<'a> {
     pub snapshot: Snapshot,
     pub may_cache: bool,
     pub on_unreachable: OnUnreachable,
+    pub deadline: Instant,
     pub stats: Stats,
     /// The partitions that a partial answer does without, in every fragment alike.
     pub left_out: BTreeSet<PartitionId>,
@@ -71,17 +75,27 @@ impl Run<'_> {
         let mut plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
-        let rows = match self.cached(fragment, &plan, is_first).await? {
-            Some(rows) => rows,
-            None => {
-                plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
-                self.gathered(&plan).await?
-            }
+        let held = self.cached(fragment, &plan, is_first).await.transpose();
+        if held.as_ref().is_none_or(Result::is_err) {
+            plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+        }
+        let held = match held {
+            Some(held) => held,
+            None => self.gathered(&plan).await,
         };
         self.note_covered(&plan)?;
         let schema = plan.output.clone();
-        let rows = self.gateway.tree.host.compute(move || plan.present(&rows)).await?;
-        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, futures::stream::iter([Ok(rows)]))))
+        let rows = match held {
+            Err(error) if error.code == Code::TooLarge && plan.groups().is_some() => {
+                self.shuffled(&plan).await?
+            }
+            held => {
+                let rows = self.gateway.tree.host.compute(move || plan.present(&held?)).await?;
+                stream::iter([Ok(rows)]).boxed()
+            }
+        };
+        let rows = rows.map_err(|error| DataFusionError::External(error.into()));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows)))
     }
 
     /// The fragment's groups from a standing question, and from rows where its window cuts a bucket.
@@ -147,7 +161,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {
+    pub async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {
         let (partition, why) = &unreached[0];
         let error = Error::unavailable(format!("partition {partition} is out of reach ({why})"));
         match self.on_unreachable {

@@ -20,6 +20,7 @@ use super::{folder::Folder, strays::StraySet};
 use crate::{
     fingerprint,
     fold::{Cells, Members, StateColumn},
+    memory::Allowance,
     partial::{Outgoing, Tally, encode_groups, finished},
 };
 
@@ -56,6 +57,7 @@ pub struct Export {
     pub known: Known,
     pub partition: PartitionId,
     pub salt: u64,
+    pub allowance: Allowance,
 }
 
 impl Export {
@@ -115,6 +117,7 @@ impl Export {
                 (open, open_in_whole) = (picked(&open, &first), picked(&open_in_whole, &first));
             }
         }
+        self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
         let mut outgoing =
             Outgoing { keys: news.keys().columns(&open)?, states: Vec::new(), tallies: Vec::new() };
         for state in 0..news.states().len() {
@@ -124,7 +127,8 @@ impl Export {
             outgoing.tallies.push(tallies);
         }
         let done = has_private.then(|| finished::write(plan, whole, &done, self.partition));
-        encode_groups(&outgoing, done.transpose()?.as_slice())
+        let bytes = encode_groups(&outgoing, done.transpose()?.as_slice())?;
+        self.allowance.check_encoded(bytes.len()).map(|()| bytes)
     }
 
     fn open_states(

@@ -7,6 +7,7 @@
 mod export;
 mod folder;
 mod lexicon;
+mod parked;
 mod piece;
 mod recent;
 mod rollup;
@@ -28,6 +29,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub(crate) use self::rollup::RollupPlan;
 use self::{
     lexicon::Lexicons,
+    parked::{Lot, Room},
     piece::{Folding, Memo},
     recent::Recent,
     rollup::Rollups,
@@ -35,10 +37,13 @@ use self::{
     strays::StrayLists,
 };
 use crate::{
-    QueryConfig,
+    Memory, QueryConfig,
     hedge::Hedger,
     log::Log,
-    messages::{Census, Fold, Folded, Merge, Origin, Probe, Pulse, Recall, Task, Values, Wording},
+    messages::{
+        Census, Fold, Folded, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse, Recall,
+        Task, Values, Wording,
+    },
     plan::Plan,
     tree::{Gathered, Tree},
 };
@@ -63,6 +68,7 @@ pub struct Worker {
     memos: Recent<(Shard, Bytes), Memo>,
     standing: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
+    lot: Lot,
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
@@ -78,6 +84,7 @@ impl Worker {
         follower: Follower,
         planner: Arc<Planner>,
         config: QueryConfig,
+        memory: Arc<Memory>,
     ) {
         let scanner = Scanner::new(host.clone());
         let worker = Arc::new(Self {
@@ -91,10 +98,11 @@ impl Worker {
             memos: Recent::new(config.cache_budget_bytes),
             standing: Recent::new(MOST_PLANS),
             strays: StrayLists::new(net.clone()),
+            lot: Lot::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
-            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config },
+            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config, memory },
             net: net.clone(),
             scanner,
             store,
@@ -112,10 +120,19 @@ impl Worker {
             merger.clone().merge(request).map(move |merged| line.note(merged))
         });
         net.serve(move |_, request| counter.clone().census(request));
+        let [parker, keeper, server, slicer] = [(); 4].map(|()| worker.clone());
+        net.serve(move |_, request: Park| {
+            let mut line = parker.log.begin(request.1.query(), "park", None);
+            parker.clone().park(request).map(move |outline| line.note(outline))
+        });
+        net.serve(move |_, request| std::future::ready(keeper.lot.keep(request)).map(Ok));
+        net.serve(move |_, request| server.clone().pull(request));
+        net.serve(move |_, request| slicer.clone().merge_slice(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }
 
     async fn keep_house(self: Arc<Self>) {
+        Lot::sweep(&self.tree.host).await;
         loop {
             let readers = self.store.shards().into_iter();
             let readers: Vec<_> =
@@ -127,6 +144,7 @@ impl Worker {
             self.memos.forget_idle();
             self.standing.forget_idle();
             self.strays.forget_idle();
+            self.lot.forget_idle();
         }
     }
 
@@ -188,19 +206,28 @@ impl Worker {
 
     async fn fold(self: Arc<Self>, Fold(task, piece): Fold) -> Result<Folded> {
         let _running = self.admit()?;
+        let room = Room::InMemory(self.tree.memory.grant());
+        self.folding(&task, piece, room).await?.run(&task).await
+    }
+
+    async fn folding(&self, task: &Task, piece: Piece, room: Room) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
-        let plan = self.plan(&task).await?;
-        let folding = Folding {
-            worker: &self,
-            plan,
+        Ok(Folding {
+            worker: self,
+            plan: self.plan(task).await?,
             shard,
             reader,
             piece,
+            room: Arc::new(room),
             rows_scanned: 0,
             is_unregistered: false,
-        };
-        folding.run(&task).await
+        })
+    }
+
+    async fn merge_slice(self: Arc<Self>, request: MergeSlice) -> Result<Merged> {
+        let _running = self.admit()?;
+        self.tree.merge_slice(self.plan(&request.task).await?, &request).await
     }
 
     async fn merge(self: Arc<Self>, Merge(task, pieces): Merge) -> Result<Folded> {

@@ -11,11 +11,13 @@ use super::{
     export::{Export, Known},
     folder::{Folder, rows_for},
     lexicon::Lexicon,
+    parked::Room,
     rollup::Taken,
     scan::Appetite,
 };
 use crate::{
     fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
+    memory::Allowance,
     messages::{Folded, Piece, Privacy, Task},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
@@ -36,6 +38,7 @@ pub struct Folding<'a> {
     pub shard: Shard,
     pub reader: ShardReader,
     pub piece: Piece,
+    pub room: Arc<Room>,
     pub rows_scanned: u64,
     pub is_unregistered: bool,
 }
@@ -62,11 +65,11 @@ impl Folding<'_> {
 
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
         let _admitted = self.worker.admit_scan()?;
-        let (selection, config) = (self.plan.selection.clone(), self.worker.tree.config.clone());
+        let (selection, grant) = (self.plan.selection.clone(), self.worker.tree.memory.grant());
         let add = move |first: &mut FirstRows, batch| {
             let Selected { columns, rows } = selection.apply(&batch)?;
             first.add(columns, rows)?;
-            config.check_groups(first.heap_bytes())?;
+            grant.resize(first.heap_bytes())?;
             Ok(if first.is_full() { Appetite::Enough } else { Appetite::More })
         };
         let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
@@ -78,14 +81,13 @@ impl Folding<'_> {
 
     async fn groups(&mut self, task: &Task, groups: &Arc<GroupPlan>) -> Result<Bytes> {
         let (host, span) = (&self.worker.tree.host, self.piece.span);
-        let known = self.learn(task, groups).await?;
-        let folder = self.folder(groups, &known).await?;
-        let export = Export {
-            folder: folder.clone(),
-            known,
-            partition: self.shard.partition,
-            salt: host.random(),
+        let partitions = match task.privacy {
+            Privacy::Alone => 1,
+            Privacy::Proven(_) => self.worker.follower.layout().partitions.len(),
         };
+        let allowance = Allowance::among(partitions, &self.worker.tree.config);
+        let export = self.export(task, groups, allowance).await?;
+        let folder = export.folder.clone();
         if span.after == Snapshot::EMPTY {
             let whole = self.whole(&folder).await?;
             return host.compute(move || export.all(&whole)).await;
@@ -119,6 +121,17 @@ impl Folding<'_> {
         let memo = Memo { plan: self.plan.clone(), folder, through: span.through, cells };
         self.worker.memos.put(key, memo, weight);
         Ok(states)
+    }
+
+    pub async fn export(
+        &mut self,
+        task: &Task,
+        groups: &Arc<GroupPlan>,
+        allowance: Allowance,
+    ) -> Result<Export> {
+        let known = self.learn(task, groups).await?;
+        let (folder, salt) = (self.folder(groups, &known).await?, self.worker.tree.host.random());
+        Ok(Export { folder, known, partition: self.shard.partition, salt, allowance })
     }
 
     /// Fetches the lists of strays, and checks that the directories have seen all that is here.
@@ -173,7 +186,7 @@ impl Folding<'_> {
     }
 
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
-    async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
+    pub async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
         let (worker, through) = (self.worker, self.piece.span.through);
         let Some(taken) = worker.rollups.take(&self.plan, folder, self.shard, through).await?
         else {
@@ -197,10 +210,10 @@ impl Folding<'_> {
         if span.is_empty() {
             return Ok(cells);
         }
-        let (folder, config) = (folder.clone(), self.worker.tree.config.clone());
+        let (folder, room) = (folder.clone(), self.room.clone());
         let add = move |cells: &mut Cells, batch| {
             folder.add(cells, &batch)?;
-            config.check_groups(cells.heap_bytes()).map(|()| Appetite::More)
+            room.fit(cells, &folder).map(|()| Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
         let (cells, rows) = self.worker.scanner.fold(cells, rows, add).await?;

@@ -1,4 +1,5 @@
 //! Runs a scan in short steps, so that it can be cancelled and others get their turn at a core.
+//! One that needs more than a step goes on in the background, out of the way of the short ones.
 
 use std::sync::{
     Arc,
@@ -34,6 +35,10 @@ impl Scanner {
         self.steps.load(Ordering::Relaxed)
     }
 
+    pub fn note_progress(&self) {
+        self.steps.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// The state, and how many rows it was given.
     pub async fn fold<State, Rows, Add>(
         &self,
@@ -48,13 +53,17 @@ impl Scanner {
     {
         let mut seen = 0;
         loop {
-            let step = self.host.compute(move || {
+            let is_long = seen > 0;
+            let step = move || {
                 let appetite = step(&mut state, &mut rows, &mut add, &mut seen);
                 (state, rows, add, seen, appetite)
-            });
+            };
             let appetite;
-            (state, rows, add, seen, appetite) = step.await;
-            self.steps.fetch_add(1, Ordering::Relaxed);
+            (state, rows, add, seen, appetite) = match is_long {
+                true => self.host.background(step).await,
+                false => self.host.compute(step).await,
+            };
+            self.note_progress();
             if let Appetite::Enough = appetite? {
                 return Ok((state, seen));
             }

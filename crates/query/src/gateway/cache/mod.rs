@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Error, Result, Snapshot, TimeSpan};
+use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
 use tokio::time::Instant;
 
 use self::{
@@ -91,6 +91,9 @@ impl Cache {
             // The fault may lie in rows or measures that this question does not ask about.
             Err(error) if !error.code.is_retryable() => {
                 self.kept.lock().forget(route.standing.number);
+                if error.code == Code::TooLarge && route.is_own {
+                    return Err(error);
+                }
                 None
             }
             sheet => sheet?,

@@ -1,0 +1,174 @@
+//! The way of a fragment whose groups are too many for one node.
+//!
+//! 1. Each partition is folded once, to its worker's disk, and tells only a sample of its keys.
+//! 2. The samples cut the key space into slices that each fit in memory.
+//! 3. Each slice is pulled from every partition, merged and finished, and the slices are streamed
+//!    out in order: see `stream`.
+//!
+//! The terms are fixed at the start: the snapshot, and the version of each list of strays. Whichever
+//! replica parks a piece, and however often, it then takes the same groups for private.
+
+mod lease;
+mod stream;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
+
+use self::lease::Lease;
+use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
+use crate::{
+    messages::{Outline, Park, Piece, Task, Wording},
+    plan::Plan,
+    slice::{Sample, Slice},
+    tree::is_out_of_reach,
+};
+
+pub use self::stream::Rows;
+
+/// Each merger is called by the gateway and calls every worker. A hundred get 1% of the bytes each.
+const MOST_MERGERS: usize = 100;
+/// The first slice shows where the others are best merged, and must be a small part of the whole.
+const FEWEST_SLICES: usize = 16;
+const RETRY: Duration = Duration::from_millis(100);
+
+struct Shuffle {
+    gateway: Arc<Shared>,
+    plan: Arc<Plan>,
+    task: Task,
+    pieces: Vec<Piece>,
+    lease: Lease,
+    on_unreachable: OnUnreachable,
+    stats: Stats,
+    /// Those that have not failed yet.
+    mergers: Mutex<Vec<NodeId>>,
+    /// Held while lost pieces are parked again, or every slice in flight would have that done.
+    mending: tokio::sync::Mutex<()>,
+}
+
+impl Run<'_> {
+    /// Returns once every partition is parked or left out, so before the first row.
+    pub async fn shuffled(&mut self, plan: &Arc<Plan>) -> Result<Rows> {
+        loop {
+            let wanted = |partition| !self.left_out.contains(&partition);
+            let scope = Scope::of(self.gateway, plan, self.snapshot, wanted)?;
+            match self.park_all(plan, &scope).await {
+                Ok(Some(rows)) => return Ok(rows),
+                Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
+                    return Err(error);
+                }
+                // Some partition's values could not be counted, or a directory has been given up.
+                _ => {}
+            }
+        }
+    }
+
+    async fn park_all(&mut self, plan: &Arc<Plan>, scope: &Scope) -> Result<Option<Rows>> {
+        let gateway = self.gateway;
+        let unreached = scope.take_census(gateway, |_, _| true, &self.stats).await?;
+        if !unreached.is_empty() {
+            return self.react(unreached).await.map(|()| None);
+        }
+        let (origin, table, privacy) = (gateway.origin, plan.table.id, scope.privacy());
+        let fragment = Wording::Spelled(plan.encoded.clone());
+        let mut shuffle = Shuffle {
+            gateway: gateway.clone(),
+            plan: plan.clone(),
+            task: Task { origin, serial: self.stats.query().serial, table, fragment, privacy },
+            pieces: scope.pieces(&BTreeMap::new()),
+            lease: Lease::take(&gateway.tree, self.deadline),
+            on_unreachable: self.on_unreachable,
+            stats: self.stats.clone(),
+            mergers: Mutex::default(),
+            mending: Default::default(),
+        };
+        let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
+        while !lacking.is_empty() {
+            let unreached = shuffle.park(&lacking, &mut samples).await;
+            let unreached = unreached.inspect_err(|it| scope.heed(gateway, plan, it))?;
+            lacking = unreached.iter().map(|(partition, _)| *partition).collect();
+            if !unreached.is_empty() {
+                self.react(unreached).await?;
+            }
+            lacking.retain(|partition| !self.left_out.contains(partition));
+        }
+        shuffle.pieces.retain(|piece| !self.left_out.contains(&piece.partition));
+        self.counted.extend(shuffle.partitions());
+        let slices = shuffle.cut(&samples);
+        Ok(Some(stream::rows(shuffle, slices, self.deadline)))
+    }
+}
+
+impl Shuffle {
+    fn partitions(&self) -> Vec<PartitionId> {
+        self.pieces.iter().map(|piece| piece.partition).collect()
+    }
+
+    /// Has some partitions parked, and returns those that are out of reach.
+    async fn park(
+        &self,
+        partitions: &[PartitionId],
+        all_samples: &mut Vec<Sample>,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        let (Shared { tree, ledger, .. }, mut unreached) = (&*self.gateway, Vec::new());
+        let layout = &ledger.layout();
+        let park = |piece: Piece| async move {
+            let (partition, through) = (piece.partition, piece.span.through);
+            let shard = Shard { table: self.task.table, partition };
+            let park = Park(self.lease.ticket, self.task.clone(), piece);
+            (partition, tree.ask_holder(layout, shard, through, &park).await)
+        };
+        let pieces = self.pieces.iter().filter(|piece| partitions.contains(&piece.partition));
+        let mut asked: FuturesUnordered<_> = pieces.cloned().map(park).collect();
+        while let Some((partition, outcome)) = asked.next().await {
+            match outcome {
+                Ok((Outline { samples, rows_scanned }, edge)) => {
+                    self.lease.holders.lock().insert(partition, edge.child);
+                    self.stats.costs().note_round(vec![edge], rows_scanned, 0);
+                    all_samples.extend(samples);
+                }
+                Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(unreached)
+    }
+
+    /// Chooses the mergers, and the same number of slices for each.
+    fn cut(&mut self, samples: &[Sample]) -> Vec<Slice> {
+        let (Shared { tree, ledger, .. }, mergers) = (&*self.gateway, self.mergers.get_mut());
+        let (layout, me) = (ledger.layout(), tree.hedger.me());
+        let near = layout.members.values().filter(|member| {
+            member.roles.worker && member.id != me && Some(&*member.site) == layout.site(me)
+        });
+        mergers.extend(near.map(|member| member.id));
+        mergers.sort_by_cached_key(|_| tree.host.random());
+        mergers.truncate(MOST_MERGERS);
+
+        let fitting = Sample::total_bytes(samples).div_ceil(tree.config.slice_bytes as u64);
+        let count = (fitting as u32 as usize).max(FEWEST_SLICES);
+        // Without `GROUP BY` there is a row even for no rows, and each slice would give it.
+        let count = match self.plan.has_group_by() {
+            true => count.next_multiple_of(mergers.len().max(1)),
+            false => 1,
+        };
+        Slice::tile(samples, count)
+    }
+
+    /// Has partitions parked again, unless that has been done since they were found to be lost.
+    async fn mend(&self, lost: &[(PartitionId, NodeId)]) -> Result<()> {
+        let _mending = self.mending.lock().await;
+        let holders = self.lease.holders.lock().clone();
+        let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
+        let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
+        match self.park(&still, &mut Vec::new()).await?.first() {
+            // Rows have gone out already, so it is too late to do without the partition.
+            Some((partition, why)) if self.on_unreachable != OnUnreachable::Wait => {
+                Err(Error::unavailable(format!("partition {partition} is out of reach ({why})")))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! A shuffle's slices, merged a few ahead of the client and handed to it in order.
+//!
+//! A merger spares the gateway the partials, but sends it the rows, and a hop carries bytes again.
+//! So slices go to mergers only while those are seen to give out less than half of what they take
+//! in. Otherwise the gateway merges them itself, and still receives at most twice the answer.
+
+use std::{collections::VecDeque, panic::AssertUnwindSafe, sync::Arc};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tallyfold_codec::Reader;
+use tallyfold_model::{Code, Error, NodeId, Result};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout_at},
+};
+
+use super::{RETRY, Shuffle};
+use crate::{
+    Edge,
+    merger::read_rows,
+    messages::{MergeSlice, Merged, Piece, Probe},
+    slice::Slice,
+};
+
+/// How many slices are under way at once, if mergers have them and if the gateway has.
+const AHEAD_SPREAD: usize = 32;
+const AHEAD_HERE: usize = 4;
+const ROWS_PER_BATCH: usize = 8192;
+
+/// A fragment's result. Dropping it ends the shuffle on every node.
+pub type Rows = BoxStream<'static, Result<RecordBatch>>;
+
+struct Outflow {
+    shuffle: Arc<Shuffle>,
+    deadline: Instant,
+    waiting: std::iter::Enumerate<std::vec::IntoIter<Slice>>,
+    under_way: VecDeque<oneshot::Receiver<Result<Finished>>>,
+    /// Of the slices so far.
+    pulled_bytes: usize,
+    row_bytes: usize,
+}
+
+struct Finished {
+    rows: Bytes,
+    pulled_bytes: usize,
+}
+
+pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> Rows {
+    let outflow = Outflow {
+        shuffle: Arc::new(shuffle),
+        deadline,
+        waiting: slices.into_iter().enumerate(),
+        under_way: VecDeque::new(),
+        pulled_bytes: 0,
+        row_bytes: 0,
+    };
+    let in_batches = |rows: RecordBatch| {
+        let starts = (0..rows.num_rows()).step_by(ROWS_PER_BATCH);
+        stream::iter(
+            starts.map(move |at| Ok(rows.slice(at, ROWS_PER_BATCH.min(rows.num_rows() - at)))),
+        )
+    };
+    stream::try_unfold(outflow, Outflow::next).map_ok(in_batches).try_flatten().boxed()
+}
+
+impl Outflow {
+    async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
+        let (ahead, is_spread) = match self.row_bytes {
+            0 => (1, true),
+            rows if self.pulled_bytes > 2 * rows => (AHEAD_SPREAD, true),
+            _ => (AHEAD_HERE, false),
+        };
+        while self.under_way.len() < ahead
+            && let Some((nth, slice)) = self.waiting.next()
+        {
+            self.start(slice, is_spread.then_some(nth));
+        }
+        let Some(first) = self.under_way.pop_front() else { return Ok(None) };
+        let stopping = |_| Error::unavailable("this node is stopping");
+        let Finished { rows, pulled_bytes } = first.await.map_err(stopping)??;
+        self.pulled_bytes += pulled_bytes;
+        self.row_bytes += rows.len();
+        let (plan, tree) = (self.shuffle.plan.clone(), &self.shuffle.gateway.tree);
+        let limit_bytes = tree.config.groups_budget_bytes;
+        let read = move || read_rows(&plan, Reader::with_limit(&rows, limit_bytes));
+        Ok(Some((tree.host.compute(read).await?, self)))
+    }
+
+    /// In a task of its own, so that a client that is slow to read holds up no turn on any node.
+    fn start(&mut self, slice: Slice, merger: Option<usize>) {
+        let (mut done, outcome) = oneshot::channel();
+        let (shuffle, deadline) = (self.shuffle.clone(), self.deadline);
+        self.shuffle.gateway.tree.host.spawn(async move {
+            let work = AssertUnwindSafe(shuffle.finish(slice, merger)).catch_unwind();
+            let outcome = tokio::select! {
+                biased;
+                () = done.closed() => return,
+                outcome = timeout_at(deadline, work) => outcome,
+            };
+            drop(done.send(match outcome {
+                Ok(Ok(outcome)) => outcome,
+                Ok(Err(_)) => Err(Error::new(Code::Internal, "the query met a bug")),
+                Err(_) => Err(Error::new(Code::Timeout, "the rows were not all ready in time")),
+            }));
+        });
+        self.under_way.push_back(outcome);
+    }
+}
+
+impl Shuffle {
+    /// One slice, by the nth merger or else here. A failure costs another try at this slice only.
+    async fn finish(&self, slice: Slice, mut nth: Option<usize>) -> Result<Finished> {
+        let (tree, ticket) = (&self.gateway.tree, self.lease.ticket);
+        let mut request =
+            MergeSlice { ticket, task: self.task.clone(), sources: Vec::new(), slice };
+        let mut has_lost_before = false;
+        loop {
+            let holders = self.lease.holders.lock().clone();
+            let source = |it: &Piece| (it.partition, it.span.through, holders[&it.partition]);
+            request.sources = self.pieces.iter().map(source).collect();
+            let merger = nth.and_then(|nth| self.merger(nth));
+            let merged = match merger {
+                None => tree.merge_slice(self.plan.clone(), &request).await?,
+                Some(merger) => match tree.call(&[merger], &request, Probe(None)).await {
+                    Ok((merged, edge)) => {
+                        self.stats.costs().edges.push(edge);
+                        merged
+                    }
+                    Err(error) if error.code.is_retryable() => {
+                        self.mergers.lock().retain(|&other| other != merger);
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                },
+            };
+            match merged {
+                Merged::Rows { rows, pulled_bytes } => {
+                    self.note_pulls(merger, &request, &pulled_bytes);
+                    let pulled_bytes = pulled_bytes.iter().map(|&bytes| bytes as usize).sum();
+                    return Ok(Finished { rows, pulled_bytes });
+                }
+                Merged::Lost(lost) => {
+                    let lost = holders.into_iter().filter(|(it, _)| lost.contains(it));
+                    self.mend(&lost.collect::<Vec<_>>()).await?;
+                }
+            }
+            // If it goes on, the merger may be cut off from a worker that the gateway can reach.
+            if std::mem::replace(&mut has_lost_before, true) {
+                nth = None;
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    fn merger(&self, nth: usize) -> Option<NodeId> {
+        let mergers = self.mergers.lock();
+        nth.checked_rem(mergers.len()).map(|at| mergers[at])
+    }
+
+    fn note_pulls(&self, merger: Option<NodeId>, request: &MergeSlice, pulled_bytes: &[u32]) {
+        let (level, parent) = merger.map_or((1, self.gateway.origin.gateway), |it| (2, it));
+        let edges = request.sources.iter().zip(pulled_bytes).map(|(&(.., child), &bytes)| Edge {
+            level,
+            parent,
+            child,
+            bytes: if child == parent { 0 } else { bytes.into() },
+        });
+        self.stats.costs().edges.extend(edges);
+    }
+}

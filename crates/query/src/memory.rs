@@ -1,0 +1,131 @@
+//! One budget for the groups of all the questions on a node.
+//!
+//! Half is a pool for questions that are answered in memory. One that finds the pool empty fails
+//! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
+//! whose steps are all of a known size, and so simply take turns.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tallyfold_model::{Code, Error, Result};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::QueryConfig;
+
+/// So little is never refused, or one heavy question would send every dashboard to the disk.
+const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
+
+/// What the roles of one node share.
+pub struct Memory {
+    pool_bytes: usize,
+    granted_bytes: AtomicUsize,
+    /// For folding rows into runs on disk.
+    pub(crate) spilling: Turns,
+    /// For reading a slice back. Whoever has such a turn waits for no other node.
+    pub(crate) serving: Turns,
+    /// For merging a slice.
+    pub(crate) merging: Turns,
+}
+
+impl Memory {
+    /// All of the budget is free.
+    pub fn new(config: &QueryConfig) -> Arc<Self> {
+        let [spilling, serving, merging] = [2, 2, 4].map(|turns| Turns(Semaphore::new(turns)));
+        let (pool_bytes, granted_bytes) = (config.groups_budget_bytes / 2, AtomicUsize::new(0));
+        Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })
+    }
+
+    pub(crate) fn grant(self: &Arc<Self>) -> Grant {
+        Grant { memory: self.clone(), bytes: AtomicUsize::new(0) }
+    }
+
+    /// A slice is far smaller than this unless a single group is huge, and that cannot be cut.
+    pub(crate) fn check_slice(&self, heap_bytes: usize) -> Result<()> {
+        if heap_bytes <= self.pool_bytes { Ok(()) } else { Err(self.too_large("one group needs")) }
+    }
+
+    fn too_large(&self, who_needs: &str) -> Error {
+        let pool = self.pool_bytes >> 20;
+        Error::new(Code::TooLarge, format!("{who_needs} more than the {pool} MiB of one node"))
+    }
+}
+
+/// Lets a few in at a time, in order of arrival.
+pub struct Turns(Semaphore);
+
+impl Turns {
+    pub async fn take(&self) -> SemaphorePermit<'_> {
+        self.0.acquire().await.expect("it is never closed")
+    }
+}
+
+/// Some of the pool, which goes back when this is dropped.
+pub struct Grant {
+    memory: Arc<Memory>,
+    bytes: AtomicUsize,
+}
+
+impl Grant {
+    /// Notes how much its holder now uses, and fails if that is more than the pool has left.
+    pub fn resize(&self, bytes: usize) -> Result<()> {
+        let more = bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed));
+        let granted = self.memory.granted_bytes.fetch_add(more, Relaxed).wrapping_add(more);
+        if granted <= self.memory.pool_bytes || bytes <= ALWAYS_GRANTED_BYTES {
+            return Ok(());
+        }
+        Err(self.memory.too_large("this query and those beside it need"))
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.memory.granted_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+/// The most that one partition may send unsliced: its even share of what a gateway takes whole.
+#[derive(Clone, Copy)]
+pub struct Allowance(usize);
+
+impl Allowance {
+    pub const BOUNDLESS: Self = Self(usize::MAX);
+
+    pub fn among(partitions: usize, config: &QueryConfig) -> Self {
+        Self(config.gather_bytes / partitions.max(1))
+    }
+
+    /// Before anything is encoded: about what so many groups take once they have been merged.
+    pub fn check_groups(self, groups: usize, columns: usize) -> Result<()> {
+        self.check(groups.saturating_mul(32 * (columns + 1)))
+    }
+
+    /// Large states swell some eight times when they are decoded.
+    pub fn check_encoded(self, bytes: usize) -> Result<()> {
+        self.check(bytes.saturating_mul(8))
+    }
+
+    fn check(self, heap_bytes: usize) -> Result<()> {
+        let too_many = || Error::new(Code::TooLarge, "too many groups to be sent all at once");
+        (heap_bytes <= self.0).then_some(()).ok_or_else(too_many)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn questions_share_one_pool_and_small_ones_are_never_refused() {
+        const MIB: usize = 1 << 20;
+        let config = QueryConfig { groups_budget_bytes: 20 * MIB, ..QueryConfig::default() };
+        let memory = Memory::new(&config);
+        let (first, second) = (memory.grant(), memory.grant());
+        first.resize(10 * MIB).unwrap();
+        second.resize(MIB).unwrap();
+        assert_eq!(second.resize(2 * MIB).unwrap_err().code, Code::TooLarge);
+        drop(first);
+        second.resize(10 * MIB).unwrap();
+    }
+}

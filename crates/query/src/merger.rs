@@ -1,0 +1,68 @@
+//! One slice of a shuffle, from what the workers have parked to finished rows.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Coverage, Result, Span};
+
+use crate::{
+    fold::batch_of,
+    messages::{MergeSlice, Merged, Probe, Pull, Pulled},
+    plan::Plan,
+    tree::Tree,
+};
+
+impl Tree {
+    /// Pulls a slice from every source, and finishes its groups.
+    pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
+        let MergeSlice { ticket, sources, slice, .. } = request;
+        let _turn = self.memory.merging.take().await;
+        // Only the source has it parked, so there is nobody to hedge with.
+        let pull = |at: usize| async move {
+            let (partition, _, holder) = sources[at];
+            let pull = Pull { ticket: *ticket, partition, slice: slice.clone() };
+            self.hedger.call(&[holder], &pull, &Probe(None)).await
+        };
+        let pulls = stream::iter(0..sources.len()).map(pull).buffered(self.config.fan_in);
+        let (mut pulled, mut lost) = (Vec::new(), Vec::new());
+        for (outcome, (partition, ..)) in pulls.collect::<Vec<_>>().await.into_iter().zip(sources) {
+            match outcome {
+                Ok((_, reply)) => pulled.push(reply),
+                Err(error) if error.code.is_retryable() => lost.push(*partition),
+                Err(error) => return Err(error),
+            }
+        }
+        if !lost.is_empty() {
+            return Ok(Merged::Lost(lost));
+        }
+
+        let whole = sources.iter().map(|&(partition, end, _)| (partition, Span::through(end)));
+        let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
+        let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
+        let finish = move || {
+            let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
+            for Pulled { coverage, states } in pulled {
+                partial = partial.absorb(&coverage, &states)?;
+                memory.check_slice(partial.heap_bytes())?;
+            }
+            let rows = partial.take_changes(&expected)?;
+            drop(partial);
+            let (rows, mut out) = (plan.present(&rows)?, Writer::new());
+            out.varint(rows.num_rows() as u64);
+            rows.columns().iter().try_for_each(|column| out.column(column))?;
+            Ok(Merged::Rows { rows: out.into_bytes().into(), pulled_bytes })
+        };
+        self.host.background(finish).await
+    }
+}
+
+/// The rows of a [`Merged`].
+pub fn read_rows(plan: &Plan, mut input: Reader) -> Result<RecordBatch> {
+    let rows = input.count()?;
+    let columns = plan.output.fields().iter().map(|field| input.column(field.data_type(), rows));
+    let columns = columns.collect::<Result<_>>()?;
+    input.finish()?;
+    batch_of(&plan.output, columns, rows)
+}

@@ -1,0 +1,132 @@
+//! Slices of the key space: how a result that no node can hold is cut up.
+//!
+//! A slice is a range of keys, not a bucket of hashes. Neighbouring keys then stay together and
+//! cost a bit or two each on the wire, and slices laid end to end are the result in key order. The
+//! cuts come from samples of the groups, weighted by size, so no skew of the keys can unbalance them.
+
+use arrow::{
+    array::ArrayRef,
+    row::{RowConverter, Rows, SortField},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::Result;
+
+use crate::error::OrModelError;
+
+/// With this many from each run, slices differ in size by about a tenth.
+const KEYS_PER_SAMPLE: usize = 64;
+/// Any bytes will do as a cut, so a long key is sampled by its beginning.
+const LONGEST_CUT_BYTES: usize = 1024;
+
+/// Keys as bytes that compare as the keys do.
+pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {
+    let fields = keys.iter().map(|key| SortField::new(key.data_type().clone())).collect();
+    RowConverter::new(fields).and_then(|it| it.convert_columns(keys)).or_model()
+}
+
+/// The sort keys from one cut up to the next. The only way to make slices is [`Slice::tile`], so
+/// every key lies in exactly one of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    from: Bytes,
+    until: Option<Bytes>,
+}
+
+impl Slice {
+    /// All keys, in order, in at most `count` slices of about equal weight.
+    pub fn tile(samples: &[Sample], count: usize) -> Vec<Self> {
+        let weighted = samples.iter().flat_map(|it| it.keys.iter().map(|key| (key, it.key_bytes)));
+        let mut weighted: Vec<_> = weighted.collect();
+        weighted.sort_unstable();
+        let total = u128::from(Sample::total_bytes(samples));
+        let (mut cuts, mut before, mut reached) = (vec![Bytes::new()], 0, 0);
+        for (key, bytes) in weighted {
+            let share = (before * count as u128 / total.max(1)).min(count as u128 - 1);
+            if share > reached && cuts.last() < Some(key) {
+                cuts.push(key.clone());
+                reached = share;
+            }
+            before += u128::from(bytes);
+        }
+        let ends = cuts.iter().skip(1).cloned().map(Some).chain([None]);
+        cuts.iter().cloned().zip(ends).map(|(from, until)| Self { from, until }).collect()
+    }
+
+    pub fn starts_after(&self, key: &[u8]) -> bool {
+        *key < *self.from
+    }
+
+    pub fn ends_before(&self, key: &[u8]) -> bool {
+        self.until.as_ref().is_some_and(|until| **until <= *key)
+    }
+
+    /// The positions of the keys that lie in it.
+    pub fn pick(&self, keys: &[ArrayRef]) -> Result<Vec<usize>> {
+        let keys = sort_keys(keys)?;
+        let is_inside = |key| !self.starts_after(key) && !self.ends_before(key);
+        Ok((0..keys.num_rows()).filter(|&at| is_inside(keys.row(at).data())).collect())
+    }
+}
+
+/// Sort keys that each stand for the same number of bytes of groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    key_bytes: u32,
+    keys: Vec<Bytes>,
+}
+
+impl Sample {
+    /// Draws from groups in key order, given the size of each. Partitions that hold the same keys
+    /// must not all draw the same ones, so each starts at a random offset.
+    pub fn draw(
+        sizes: &[usize],
+        salt: u64,
+        keys_at: impl FnOnce(&[usize]) -> Result<Vec<ArrayRef>>,
+    ) -> Result<Self> {
+        let step = sizes.iter().sum::<usize>().div_ceil(KEYS_PER_SAMPLE).max(1);
+        let (mut drawn, mut next, mut passed) = (Vec::new(), salt as usize % step, 0);
+        for (at, size) in sizes.iter().enumerate() {
+            passed += size;
+            while next < passed {
+                drawn.push(at);
+                next += step;
+            }
+        }
+        let cut = |key: &[u8]| Bytes::copy_from_slice(&key[..key.len().min(LONGEST_CUT_BYTES)]);
+        let keys = sort_keys(&keys_at(&drawn)?)?.iter().map(|key| cut(key.data())).collect();
+        Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys })
+    }
+
+    pub fn total_bytes(samples: &[Self]) -> u64 {
+        let bytes = samples.iter().map(|it| u64::from(it.key_bytes) * it.keys.len() as u64);
+        bytes.fold(0, u64::saturating_add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn every_key_is_in_one_slice_and_skewed_keys_make_even_slices() {
+        let keys: Vec<i64> = (-5000..5000_i64).map(|key| key.pow(3)).collect();
+        let sizes: Vec<usize> = (0..keys.len()).map(|at| if at < 1000 { 50 } else { 5 }).collect();
+        let column = |places: &[usize]| -> Result<Vec<ArrayRef>> {
+            Ok(vec![Arc::new(Int64Array::from_iter_values(places.iter().map(|&at| keys[at])))])
+        };
+        let samples = [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, salt, column).unwrap());
+        let all: Vec<usize> = (0..keys.len()).collect();
+        let pick = |slice: &Slice| slice.pick(&column(&all).unwrap()).unwrap();
+        let picked: Vec<_> = Slice::tile(&samples, 20).iter().map(pick).collect();
+        assert_eq!((picked.len(), picked.concat()), (20, all));
+        for slice in picked {
+            let bytes: usize = slice.iter().map(|&at| sizes[at]).sum();
+            assert!(bytes.abs_diff(95_000 / 20) < 1000, "{bytes}");
+        }
+    }
+}

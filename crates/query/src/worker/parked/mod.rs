@@ -1,0 +1,139 @@
+//! A worker's side of a shuffle: fold a piece once, keep its groups on disk, and serve slices.
+//!
+//! What is parked is only a shortcut. Any replica can park the same piece again, and will then
+//! serve the same slices, so a request that is repeated or sent elsewhere does no harm. It is kept
+//! under a lease, in case its gateway dies without a word.
+
+mod runs;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::{Mutex, RwLock};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
+use tokio::time::{Instant, timeout};
+
+use self::runs::Runs;
+use super::{Worker, export::Export, folder::Folder};
+use crate::{
+    fold::Cells,
+    memory::{Allowance, Grant},
+    messages::{Keep, LEASE, Outline, Park, Pull, Pulled, Ticket},
+    slice::Sample,
+};
+
+/// Larger runs are fewer, and each slice must look into all of them.
+const SLICES_PER_RUN: usize = 3;
+/// A slice that takes this long lies on a disk that has hung, and is better folded elsewhere.
+const LONGEST_PULL: Duration = Duration::from_secs(20);
+
+/// What a fold does about its growing groups.
+pub enum Room {
+    /// It fails once the node's pool is empty.
+    InMemory(Grant),
+    /// It moves them to the disk each time they reach this size.
+    OnDisk { runs: Arc<RwLock<Runs>>, run_bytes: usize, host: Host },
+}
+
+impl Room {
+    pub fn fit(&self, cells: &mut Cells, folder: &Folder) -> Result<()> {
+        match self {
+            Self::InMemory(grant) => grant.resize(cells.heap_bytes()),
+            Self::OnDisk { run_bytes, .. } if cells.heap_bytes() < *run_bytes => Ok(()),
+            Self::OnDisk { runs, host, .. } => {
+                runs.write().write(&std::mem::replace(cells, folder.empty()?), host.random())
+            }
+        }
+    }
+}
+
+struct Parked {
+    coverage: Coverage,
+    runs: Arc<RwLock<Runs>>,
+    export: Export,
+}
+
+impl Parked {
+    fn samples(&self) -> Vec<Sample> {
+        self.runs.read().samples.clone()
+    }
+}
+
+/// All that one worker has parked, each with the time at which its lease was last renewed.
+#[derive(Default)]
+pub struct Lot(Mutex<BTreeMap<(Ticket, PartitionId), (Arc<Parked>, Instant)>>);
+
+impl Lot {
+    /// A crash may have come between the making of a file and the removal of its name.
+    pub async fn sweep(host: &Host) {
+        let disk = host.clone();
+        let sweep = move || {
+            let names = disk.list(runs::FOLDER)?;
+            names.iter().try_for_each(|name| disk.remove(&format!("{}/{name}", runs::FOLDER)))
+        };
+        if let Err(error) = host.io(sweep).await {
+            tracing::warn!(%error, "cannot clear the folder for spills");
+        }
+    }
+
+    pub fn forget_idle(&self) {
+        self.0.lock().retain(|_, (_, renewed)| renewed.elapsed() < LEASE);
+    }
+
+    pub fn keep(&self, Keep { ticket, is_wanted }: Keep) {
+        self.0.lock().retain(|(held, _), (_, renewed)| {
+            *renewed = if *held == ticket { Instant::now() } else { *renewed };
+            is_wanted || *held != ticket
+        });
+    }
+
+    fn get(&self, ticket: Ticket, partition: PartitionId) -> Option<Arc<Parked>> {
+        self.0.lock().get(&(ticket, partition)).map(|(parked, _)| parked.clone())
+    }
+}
+
+impl Worker {
+    pub(super) async fn park(self: Arc<Self>, Park(ticket, task, piece): Park) -> Result<Outline> {
+        let (host, config, partition) = (&self.tree.host, &self.tree.config, piece.partition);
+        if let Some(parked) = self.lot.get(ticket, partition) {
+            self.lot.keep(Keep { ticket, is_wanted: true });
+            return Ok(Outline { samples: parked.samples(), rows_scanned: 0 });
+        }
+        let _running = self.admit()?;
+        if self.lot.0.lock().len() >= config.most_running {
+            let message = format!("{} keeps too many large results", self.net.me());
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        let _turn = self.tree.memory.spilling.take().await;
+        let disk = host.clone();
+        let runs = Arc::new(RwLock::new(host.io(move || Runs::create(&disk)).await?));
+        let (coverage, run_bytes) = (piece.coverage(), config.slice_bytes * SLICES_PER_RUN);
+        let room = Room::OnDisk { runs: runs.clone(), run_bytes, host: host.clone() };
+        let mut folding = self.folding(&task, piece, room).await?;
+        let groups = folding.plan.groups().cloned();
+        let groups = groups.ok_or_else(|| Error::corrupt("only groups can be parked"))?;
+        let export = folding.export(&task, &groups, Allowance::BOUNDLESS).await?;
+        if folding.is_unregistered {
+            return Err(Error::corrupt("a shuffle began before its census had ended"));
+        }
+        let (last, salt) = (folding.whole(&export.folder).await?, host.random());
+        let parked = Arc::new(Parked { coverage, runs: runs.clone(), export });
+        host.background(move || runs.write().write(&last, salt)).await?;
+        self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
+        Ok(Outline { samples: parked.samples(), rows_scanned: folding.rows_scanned })
+    }
+
+    pub(super) async fn pull(self: Arc<Self>, pull: Pull) -> Result<Pulled> {
+        let (Pull { ticket, partition, slice }, memory) = (pull, self.tree.memory.clone());
+        let lost = || Error::unavailable(format!("{} has lost what it parked", self.net.me()));
+        let parked = self.lot.get(ticket, partition).ok_or_else(lost)?;
+        let _turn = self.tree.memory.serving.take().await;
+        let serve = self.tree.host.background(move || {
+            let cells = parked.runs.read().read(&parked.export.folder, &slice, &memory)?;
+            Ok(Pulled { coverage: parked.coverage.clone(), states: parked.export.all(&cells)? })
+        });
+        let pulled = timeout(LONGEST_PULL, serve).await.unwrap_or_else(|_| Err(lost()));
+        self.scanner.note_progress();
+        pulled.inspect_err(|_| drop(self.lot.0.lock().remove(&(ticket, partition))))
+    }
+}
