@@ -12,6 +12,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Node};
+use tallyfold_sql::Planner;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -21,6 +22,8 @@ use crate::{
 };
 
 const OWNER_FOLDER: &str = "owner";
+/// Where sorts over a large result spill.
+const SORTS_FOLDER: &str = "sorts";
 /// Threads that may wait for the disk at once. They exist only while there is such work.
 const DISK_THREADS: usize = 16;
 /// How long the requests in hand may take to finish once the node is told to stop.
@@ -37,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
     crate::log::start(&settings)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
-        .thread_stack_size(tallyfold_sql::Planner::STACK_BYTES + (2 << 20))
+        .thread_stack_size(Planner::STACK_BYTES + (2 << 20))
         .max_blocking_threads(settings.cores + settings.cores.div_ceil(2) + DISK_THREADS)
         .enable_all()
         .build()?;
@@ -57,6 +60,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
+    // What a killed process left there is of no use, and one that is not there is no harm.
+    let _ = host.remove(SORTS_FOLDER);
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
@@ -96,13 +101,11 @@ fn config(settings: &Settings, me: Member) -> Config {
     let storage = Storage::Fjall(settings.data_dir.clone());
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
-    config.ingest.budget_bytes = settings.upload_budget_bytes;
+    config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
-    config.query.fan_in = settings.fan_in;
-    config.query.groups_budget_bytes = settings.groups_budget_bytes;
-    config.query.rollups_budget_bytes = settings.rollups_budget_bytes;
-    config.query.lexicons_budget_bytes = settings.lexicons_budget_bytes;
-    config.query.cache_budget_bytes = settings.cache_budget_bytes;
+    config.query = settings.query();
+    config.planner =
+        Planner::new(settings.memory_bytes / 8, Some(settings.data_dir.join(SORTS_FOLDER)));
     config
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Member, Roles};
-use tallyfold_query::QueryConfig;
+use tallyfold_query::{DEFAULT_MEMORY_BYTES, QueryConfig};
 
 /// The flags of `tallyfold node`.
 #[derive(clap::Args, Serialize)]
@@ -107,20 +107,20 @@ pub struct Settings {
     pub cores: usize,
     /// The largest body that a batch may have.
     pub max_batch_bytes: usize,
+    /// The memory that the node keeps within. Each budget that is not given is a share of it.
+    pub memory_bytes: usize,
     /// Bodies of batches that may be in memory at once. Past it, clients are told to try again.
-    pub upload_budget_bytes: usize,
+    upload_budget_bytes: Option<usize>,
     /// How long a worker may be silent before its partitions are given to others.
     pub replace_after_ms: u64,
     /// The most partials that this node merges for one question.
     pub fan_in: usize,
-    /// The memory that one question's groups may take here.
-    pub groups_budget_bytes: usize,
-    /// The memory that this worker's rollups may take.
-    pub rollups_budget_bytes: usize,
-    /// The memory that this worker's lists of each column's values may take.
-    pub lexicons_budget_bytes: usize,
-    /// The memory that standing questions may take here.
-    pub cache_budget_bytes: usize,
+    /// This and the next four are explained in [`QueryConfig`].
+    gather_bytes: Option<usize>,
+    slice_bytes: Option<usize>,
+    rollups_budget_bytes: Option<usize>,
+    lexicons_budget_bytes: Option<usize>,
+    cache_budget_bytes: Option<usize>,
     /// Which events are logged, unless `TALLYFOLD_LOG` says.
     pub log: String,
     pub log_format: crate::log::Format,
@@ -146,13 +146,15 @@ impl Default for Settings {
             threads: crate::cores().div_ceil(4).clamp(2, 8),
             cores: crate::cores(),
             max_batch_bytes: ingest.largest_batch_bytes,
-            upload_budget_bytes: ingest.budget_bytes,
+            memory_bytes: DEFAULT_MEMORY_BYTES,
+            upload_budget_bytes: None,
             replace_after_ms: ingest.replace_after.as_millis() as u64,
             fan_in: query.fan_in,
-            groups_budget_bytes: query.groups_budget_bytes,
-            rollups_budget_bytes: query.rollups_budget_bytes,
-            lexicons_budget_bytes: query.lexicons_budget_bytes,
-            cache_budget_bytes: query.cache_budget_bytes,
+            gather_bytes: None,
+            slice_bytes: None,
+            rollups_budget_bytes: None,
+            lexicons_budget_bytes: None,
+            cache_budget_bytes: None,
             log: "warn,openraft=error,tallyfold=info".into(),
             log_format: crate::log::Format::Auto,
             tether: None,
@@ -188,10 +190,31 @@ impl Settings {
         ensure!(settings.fan_in >= 2, "fan_in must be at least 2");
         ensure!(settings.threads > 0 && settings.cores > 0, "threads and cores must be at least 1");
         ensure!(
-            settings.max_batch_bytes <= settings.upload_budget_bytes,
+            settings.max_batch_bytes <= settings.upload_budget_bytes(),
             "max_batch_bytes must not be more than upload_budget_bytes"
         );
+        ensure!(settings.memory_bytes >= 128 << 20, "memory_bytes must be at least 128 MiB");
+        ensure!(settings.slice_bytes != Some(0), "slice_bytes must be at least 1");
         Ok(settings)
+    }
+
+    pub fn upload_budget_bytes(&self) -> usize {
+        self.upload_budget_bytes.unwrap_or(self.max_batch_bytes.max(self.memory_bytes / 16))
+    }
+
+    pub fn query(&self) -> QueryConfig {
+        let shares = QueryConfig::within(self.memory_bytes);
+        QueryConfig {
+            fan_in: self.fan_in,
+            gather_bytes: self.gather_bytes.unwrap_or(shares.gather_bytes),
+            slice_bytes: self.slice_bytes.unwrap_or(shares.slice_bytes),
+            rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(shares.rollups_budget_bytes),
+            lexicons_budget_bytes: self
+                .lexicons_budget_bytes
+                .unwrap_or(shares.lexicons_budget_bytes),
+            cache_budget_bytes: self.cache_budget_bytes.unwrap_or(shares.cache_budget_bytes),
+            ..shares
+        }
     }
 
     /// Whether the node's only protection is that no other machine can reach it.

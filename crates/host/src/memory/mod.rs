@@ -130,7 +130,7 @@ impl MemoryMachine {
         self.state.lock().volume.used_bytes()
     }
 
-    /// How much has been read from the disk, in all lives.
+    /// How much has been read, in all lives, from files that were ever synced: not from spills.
     pub fn read_bytes(&self) -> u64 {
         self.state.lock().read_bytes
     }
@@ -246,8 +246,8 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        self.machine.alive()?.read_bytes += length as u64;
-        let file = self.inode.lock();
+        let (mut state, file) = (self.machine.alive()?, self.inode.lock());
+        state.read_bytes += if file.durable.is_empty() { 0 } else { length as u64 };
         let bytes = file.seen.get(offset as usize..).and_then(|rest| rest.get(..length));
         bytes.map(Bytes::copy_from_slice).ok_or_else(|| ErrorKind::UnexpectedEof.into())
     }

@@ -47,7 +47,7 @@ type Shared = State<Arc<App>>;
 type Reply<T = Response> = Result<T, Failure>;
 
 pub fn router(settings: &Settings, node: Node, net: Net, guard: Guard) -> Router {
-    let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes);
+    let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net);
     let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, metrics });
