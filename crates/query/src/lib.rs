@@ -80,10 +80,3 @@ impl Default for QueryConfig {
         Self::within(DEFAULT_MEMORY_BYTES)
     }
 }
-
-/// Whether `TALLYFOLD_TRIAL` names this alternative design: `replace`, `sketch` or `one-cache`.
-fn is_on_trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TALLYFOLD_TRIAL").unwrap_or_default());
-    *TRIAL == name
-}

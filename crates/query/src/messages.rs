@@ -223,10 +223,6 @@ pub enum Merged {
     Lost(Vec<PartitionId>),
 }
 
-/// On trial, from one gateway to the one that keeps the cluster's only cache.
-#[derive(Serialize, Deserialize)]
-pub struct Serve(pub Bytes, pub Snapshot);
-
 macro_rules! requests {
     ($($id:literal: $request:ty => $reply:ty,)*) => {$(
         impl Request for $request {
@@ -243,7 +239,6 @@ requests! {
     67: Census => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
-    95: Serve => Option<(Snapshot, Bytes)>,
     90: Park => Outline,
     91: Keep => (),
     92: Pull => Pulled,

@@ -84,21 +84,6 @@ impl Gateway {
             planner,
         });
         host.spawn(directory::upkeep::run(shared.clone()));
-        let owner = shared.clone();
-        net.serve(move |_, crate::messages::Serve(fragment, at)| {
-            let owner = owner.clone();
-            async move {
-                owner.ledger.reached(at).await;
-                let catalog = owner.ledger.catalog();
-                let plan =
-                    owner.compile(&catalog, at, &owner.planner.decode(&fragment, &catalog)?)?;
-                let served = owner.cache.serve(&owner, &plan, at, true, &Stats::default()).await?;
-                let Some(served) = served.filter(|it| it.edges.is_empty()) else { return Ok(None) };
-                let mut out = tallyfold_codec::Writer::new();
-                out.rows(&served.rows)?;
-                Ok(Some((served.snapshot, out.into_bytes().into())))
-            }
-        });
         let [lister, recaller] = [(); 2].map(|()| shared.clone());
         net.serve(move |_, request: Strays| {
             std::future::ready(

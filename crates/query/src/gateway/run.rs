@@ -109,22 +109,6 @@ impl Run<'_> {
         if !self.may_cache || !self.left_out.is_empty() {
             return Ok(None);
         }
-        let owner = tallyfold_model::NodeId(0);
-        if crate::is_on_trial("one-cache")
-            && or_later
-            && gateway.origin.gateway != owner
-            && let Some(groups) = plan.groups()
-        {
-            let serve = crate::messages::Serve(plan.encoded.clone(), self.snapshot);
-            let (_, served) =
-                gateway.tree.hedger.call(&[owner], &serve, &crate::messages::Probe(None)).await?;
-            let Some((snapshot, rows)) = served else { return Ok(None) };
-            self.snapshot = snapshot;
-            gateway.ledger.reached(snapshot).await;
-            return Ok(Some(vec![
-                tallyfold_codec::Reader::new(&rows).rows(&groups.finished, None)?,
-            ]));
-        }
         let served =
             gateway.cache.serve(gateway, plan, self.snapshot, or_later, &self.stats).await?;
         let Some(Served { snapshot, rows, edges }) = served else { return Ok(None) };

@@ -100,7 +100,7 @@ impl Partial {
         let mut input = Reader::with_limit(bytes, self.limit_bytes);
         match &mut self.body {
             Body::Groups { open, finished, .. } => {
-                open.absorb(coverage.tiles().first().map(|tile| tile.0), &mut input)?;
+                open.absorb(&mut input)?;
                 while input.remaining() > 0 {
                     finished.push(Bytes::copy_from_slice(input.bytes()?));
                 }

@@ -57,21 +57,13 @@ pub struct OpenGroups {
     tallies: Vec<Vec<Tally>>,
     /// The groups that have changed since they were last finished, some more than once.
     changed: Vec<usize>,
-    /// On trial: the latest cell of each group from each partition.
-    latest: std::collections::BTreeMap<(usize, PartitionId), (Arc<Vec<StateColumn>>, usize)>,
 }
 
 impl OpenGroups {
     pub fn new(plan: &Arc<GroupPlan>) -> Result<Self> {
         let tallies = vec![Vec::new(); plan.types.states.len()];
         let cells = Cells::new(&plan.types, |_| false)?;
-        Ok(Self {
-            plan: plan.clone(),
-            cells,
-            tallies,
-            changed: Vec::new(),
-            latest: Default::default(),
-        })
+        Ok(Self { plan: plan.clone(), cells, tallies, changed: Vec::new() })
     }
 
     pub fn len(&self) -> usize {
@@ -84,7 +76,7 @@ impl OpenGroups {
     }
 
     /// Merges in what [`Outgoing::write`] wrote.
-    pub fn absorb(&mut self, from: Option<PartitionId>, input: &mut Reader) -> Result<()> {
+    pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
         let count = input.count()?;
         if count == 0 {
             return Ok(());
@@ -95,16 +87,6 @@ impl OpenGroups {
         for (kind, of) in &self.plan.types.states {
             states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
             tallies.push(read_tallies(count, input)?);
-        }
-        if crate::is_on_trial("replace") {
-            let tallied = tallies.iter().flatten().flatten().next().map(|tally| tally.0);
-            let (from, states) = (from.or(tallied).unwrap_or_default(), Arc::new(states));
-            let groups = self.cells.number(&keys)?;
-            self.latest.extend(
-                groups.iter().zip(0..).map(|(&group, row)| ((group, from), (states.clone(), row))),
-            );
-            self.note(groups, tallies);
-            return Ok(());
         }
         let groups = self.cells.merge_under(&keys, &states, &(0..count).collect::<Vec<_>>())?;
         self.note(groups, tallies);
@@ -117,9 +99,6 @@ impl OpenGroups {
             *self = other;
         } else {
             let groups = self.cells.merge(&other.cells)?;
-            self.latest.extend(
-                other.latest.into_iter().map(|((group, from), cell)| ((groups[group], from), cell)),
-            );
             self.note(groups, other.tallies);
         }
         Ok(())
@@ -164,24 +143,8 @@ impl OpenGroups {
         groups.sort_unstable();
         groups.dedup();
         let mut columns = self.cells.keys().columns(&groups)?;
-        let mut remerged = Cells::new(&self.plan.types, |_| false)?;
-        let places =
-            if crate::is_on_trial("replace") { remerged.number(&columns)? } else { Vec::new() };
-        for (&group, &place) in groups.iter().zip(&places) {
-            for (_, (cell, row)) in
-                self.latest.range((group, PartitionId(0))..(group + 1, PartitionId(0)))
-            {
-                for (ours, theirs) in remerged.states_mut().iter_mut().zip(cell.iter()) {
-                    if let StateColumn::Summaries(ours) = ours {
-                        ours.merge(theirs.summaries(), &[(*row, place)])?;
-                    }
-                }
-            }
-        }
-        let (cells, picked) =
-            if places.is_empty() { (&self.cells, &groups[..]) } else { (&remerged, &places[..]) };
         for (statistic, state) in &self.plan.grouping.statistics {
-            let mut column = cells.states()[*state].summaries().finish(statistic, picked)?;
+            let mut column = self.cells.states()[*state].summaries().finish(statistic, &groups)?;
             if let Some(strays) = column.as_primitive_opt::<Int64Type>()
                 && let tallies @ [_, ..] = &self.tallies[*state][..]
             {

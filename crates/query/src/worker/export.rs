@@ -37,10 +37,7 @@ pub struct Known {
 impl Known {
     /// Whether anything will be sent that replaces, and so must be worked out from all the rows.
     pub fn needs_whole(&self) -> bool {
-        crate::is_on_trial("replace")
-            || self.is_alone
-            || !self.keys.is_empty()
-            || !self.counts.is_empty()
+        self.is_alone || !self.keys.is_empty() || !self.counts.is_empty()
     }
 
     /// For each key, whether no other partition can hold its group.
@@ -85,11 +82,6 @@ impl Export {
                     news.include(into, &(members.of(from) & &fresh));
                 }
             }
-        }
-        if crate::is_on_trial("replace") {
-            let keys = news.keys().columns(&(0..news.keys().len()).collect::<Vec<_>>())?;
-            news = self.folder.empty()?;
-            news.merge_under(&keys, whole.states(), &whole.keys().find(&keys)?)?;
         }
         self.write(&news, with_rows, Some(whole))
     }
@@ -146,14 +138,6 @@ impl Export {
         (whole, in_whole): (&Cells, &[usize]),
     ) -> Result<(States, Vec<Tally>)> {
         let Some(lexicon) = &self.folder.lexicons[state] else {
-            if crate::is_on_trial("sketch") {
-                let (kind, input) = &self.folder.plan.types.states[state];
-                let mut states = States::new(*kind, input)?;
-                states.resize(groups.len());
-                let pairs: Vec<_> = groups.iter().copied().zip(0..).collect();
-                states.merge(news.states()[state].summaries(), &pairs)?;
-                return Ok((states, Vec::new()));
-            }
             let wholes = Some((whole.states()[state].summaries(), in_whole));
             return Ok((
                 news.states()[state].summaries().lightened(groups, wholes, self.salt),
