@@ -111,21 +111,21 @@ impl Node {
     /// have `grown`, or everyone if that is not known.
     pub fn publish(&self, view: Arc<View>, grown: Option<BTreeSet<PartitionId>>) {
         let (snapshot, state) = (view.head.snapshot(), &view.head.state);
+        // Taken first, so that whoever has read the view then finds a catalog that is no older.
+        let mut furthest = self.furthest.lock();
         let before = match &mut *self.current.lock() {
             Ok((_, current)) => std::mem::replace(current, view.clone()),
             Err(_) => return,
         };
         let moved = before.head.state.layout.version != state.layout.version;
         let reshaped = moved || before.head.state.catalog.version != state.catalog.version;
-        {
-            let mut furthest = self.furthest.lock();
-            if furthest.0 < snapshot {
-                if furthest.1.layout.version != state.layout.version {
-                    self.cluster.learn(&state.layout);
-                }
-                *furthest = (snapshot, state.clone());
+        if furthest.0 < snapshot {
+            if furthest.1.layout.version != state.layout.version {
+                self.cluster.learn(&state.layout);
             }
+            *furthest = (snapshot, state.clone());
         }
+        drop(furthest);
         self.applied.send_replace(snapshot);
         match grown.filter(|_| !reshaped) {
             Some(grown) => {

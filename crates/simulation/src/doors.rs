@@ -17,7 +17,7 @@ use crate::world::{SITES, World};
 
 impl World {
     /// A request is a part of its gateway's process, and dies with it.
-    async fn visit<T>(
+    pub async fn visit<T>(
         &self,
         gateway: usize,
         request: impl AsyncFnOnce(Front) -> Result<T, Error>,

@@ -7,6 +7,7 @@
 //! - [`world`] keeps the machines, and starts and stops their nodes.
 //! - [`doors`] lets the clients in.
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
+//! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
 //! into one. This crate must not know any node's insides: it breaks what lies under a node, and
@@ -14,6 +15,7 @@
 
 mod audit;
 mod doors;
+mod fading;
 mod scene;
 mod storm;
 mod story;

@@ -7,7 +7,7 @@ use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
-use crate::{audit, scene, storm, world::World};
+use crate::{audit, fading::Fading, scene, storm, world::World};
 
 const PACE: Pace = Pace {
     producers: 4,
@@ -22,7 +22,10 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let world = World::found(seed).await?;
     audit::healthy(&world).await?;
     let load = Load::start(world.clone(), seed, PACE).await?;
-    let trouble = trouble(&world, &load).await;
+    let trouble = match seed % 2 {
+        0 => trouble(&world, &load).await,
+        _ => Fading::during(&world, trouble(&world, &load)).await,
+    };
     let history = load.finish().await;
     let ending = trouble.and(audit::replicated(&world).await);
     world.end();

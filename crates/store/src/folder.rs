@@ -275,7 +275,7 @@ impl Folder {
         }
     }
 
-    fn overtaken(&self) -> Error {
+    pub fn overtaken(&self) -> Error {
         Error::unavailable(format!("{} has changed under this read", self.shard))
     }
 

@@ -53,10 +53,20 @@ impl ShardReader {
         self.changed
     }
 
-    /// The last floor that took batches from this copy of the shard. Whatever was folded under
-    /// another holds other batches. A scan that a later one overtakes is whole, or fails.
+    /// The floor that it reads under. A scan that a later one overtakes is whole, or fails.
     pub fn floor(&self) -> Floor {
         self.floor
+    }
+
+    /// Fails if the shard's floor has risen since.
+    pub fn check_floor(&self) -> Result<()> {
+        let is_newest = self.folder.holdings.lock().floor() == self.floor;
+        is_newest.then_some(()).ok_or_else(|| self.folder.overtaken())
+    }
+
+    /// A reader at the same snapshot, of the batches that have not expired since.
+    pub fn under_newest_floor(&self) -> Self {
+        Self { floor: self.folder.holdings.lock().floor(), ..self.clone() }
     }
 
     /// The newest snapshot that it can read.

@@ -129,7 +129,8 @@ impl View {
         let Some(Record { entry, batches, rows }) = records.next_back().transpose()? else {
             return Ok(then);
         };
-        then.changed = entry.snapshot;
+        then.changed =
+            if expired.last <= at { entry.snapshot.max(expired.last) } else { entry.snapshot };
         if expired.last < entry.snapshot {
             (then.batches, then.rows) = (batches - expired.batches, rows - expired.rows);
             return Ok(then);

@@ -10,6 +10,7 @@
 //! | `SPREAD table producer` | CSV | saves each row as a batch of a producer of its own |
 //! | `FILL table producer` | a query | spreads its rows likewise, a thousand to a batch |
 //! | `CATCH UP` | | lets the rollups take in every batch |
+//! | `WAIT seconds` | | lets time pass |
 //! | `MARK name` | | names the newest snapshot |
 //! | `AS OF name` | a query | asks at that snapshot |
 //! | `AFRESH` | a query | asks without the cache |
@@ -17,12 +18,13 @@
 //! | `COMPARE` | a query a line | asks each, and demands some rows |
 //! | `FITS` | a query a line | the same; once caught up, a rollup must answer without the disk |
 
-use std::{collections::BTreeMap, future::ready, path::Path};
+use std::{collections::BTreeMap, future::ready, path::Path, time::Duration};
 
 use anyhow::anyhow;
 use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 use tallyfold_model::{Result, Snapshot};
 use tallyfold_query::Question;
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Column, PLAIN, Reply, Setup, catch_up, text};
 
@@ -154,6 +156,9 @@ impl AsyncDB for Pair {
             ("CATCH UP", _) => {
                 catch_up().await;
                 self.is_caught_up = true;
+            }
+            (wait, _) if let Some(seconds) = wait.strip_prefix("WAIT ") => {
+                sleep(Duration::from_secs(seconds.parse().unwrap())).await;
             }
             ("COMPARE", queries) => self.compare(queries, false).await?,
             ("FITS", queries) => self.compare(queries, self.is_caught_up).await?,

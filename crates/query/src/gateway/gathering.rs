@@ -68,7 +68,7 @@ impl Scope {
         at: Snapshot,
         wanted: impl Fn(PartitionId) -> bool,
     ) -> Result<Self> {
-        let all = gateway.ledger.shards(plan.table.id, at)?;
+        let all = gateway.shards(&plan.table, at)?;
         let asked =
             all.iter().filter(|shard| plan.region.meets(&shard.extent) && wanted(shard.partition));
         let asked: Vec<_> = asked.cloned().collect();
@@ -233,6 +233,7 @@ impl Gathering {
             pieces = scope.pieces(&self.held);
         }
         let pieces = self.pass_over_idle(gateway, pieces)?;
+        gateway.check_floor(&self.plan.table)?;
         if pieces.is_empty() {
             return Ok(Vec::new());
         }

@@ -3,6 +3,7 @@
 mod cache;
 mod directory;
 mod explain;
+mod floors;
 mod gathering;
 mod question;
 mod run;
@@ -135,7 +136,7 @@ impl Shared {
         snapshot: Snapshot,
         fragment: &Fragment,
     ) -> Result<Fragment> {
-        let shards = self.ledger.shards(table.id, snapshot)?;
+        let shards = self.shards(table, snapshot)?;
         let latest_row = shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max();
         Ok(Fragment {
             filter: open_ended(&fragment.filter, &table.spec, latest_row),
@@ -218,6 +219,27 @@ impl Shared {
 
     #[allow(clippy::too_many_arguments)]
     async fn answer(
+        self: &Arc<Self>,
+        query: &Query,
+        question: &Question,
+        mut catalog: Arc<Catalog>,
+        mut newest: Snapshot,
+        session: Session,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        loop {
+            let answer =
+                self.run(query, question, catalog.clone(), newest, session.clone(), deadline);
+            let answer = answer.await;
+            let has_expired = answer.as_ref().is_err_and(|error| error.code == Code::Expired);
+            match has_expired.then(|| self.raised(&catalog)).flatten() {
+                Some(raised) => (newest, catalog) = (newest.max(raised.version), raised),
+                None => return answer,
+            }
+        }
+    }
+
+    async fn run(
         self: &Arc<Self>,
         query: &Query,
         question: &Question,

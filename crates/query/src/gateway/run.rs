@@ -73,6 +73,7 @@ impl Run<'_> {
 
     async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
         let mut plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+        self.gateway.check_retained(&plan, self.snapshot)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
         let held = self.cached(fragment, &plan, is_first).await.transpose();
@@ -162,6 +163,7 @@ impl Run<'_> {
     }
 
     pub async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {
+        self.rule_out_expiry().await?;
         let (partition, why) = &unreached[0];
         let error = Error::unavailable(format!("partition {partition} is out of reach ({why})"));
         match self.on_unreachable {
@@ -180,7 +182,8 @@ impl Run<'_> {
         let ledger = &self.gateway.ledger;
         let mut missing = Vec::new();
         for table in self.tables.iter().filter(|_| !self.left_out.is_empty()) {
-            let shards = ledger.shards(*table, self.snapshot)?.into_iter();
+            let shards =
+                self.gateway.shards(&self.catalog.tables[table], self.snapshot)?.into_iter();
             for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
                 let partition = shard.partition;
                 let seen = Span::through(session.covered(partition));

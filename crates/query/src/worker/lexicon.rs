@@ -3,13 +3,17 @@
 //! It serves two ends. A gateway's key directory is told of each value once, from here. And a set
 //! of distinct values can be kept as a bitmap of their numbers. Like a rollup it is recomputed from
 //! the rows, and one that outgrows its budget is done without.
+//!
+//! When batches expire the numbers stay, since rollups are kept in them. But a directory may have
+//! taken its census from a replica that never saw those batches, so which values the shard holds,
+//! and since when, is found out anew under each floor.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
-use tallyfold_model::{Code, Error, KeySet, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{Code, Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table};
 use tallyfold_store::{Scan, ShardReader};
 
 use super::scan::{Appetite, Scanner};
@@ -27,23 +31,54 @@ pub struct Lexicon {
 
 struct Words {
     values: Keys,
-    /// Of the values that `through` accounts for. A scan that was cancelled may have added more.
+    /// Of the values that a finished scan has seen. A scan that was cancelled may have added more.
     fingerprints: Vec<u32>,
+    held: Held,
+}
+
+/// The values in the batches through some snapshot, under some floor.
+#[derive(Default)]
+struct Held {
     through: Snapshot,
+    floor: Floor,
     rows: u64,
-    /// Each span that brought new values, and the number of the first.
+    is_held: Vec<bool>,
+    /// Their numbers, in order of arrival.
+    arrivals: Vec<u32>,
+    /// Each span that brought new values, and how many had arrived by its end.
     growth: Vec<(Span, usize)>,
 }
 
+impl Held {
+    /// How many of the spans in `growth` end by a snapshot.
+    fn spans_through(&self, snapshot: Snapshot) -> usize {
+        self.growth.partition_point(|(span, _)| span.through <= snapshot)
+    }
+
+    /// How many values had certainly arrived by a snapshot.
+    fn arrived_by(&self, snapshot: Snapshot) -> usize {
+        self.growth[..self.spans_through(snapshot)].last().map_or(0, |&(_, arrived)| arrived)
+    }
+}
+
 impl Words {
-    fn growth_after(&self, snapshot: Snapshot) -> Option<&(Span, usize)> {
-        self.growth.get(self.growth.partition_point(|(span, _)| span.through <= snapshot))
+    fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let numbers = self.values.number(columns)?;
+        self.held.is_held.resize(self.values.len(), false);
+        for number in numbers {
+            if !std::mem::replace(&mut self.held.is_held[number], true) {
+                self.held.arrivals.push(number as u32);
+            }
+        }
+        Ok(())
     }
 
     fn heap_bytes(&self) -> usize {
         self.values.heap_bytes()
             + size_of_val(&self.fingerprints[..])
-            + size_of_val(&self.growth[..])
+            + self.held.is_held.len()
+            + size_of_val(&self.held.arrivals[..])
+            + size_of_val(&self.held.growth[..])
     }
 
     fn settle(&mut self, span: Span, rows: u64) -> Result<()> {
@@ -51,9 +86,12 @@ impl Words {
         if first < end {
             let new = self.values.columns(&(first..end).collect::<Vec<_>>())?;
             self.fingerprints.extend(fingerprint::of_column(&new[0]));
-            self.growth.push((span, first));
         }
-        (self.through, self.rows) = (span.through, self.rows + rows);
+        let held = &mut self.held;
+        if held.arrived_by(span.after) < held.arrivals.len() {
+            held.growth.push((span, held.arrivals.len()));
+        }
+        (held.through, held.rows) = (span.through, held.rows + rows);
         Ok(())
     }
 }
@@ -93,23 +131,22 @@ impl Lexicon {
 
     /// Whether a value may have first come in this span.
     pub fn grew_in(&self, span: Span) -> bool {
-        self.words
-            .read()
-            .growth_after(span.after)
-            .is_some_and(|(grown, _)| grown.after < span.through)
+        let held = &self.words.read().held;
+        let next = held.growth.get(held.spans_through(span.after));
+        next.is_some_and(|(grown, _)| grown.after < span.through)
     }
 
     /// At least the values that first came after a snapshot, unless a directory would not pay.
     pub fn census(&self, after: Snapshot) -> Option<Values> {
-        let words = self.words.read();
-        let all = &words.fingerprints;
-        if all.len() > FEW_VALUES && words.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
+        let Words { fingerprints, held, .. } = &*self.words.read();
+        let all = &held.arrivals[..held.arrived_by(held.through)];
+        if all.len() > FEW_VALUES && held.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
             return None;
         }
-        let mut new =
-            words.growth_after(after).map_or(Vec::new(), |&(_, first)| all[first..].to_vec());
+        let new = all[held.arrived_by(after)..].iter().map(|&number| fingerprints[number as usize]);
+        let mut new: Vec<_> = new.collect();
         new.sort_unstable();
-        Some(Values { through: words.through, fingerprints: fingerprint::encode(new.into_iter()) })
+        Some(Values { through: held.through, fingerprints: fingerprint::encode(new.into_iter()) })
     }
 }
 
@@ -148,10 +185,8 @@ impl Lexicons {
         let lexicon = match known {
             Some(lexicon) => lexicon,
             None => {
-                let (values, fingerprints, growth) =
-                    (Keys::new(&[data_type])?, Vec::new(), Vec::new());
-                let words =
-                    Words { values, fingerprints, through: Snapshot::EMPTY, rows: 0, growth };
+                let values = Keys::new(&[data_type])?;
+                let words = Words { values, fingerprints: Vec::new(), held: Held::default() };
                 let fresh =
                     Arc::new(Lexicon { words: RwLock::new(words), growing: Default::default() });
                 self.kept.lock().entry((shard, column)).or_insert(Some(fresh)).clone()
@@ -174,12 +209,20 @@ impl Lexicons {
         column: usize,
         reader: &ShardReader,
     ) -> Result<()> {
-        let lacking = || Span { after: lexicon.words.read().through, through: reader.changed() };
-        if lacking().is_empty() {
+        let lacking = || {
+            let held = &lexicon.words.read().held;
+            let span = Span { after: held.through, through: reader.changed() };
+            Some(span).filter(|_| held.floor == reader.floor())
+        };
+        if lacking().is_some_and(Span::is_empty) {
             return Ok(());
         }
         let _growing = lexicon.growing.lock().await;
-        let span = lacking();
+        reader.check_floor()?;
+        let span = lacking().unwrap_or_else(|| {
+            lexicon.words.write().held = Held { floor: reader.floor(), ..Held::default() };
+            Span::through(reader.changed())
+        });
         if span.is_empty() {
             return Ok(());
         }
@@ -190,7 +233,7 @@ impl Lexicons {
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
         let add = move |lexicon: &mut Arc<Lexicon>, batch: arrow::array::RecordBatch| {
             let mut words = lexicon.words.write();
-            words.values.number(batch.columns())?;
+            words.add(batch.columns())?;
             match words.heap_bytes() > room_bytes {
                 true => Err(Error::new(Code::TooLarge, "too many values")),
                 false => Ok(Appetite::More),

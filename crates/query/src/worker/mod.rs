@@ -247,7 +247,13 @@ impl Worker {
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
-        let lexicon = self.lexicons.get(&*self.table(shard.table)?, shard, column, &reader).await?;
-        Ok(self.tree.host.compute(move || lexicon?.census(span.after)).await)
+        let table = self.table(shard.table)?;
+        let lexicon = self.lexicons.get(&table, shard, column, &reader).await?;
+        let mut values = self.tree.host.compute(move || lexicon?.census(span.after)).await;
+        // Only within the span is it proven that the asker's batches have not expired here.
+        if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
+            values.through = span.through;
+        }
+        reader.check_floor().map(|()| values)
     }
 }

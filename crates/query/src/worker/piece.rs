@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -26,9 +26,9 @@ use crate::{
 /// All that a standing question has folded of a shard, kept so that the next wave need only read
 /// the new batches. This is what makes a repeated question cheap where no rollup fits it.
 pub struct Memo {
-    plan: Arc<Plan>,
     folder: Folder,
     through: Snapshot,
+    floor: Floor,
     cells: Cells,
 }
 
@@ -98,10 +98,9 @@ impl Folding<'_> {
         }
 
         let key = (self.shard, self.plan.encoded.clone());
+        let floor = self.reader.floor();
         let memo = self.worker.memos.take(&key).filter(|memo| {
-            memo.through <= span.through
-                && memo.plan.table == self.plan.table
-                && memo.folder.numbers_like(&folder)
+            memo.through <= span.through && memo.floor == floor && memo.folder.numbers_like(&folder)
         });
         let (mut whole, lacks_news) = match memo {
             Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
@@ -118,7 +117,7 @@ impl Folding<'_> {
         };
         let (states, cells) = host.compute(update).await?;
         let weight = cells.heap_bytes();
-        let memo = Memo { plan: self.plan.clone(), folder, through: span.through, cells };
+        let memo = Memo { folder, through: span.through, floor, cells };
         self.worker.memos.put(key, memo, weight);
         Ok(states)
     }
@@ -131,6 +130,8 @@ impl Folding<'_> {
     ) -> Result<Export> {
         let known = self.learn(task, groups).await?;
         let (folder, salt) = (self.folder(groups, &known).await?, self.worker.tree.host.random());
+        // Others grow the lexicons too, and under a higher floor they hold other values.
+        self.reader.check_floor()?;
         Ok(Export { folder, known, partition: self.shard.partition, salt, allowance })
     }
 
@@ -188,7 +189,10 @@ impl Folding<'_> {
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
     pub async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
         let (worker, through) = (self.worker, self.piece.span.through);
-        let Some(taken) = worker.rollups.take(&self.plan, folder, self.shard, through).await?
+        let Some(taken) = worker
+            .rollups
+            .take(&self.plan, folder, self.shard, (through, self.reader.floor()))
+            .await?
         else {
             let _admitted = worker.admit_scan()?;
             return self.scan(folder, folder.empty()?, Span::through(through), None).await;

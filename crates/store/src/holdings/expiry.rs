@@ -14,29 +14,27 @@ impl Holdings {
         self.floor
     }
 
-    /// Says whether any batch has expired.
+    /// Says whether the floor has risen.
     pub fn expire(&mut self, floor: Floor) -> bool {
-        if floor <= self.highest_floor {
+        if floor <= self.floor {
             return false;
         }
-        self.highest_floor = floor;
+        self.floor = floor;
         let expired = self.loose.extract_if(.., |_, batch| floor.is_above(batch.times));
         for batch in expired.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);
-            self.floor = floor;
         }
         self.thin_segments();
-        self.floor == floor
+        true
     }
 
     /// A segment goes once all its batches have expired, and is written anew once half have: one
     /// row from the far future must not keep its neighbours on the disk.
     pub(super) fn thin_segments(&mut self) {
-        let floor = self.highest_floor;
+        let floor = self.floor;
         let thinned: Vec<_> = self.segments.values().filter_map(|it| it.above(floor)).collect();
         for segment in thinned {
             let (span, left) = (segment.span, segment.snapshots(segment.span).len());
-            self.floor = floor;
             if left == 0 {
                 self.segments.remove(&span.through);
                 self.worn.remove(&span.through);

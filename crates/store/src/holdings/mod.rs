@@ -62,10 +62,8 @@ pub struct Holdings {
     lacking: BTreeSet<Position>,
     copies: BTreeMap<CopyName, Place>,
     cursor: Snapshot,
-    /// The last floor that took a batch away. None of the above lies below it.
+    /// None of the above lies below it.
     floor: Floor,
-    /// The highest floor that is known.
-    highest_floor: Floor,
     /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
     pub is_fed: bool,
     /// The snapshot through which the entries have been handed to the disk.
@@ -184,7 +182,7 @@ impl Holdings {
     }
 
     fn loosen(&mut self, batch: Batch) {
-        if self.highest_floor.is_above(batch.times) {
+        if self.floor.is_above(batch.times) {
             return;
         }
         if !self.copies.contains_key(&batch.id.copy_name()) {

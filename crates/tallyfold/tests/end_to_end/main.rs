@@ -11,6 +11,7 @@ mod harness;
 mod interruptions;
 mod load;
 mod operations;
+mod retention;
 mod security;
 mod shell;
 mod verify;

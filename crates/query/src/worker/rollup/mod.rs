@@ -8,19 +8,20 @@
 
 mod cells;
 mod plan;
+mod shedding;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Code, Error, Result, Shard, Snapshot, Span, Table, TimeSpan, View, ViewId,
+    Catalog, Floor, Result, Shard, Snapshot, Span, Table, TimeSpan, View, ViewId,
 };
 use tallyfold_sql::Planner;
 use tallyfold_store::ShardReader;
 
-use self::cells::RollupCells;
 pub use self::plan::RollupPlan;
+use self::{cells::RollupCells, shedding::Buckets};
 use super::{
     folder::{Folder, is_same, rows_for},
     lexicon::Lexicons,
@@ -65,7 +66,7 @@ impl Rollups {
         plan: &Arc<Plan>,
         folder: &Folder,
         shard: Shard,
-        at: Snapshot,
+        (at, floor): (Snapshot, Floor),
     ) -> Result<Option<Taken>> {
         let of_shard = (shard, ViewId(0))..=(shard, ViewId(u32::MAX));
         let rollups: Vec<_> =
@@ -80,14 +81,17 @@ impl Rollups {
                         && (had.includes(need)
                             || lexicon.is_some() && had.argument == need.argument)
                 };
-                let fit = rollup.view.fit(&planner, &plan, serves)?;
+                let (mut fit, states) = rollup.view.fit(&planner, &plan, serves)?;
                 let cells = rollup.cells.read();
-                (Snapshot::EMPTY < cells.through() && cells.through() <= at).then_some((fit, cells))
+                let since = cells.right_since(&rollup.view, floor)?;
+                fit.edges = with_shed_times(&fit.edges, since, plan.region.times);
+                let is_in_time = Snapshot::EMPTY < cells.through() && cells.through() <= at;
+                is_in_time.then_some((fit, since, states, cells))
             });
-            let best = fitting.min_by_key(|((fit, _), cells)| (fit.edges.len(), cells.len()));
-            let Some(((fit, states), kept)) = best else { return Ok(None) };
+            let best = fitting.min_by_key(|(fit, .., cells)| (fit.edges.len(), cells.len()));
+            let Some((fit, since, states, kept)) = best else { return Ok(None) };
             let mut cells = folder.empty()?;
-            kept.answer(&fit, &states, &mut cells)?;
+            kept.answer(&fit, since, &states, &mut cells)?;
             Ok(Some(Taken { cells, through: kept.through(), edges: fit.edges }))
         };
         self.host.compute(take).await
@@ -107,7 +111,9 @@ impl Rollups {
         for (shard, reader) in readers {
             for view in catalog.views_of(shard.table) {
                 let table = &catalog.tables[&shard.table];
-                if let Err(error) = self.advance_one(table, view, *shard, reader, lexicons).await
+                if let Err(error) = self
+                    .advance_one(table, view, *shard, &reader.under_newest_floor(), lexicons)
+                    .await
                     && !error.code.is_retryable()
                 {
                     tracing::warn!(view = view.name, %shard, %error, "not keeping a rollup");
@@ -140,35 +146,48 @@ impl Rollups {
         }
         // If a lexicon has been given up, so are the cells that were numbered by it.
         let folder = Folder::new(&plan.plan, &plan.groups, numbered);
-        let rollup = match known.filter(|rollup| rollup.folder.numbers_like(&folder)) {
-            Some(rollup) => rollup,
+        let (floor, known) = (reader.floor(), known.filter(|it| it.folder.numbers_like(&folder)));
+        let since = known.as_ref().and_then(|it| it.cells.read().right_since(&plan, floor));
+        let (rollup, since) = match known.zip(since) {
+            Some(known) => known,
             None => {
-                let cells = RwLock::new(RollupCells::new(folder.empty()?));
+                let cells = RwLock::new(RollupCells::new(folder.empty()?, floor));
                 let rollup = Arc::new(Rollup { view: plan, folder: folder.clone(), cells });
                 self.kept.lock().insert((shard, view.id), Some(rollup.clone()));
-                rollup
+                (rollup, i64::MIN)
             }
         };
         let span = Span { after: rollup.cells.read().through(), through: reader.changed() };
-        if span.is_empty() {
+        if span.is_empty() && rollup.cells.read().floor() == floor {
             return Ok(());
         }
-        let (empty, room_bytes) = (folder.empty()?, self.room_bytes());
-        let add = move |news: &mut Cells, batch| {
-            folder.add(news, &batch)?;
-            if news.heap_bytes() > room_bytes {
-                return Err(Error::new(Code::TooLarge, "it does not fit the budget for rollups"));
-            }
-            Ok(Appetite::More)
+        let (empty, room_bytes) =
+            (Buckets { cells: folder.empty()?, since }, self.room_for(&rollup));
+        let view = rollup.view.clone();
+        let add = move |news: &mut Buckets, batch| {
+            folder.add(&mut news.cells, &batch)?;
+            news.squeeze(&view, &folder, room_bytes).map(|()| Appetite::More)
         };
         let (news, _) =
             self.scanner.fold(empty, rows_for(&rollup.view.plan, reader, span, None), add).await?;
-        self.host.compute(move || rollup.cells.write().extend(&rollup.view.shape, span, news)).await
+        let extend = move || {
+            let Rollup { view, folder, cells } = &*rollup;
+            cells.write().extend((view, folder), (span, floor), news, room_bytes)
+        };
+        self.host.compute(extend).await
     }
 
-    fn room_bytes(&self) -> usize {
+    fn room_for(&self, rollup: &Arc<Rollup>) -> usize {
         let kept = self.kept.lock();
-        let used = kept.values().flatten().map(|rollup| rollup.cells.read().heap_bytes());
-        self.budget_bytes.saturating_sub(used.sum())
+        let others = kept.values().flatten().filter(|other| !Arc::ptr_eq(other, rollup));
+        self.budget_bytes.saturating_sub(others.map(|it| it.cells.read().heap_bytes()).sum())
     }
+}
+
+/// A question's edges, if no cell before `since` can be used.
+fn with_shed_times(edges: &[TimeSpan], since: i64, window: Option<TimeSpan>) -> Vec<TimeSpan> {
+    let shed = since.checked_sub(1).map(|last| TimeSpan { last, ..TimeSpan::ALL });
+    let shed = shed.map(|shed| shed.intersection(window.unwrap_or(TimeSpan::ALL)));
+    let later = edges.iter().map(|edge| TimeSpan { first: edge.first.max(since), ..*edge });
+    shed.into_iter().chain(later).filter(|edge| edge.first <= edge.last).collect()
 }

@@ -8,6 +8,7 @@ use tallyfold_sql::{Planner, Shape};
 use crate::{
     cell_shape::{Bucket, CellShape, Fit},
     fold::Need,
+    grain::Grain,
     plan::{GroupPlan, Plan},
 };
 
@@ -37,6 +38,12 @@ impl RollupPlan {
             bucket,
         );
         Ok(Self { plan, groups, shape })
+    }
+
+    /// The grain, if the first key is a bucket of the time that batches are pruned and expired by.
+    pub fn age_grain(&self) -> Option<Grain> {
+        let Bucket { column, grain } = self.shape.bucket.as_ref()?;
+        (self.plan.table.spec.time_column_name() == Some(column)).then_some(*grain)
     }
 
     /// How to answer a question from these cells, and which state serves each that it needs.

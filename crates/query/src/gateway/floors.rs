@@ -1,0 +1,65 @@
+//! Keeps a question and retention from crossing.
+//!
+//! A question is planned under its tables' floors, and the ledger and the workers know only their
+//! newest. So whatever is read from the ledger for a plan is followed by a look at the floor. If that
+//! has risen, the question fails with `Expired` and begins again. A worker under another floor needs
+//! no telling: it counts other batches than the question does, and refuses.
+
+use std::sync::Arc;
+
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
+
+use super::Shared;
+use crate::plan::Plan;
+
+impl Run<'_> {
+    /// Partitions may seem out of reach only because their workers heard of an expiry sooner.
+    pub async fn rule_out_expiry(&self) -> Result<()> {
+        let tables = Vec::from_iter(self.tables.iter().map(|id| &self.catalog.tables[id]));
+        if tables.iter().any(|table| table.spec.retention.is_some()) {
+            self.gateway.ledger.newest().await?;
+        }
+        tables.into_iter().try_for_each(|table| self.gateway.check_floor(table))
+    }
+}
+
+impl Shared {
+    /// The shards of a table at a snapshot, under that very floor.
+    pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        let shards = self.ledger.shards(table.id, at)?;
+        self.check_floor(table).map(|()| shards)
+    }
+
+    pub(super) fn check_floor(&self, table: &Table) -> Result<()> {
+        match self.ledger.catalog().tables.get(&table.id) {
+            Some(now) if now.floor != table.floor => {
+                Err(Error::new(Code::Expired, "the floor has risen under this question"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a batch that the plan may want has expired since the snapshot.
+    pub(super) fn check_retained(&self, plan: &Plan, at: Snapshot) -> Result<()> {
+        let lost = self.ledger.lost(plan.table.id, Span::through(at))?;
+        if !lost.iter().any(|extent| plan.region.meets(extent)) {
+            return Ok(());
+        }
+        let name = &plan.table.spec.name;
+        let message = format!(
+            "retention has removed batches that {name:?} held at snapshot {at}; ask about later \
+             times, or at a later snapshot"
+        );
+        Err(Error::new(Code::Expired, message))
+    }
+
+    /// The same tables under their newest floors, if any has risen.
+    pub(super) fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
+        let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
+        for table in raised.tables.values_mut() {
+            *table = newest.tables.get(&table.id).unwrap_or(table).clone();
+        }
+        (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
+    }
+}

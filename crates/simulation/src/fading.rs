@@ -1,0 +1,204 @@
+//! A table whose batches expire within seconds, under a rollup and the caches.
+//!
+//! Its floor rises every second, so expiries land in the midst of questions, repairs and elections.
+//! Each answer must be the fold of the batches that were saved by its snapshot and lay above the
+//! floor then. A look back may be refused instead; nothing else may fail for good.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tallyfold_ingest::Format;
+use tallyfold_model::{BatchId, NodeId, Snapshot};
+use tallyfold_workload::{
+    client::{Failure, OnUnreachable, Question},
+    faults::Gateways,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::world::{SITES, World};
+
+const SECOND: i64 = 1_000_000;
+const SCHEMA: [&str; 2] = [
+    "CREATE TABLE fading (meter INT, v BIGINT, ts TIMESTAMP) \
+     WITH (time_column = 'ts', retention = '3 seconds')",
+    "CREATE MATERIALIZED VIEW fading_cells AS SELECT date_bin('2 seconds', ts, '2000-01-01'), \
+     meter, count(*), sum(v), count(DISTINCT meter) FROM fading GROUP BY 1, 2",
+];
+const PATIENCE: Duration = Duration::from_secs(3);
+const REST: Duration = Duration::from_millis(200);
+
+struct Row {
+    meter: i64,
+    v: i64,
+    time: Option<i64>,
+}
+
+/// What is grouped by, in SQL and here.
+type Key = (&'static str, fn(&Row) -> i64);
+const KEYS: [Key; 3] = [
+    ("meter % 2", |row| row.meter % 2),
+    ("meter", |row| row.meter),
+    ("coalesce(floor(extract(epoch FROM ts) / 2)::BIGINT, 0)", |row| {
+        row.time.map_or(0, |time| time / (2 * SECOND))
+    }),
+];
+
+struct Batch {
+    rows: Vec<Row>,
+    newest_time: i64,
+    /// `None` if it may have been saved, and expired or was still on its way when we last asked.
+    snapshot: Option<u64>,
+}
+
+struct Answered {
+    question: Question,
+    key: Key,
+    since: Option<i64>,
+    snapshot: u64,
+    rows: Vec<Vec<i64>>,
+}
+
+/// What the table's clients saw.
+#[derive(Default)]
+pub struct Fading {
+    batches: Mutex<Vec<Batch>>,
+    answers: Mutex<Vec<Answered>>,
+    /// Floors that gateways had, each with the first and last snapshot at which it was seen to hold.
+    floors: Mutex<BTreeMap<i64, (Snapshot, Snapshot)>>,
+}
+
+impl Fading {
+    /// Keeps the table busy for as long as `trouble` lasts, and then checks every answer.
+    pub async fn during(world: &World, trouble: impl Future<Output = Result<()>>) -> Result<()> {
+        for sql in SCHEMA {
+            world.ask(0, Question::new(sql)).await?;
+        }
+        let fading = Self::default();
+        fading.note_floors(world);
+        tokio::select! {
+            biased;
+            outcome = trouble => outcome?,
+            failure = fading.keep_saving(world) => failure?,
+            failure = fading.keep_asking(world) => failure?,
+        }
+        fading.answers.lock().iter().try_for_each(|answer| fading.check(answer))
+    }
+
+    /// Gives the highest so far.
+    fn note_floors(&self, world: &World) -> i64 {
+        let mut floors = self.floors.lock();
+        for node in (0..SITES).filter_map(|gateway| world.node(NodeId(gateway))) {
+            let Ok(ledger) = node.ledger() else { continue };
+            let catalog = ledger.catalog();
+            if let Ok(table) = catalog.table("fading") {
+                let seen = (catalog.version, ledger.applied().max(catalog.version));
+                let known = floors.entry(table.floor.0).or_insert(seen);
+                *known = (known.0.min(seen.0), known.1.max(seen.1));
+            }
+        }
+        *floors.keys().last().expect("the table's maker has seen it")
+    }
+
+    async fn keep_saving(&self, world: &World) -> Result<()> {
+        for seq in 0.. {
+            sleep(REST).await;
+            let newest_time = self.note_floors(world) + world.draw(4 * SECOND as u64) as i64;
+            let earlier = newest_time - world.draw(3 * SECOND as u64) as i64;
+            let times = [Some(newest_time), Some(earlier).filter(|_| world.draw(30) > 0)];
+            let row = |time| Row { meter: world.draw(40) as i64, v: world.draw(999) as i64, time };
+            let rows = Vec::from(times.map(row));
+            let line = |Row { meter, v, time }: &Row| {
+                format!("{meter},{v},{}\n", time.map(timestamp).unwrap_or_default())
+            };
+            let csv = format!("meter,v,ts\n{}", String::from_iter(rows.iter().map(line)));
+            self.batches.lock().push(Batch { rows, newest_time, snapshot: None });
+            let snapshot = loop {
+                let (batch, csv) =
+                    (BatchId { producer: format!("p{}", seq % 5), seq }, csv.clone());
+                let saving = world.visit(world.draw(SITES.into()) as usize, async move |front| {
+                    front.intake.save("fading", batch, Format::Csv, csv.into()).await
+                });
+                match timeout(PATIENCE, saving).await {
+                    Ok(Ok(receipt)) => break Some(receipt.snapshot.0),
+                    Ok(Err(Failure::Refused(it))) if it.code == "expired" => break None,
+                    Ok(Err(failure)) if !failure.is_retryable() => bail!("a save: {failure}"),
+                    _ => sleep(REST).await,
+                }
+            };
+            self.batches.lock()[seq as usize].snapshot = snapshot;
+        }
+        Ok(())
+    }
+
+    async fn keep_asking(&self, world: &World) -> Result<()> {
+        loop {
+            sleep(REST).await;
+            let (key, floor) = (KEYS[world.draw(3) as usize], self.note_floors(world));
+            let since = (world.draw(3) == 0).then(|| floor + world.draw(4) as i64 * SECOND / 2);
+            let window = since.map(|since| format!("WHERE ts >= '{}'", timestamp(since)));
+            let mut question = Question::new(format!(
+                "SELECT {}, count(*), sum(v)::BIGINT, count(DISTINCT meter) FROM fading {} \
+                 GROUP BY 1 ORDER BY 1",
+                key.0,
+                window.unwrap_or_default()
+            ));
+            let earlier = self.answers.lock().iter().rev().nth(3).map(|answer| answer.snapshot);
+            question.as_of = earlier.filter(|_| world.draw(4) == 0);
+            question.on_unreachable = Some(OnUnreachable::Refuse);
+            question.timeout_ms = Some(PATIENCE.as_millis() as u64);
+            let asking = world.ask(world.draw(SITES.into()) as usize, question.clone());
+            match timeout(2 * PATIENCE, asking).await {
+                Ok(Ok(answer)) => {
+                    self.note_floors(world);
+                    let (snapshot, rows) = (answer.snapshot, answer.rows.into());
+                    let rows = serde_json::from_value(rows)?;
+                    self.answers.lock().push(Answered { question, key, since, snapshot, rows });
+                }
+                Ok(Err(Failure::Refused(it)))
+                    if it.code == "expired" && question.as_of.is_some() => {}
+                Ok(Err(failure)) if !failure.is_retryable() => bail!("{}: {failure}", question.sql),
+                _ => {}
+            }
+        }
+    }
+
+    fn check(&self, answer: &Answered) -> Result<()> {
+        let (floors, batches, at) = (self.floors.lock(), self.batches.lock(), answer.snapshot);
+        let lowest = floors.iter().rfind(|(_, seen)| seen.0.0 <= at).context("no floor before")?;
+        let highest = floors.iter().find(|(_, seen)| seen.1.0 >= at).context("no floor after")?;
+        let (lowest, highest) = (*lowest.0, *highest.0);
+        if batches.iter().any(|it| it.snapshot.is_none() && it.newest_time >= lowest) {
+            return Ok(());
+        }
+        let truth = |floor| {
+            let counts = |it: &&Batch| it.snapshot <= Some(at) && it.newest_time >= floor;
+            let rows = batches.iter().filter(counts).flat_map(|batch| &batch.rows);
+            let mut groups = BTreeMap::<_, (i64, i64, BTreeSet<_>)>::new();
+            for row in rows.filter(|row| row.time >= answer.since) {
+                let (count, sum, meters) = groups.entry(answer.key.1(row)).or_default();
+                (*count, *sum) = (*count + 1, *sum + row.v);
+                meters.insert(row.meter);
+            }
+            let row = |(key, (count, sum, meters)): (_, (_, _, BTreeSet<_>))| {
+                vec![key, count, sum, meters.len() as i64]
+            };
+            Vec::from_iter(groups.into_iter().map(row))
+        };
+        ensure!(
+            (lowest..=highest).step_by(SECOND as usize).any(|floor| truth(floor) == answer.rows),
+            "{:?} at {at} gave {:?}, and not {:?}",
+            answer.question,
+            answer.rows,
+            truth(lowest)
+        );
+        Ok(())
+    }
+}
+
+fn timestamp(micros: i64) -> String {
+    chrono::DateTime::from_timestamp_micros(micros).unwrap_or_default().naive_utc().to_string()
+}
