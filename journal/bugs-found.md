@@ -95,3 +95,6 @@ bytes, and a slow machine drowns well within both limits: offered 86 requests a 
 carried 29, it failed 97 and stalled other clients for 26 s. Batches and scans are now also refused
 while 16 of those in hand are over 3 s old. With the same seed it shed 486 of 1,515 requests and
 failed none, and the stall was 6 s.
+
+**A distinct count was one too high after an expiry** (simulation, seed 109). Two replicas disagreed on
+whether a value was new, since only one had seen the expired batch that first held it: see [retention](retention.md).

@@ -72,4 +72,4 @@ reached 2.1 times. On three nodes it reached 2.9, with the same outcome.
 - In the simulation a pause holds back a node's messages while its timers run on, and the ledger's
   index is a plain file. Only the fault run has real pauses, HTTP, TCP and the real index.
 - The fault run has no power loss, full disk or failing sync. Only the simulation has those.
-- Tables are not dropped under faults, and nothing expires.
+- Tables are not dropped under faults, and batches expire only in the simulation.

@@ -62,9 +62,23 @@ A commit is recognised by its identity, before fences and epochs, so a retry hea
 harmless, but not a late second copy of a `CREATE`, which would revive a dropped table. So every such change carries a nonce; the state
 remembers the last 1,024 answers and refuses what is older than those.
 
+## Leaders that make way
+
+An independent check found that a gateway cut from the leader alone served nothing, and that a leader with a slow disk slowed
+everyone. Relaying the leader's messages through a third node would mend the first only, and would send entries to a relay for every
+node that is merely dead. Handing leadership over mends both, and a planned stop too. It is only advice, followed by an ordinary
+election; a voter that has not caught up since its restart declines.
+
+| simulated, 30 ms there and back | before | now |
+| --- | --- | --- |
+| longest save and read while the leader stops | up to 2 s, as for a crash | 0.24 s |
+| a gateway is cut from the leader, either way or both | until the link is back | 2.5 to 2.8 s |
+| the leader's disk takes 150 / 500 / 1,500 ms a job, one client | for ever slow | slow for 4 / 8 / 36 s |
+
+At first a stranded gateway that was a voter could pick itself to call the leader, and recovery took up to 10 s.
+
 ## Not done
 
 - A change of layout sends every worker the whole layout, which grows with the square of the cluster.
 - A member's address, site and roles cannot change, except in a cluster of one: it must be retired and join under a new id.
-- Records of a dropped table are deleted at checkpoints, which an idle cluster does not make.
 - A cluster of one cannot tell rot in the last frame of its log from a torn write.

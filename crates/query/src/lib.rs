@@ -46,7 +46,7 @@ pub struct QueryConfig {
     pub gather_bytes: usize,
     /// About the memory that one slice of a shuffle takes.
     pub slice_bytes: usize,
-    /// The most memory that a worker's rollups take. One that does not fit is not kept.
+    /// The most memory that a worker's rollups take. One that does not fit sheds its oldest buckets.
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's lists of each column's values take.
     pub lexicons_budget_bytes: usize,

@@ -4,6 +4,7 @@
 //! - `same_bits::*` gives every setup the same random batches in another order, and demands the
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
+//! - `shedding` gives a rollup too little memory.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
@@ -11,6 +12,7 @@
 mod cluster;
 mod random;
 mod script;
+mod shedding;
 mod shortcuts;
 
 use std::ops::Range;
@@ -31,6 +33,7 @@ fn main() {
     for &(name, story) in shortcuts::STORIES {
         trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
     }
+    trials.push(trial("shedding".into(), shedding::run));
     for seed in seeds(0..4) {
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));

@@ -7,10 +7,12 @@
 
 use std::sync::Arc;
 
+use datafusion::execution::SendableRecordBatchStream;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
+use tallyfold_sql::Query;
 
-use super::Shared;
+use super::{Missing, Shared, run::Run, session::Session};
 use crate::plan::Plan;
 
 impl Run<'_> {
@@ -21,6 +23,27 @@ impl Run<'_> {
             self.gateway.ledger.newest().await?;
         }
         tables.into_iter().try_for_each(|table| self.gateway.check_floor(table))
+    }
+
+    /// A query's rows and what they lack, however often it must begin again.
+    pub async fn under_one_floor(
+        &mut self,
+        query: &Query,
+        session: &Session,
+        is_look_back: bool,
+    ) -> Result<(SendableRecordBatchStream, Vec<Missing>)> {
+        loop {
+            let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
+            let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
+            let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
+            let Some(raised) = raised else { return outcome };
+            if !is_look_back {
+                self.snapshot = self.snapshot.max(raised.version);
+            }
+            self.catalog = raised;
+            self.left_out.clear();
+            self.tables.clear();
+        }
     }
 }
 
@@ -55,7 +78,7 @@ impl Shared {
     }
 
     /// The same tables under their newest floors, if any has risen.
-    pub(super) fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
+    fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
         let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
         for table in raised.tables.values_mut() {
             *table = newest.tables.get(&table.id).unwrap_or(table).clone();

@@ -222,27 +222,6 @@ impl Shared {
         self: &Arc<Self>,
         query: &Query,
         question: &Question,
-        mut catalog: Arc<Catalog>,
-        mut newest: Snapshot,
-        session: Session,
-        deadline: Instant,
-    ) -> Result<Answer> {
-        loop {
-            let answer =
-                self.run(query, question, catalog.clone(), newest, session.clone(), deadline);
-            let answer = answer.await;
-            let has_expired = answer.as_ref().is_err_and(|error| error.code == Code::Expired);
-            match has_expired.then(|| self.raised(&catalog)).flatten() {
-                Some(raised) => (newest, catalog) = (newest.max(raised.version), raised),
-                None => return answer,
-            }
-        }
-    }
-
-    async fn run(
-        self: &Arc<Self>,
-        query: &Query,
-        question: &Question,
         catalog: Arc<Catalog>,
         newest: Snapshot,
         session: Session,
@@ -267,15 +246,16 @@ impl Shared {
             tables: BTreeSet::new(),
             waiting_for: None,
         };
-        let rows = timeout_at(deadline, run.query(query)).await;
-        let rows =
-            rows.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
-        let snapshot = run.snapshot;
         // A look back is held to nothing that the session has seen, and adds nothing to it.
-        let (missing, session) = if question.as_of.is_some() || run.tables.is_empty() {
-            (run.missing(&Session::default())?, session)
-        } else {
-            (run.missing(&session)?, session.after(snapshot, run.left_out.iter().copied()))
+        let is_look_back = question.as_of.is_some();
+        let seen = if is_look_back { Session::default() } else { session.clone() };
+        let outcome = timeout_at(deadline, run.under_one_floor(query, &seen, is_look_back)).await;
+        let (rows, missing) =
+            outcome.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
+        let snapshot = run.snapshot;
+        let session = match is_look_back || run.tables.is_empty() {
+            true => session,
+            false => session.after(snapshot, run.left_out.iter().copied()),
         };
         Ok(Answer {
             columns: query.columns.clone(),

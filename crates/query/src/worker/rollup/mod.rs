@@ -4,7 +4,8 @@
 //! ledger on purpose. A question takes the cells and then scans the few batches that came after
 //! them, up to its own snapshot. So an answer is never stale however far the rollup lags, and a
 //! late or repeated batch cannot inflate it: the rollup reads the same committed batches as a scan.
-//! A rollup is only ever a shortcut. One that is missing, too large or too new is passed over.
+//! A rollup is only ever a shortcut. One that is missing, too large or too new is passed over,
+//! and `shedding` says how one does without its oldest part.
 
 mod cells;
 mod plan;
