@@ -31,7 +31,7 @@ pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
-pub use worker::Worker;
+pub use worker::{Passing, Worker};
 
 /// The limits that a node's queries run under.
 #[derive(Clone, Debug)]
@@ -46,6 +46,8 @@ pub struct QueryConfig {
     pub gather_bytes: usize,
     /// About the memory that one slice of a shuffle takes.
     pub slice_bytes: usize,
+    /// When rows are sent in the place of states.
+    pub passing: Passing,
     /// The most memory that a worker's rollups take. One that does not fit sheds its oldest buckets.
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's lists of each column's values take.
@@ -65,6 +67,7 @@ impl QueryConfig {
             gather_bytes: 3 * sixteenth,
             // A larger one would keep a core from other work for too long.
             slice_bytes: (memory_bytes / 48).min(16 << 20),
+            passing: Passing::default(),
             rollups_budget_bytes: 3 * sixteenth,
             lexicons_budget_bytes: 2 * sixteenth,
             cache_budget_bytes: sixteenth,

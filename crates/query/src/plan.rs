@@ -43,6 +43,8 @@ pub enum Target {
 pub struct GroupPlan {
     pub grouping: Grouping,
     pub types: CellTypes,
+    /// The plan's own, for rows that come in the place of states.
+    pub selection: Arc<Selection>,
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
@@ -61,8 +63,9 @@ impl Plan {
     pub fn compile(planner: &Planner, table: Arc<Table>, fragment: Fragment) -> Result<Self> {
         let schema = table.spec.arrow_schema();
         let output = fragment.output_schema(&table)?;
-        let select =
-            |outputs: &[_]| Selection::compile(planner, &schema, &fragment.filter, outputs);
+        let select = |outputs: &[_]| {
+            Selection::compile(planner, &schema, &fragment.filter, outputs).map(Arc::new)
+        };
         let (selection, target) = match &fragment.shape {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
@@ -75,7 +78,13 @@ impl Plan {
                 let finished = Arc::new(Schema::new(fields));
                 let sieve = (!fragment.sieve.is_open())
                     .then(|| Sieve::compile(planner, &fragment.sieve, &finished, keys.len()));
-                let groups = GroupPlan { sieve: sieve.transpose()?, grouping, types, finished };
+                let groups = GroupPlan {
+                    sieve: sieve.transpose()?,
+                    grouping,
+                    types,
+                    selection: selection.clone(),
+                    finished,
+                };
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
@@ -86,15 +95,7 @@ impl Plan {
         };
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);
-        Ok(Self {
-            table,
-            encoded,
-            fragment,
-            region,
-            selection: Arc::new(selection),
-            target,
-            output,
-        })
+        Ok(Self { table, encoded, fragment, region, selection, target, output })
     }
 
     pub fn groups(&self) -> Option<&Arc<GroupPlan>> {

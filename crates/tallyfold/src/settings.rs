@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Member, Roles};
-use tallyfold_query::{DEFAULT_MEMORY_BYTES, QueryConfig};
+use tallyfold_query::{DEFAULT_MEMORY_BYTES, Passing, QueryConfig};
 
 /// The flags of `tallyfold node`.
 #[derive(clap::Args, Serialize)]
@@ -121,6 +121,9 @@ pub struct Settings {
     rollups_budget_bytes: Option<usize>,
     lexicons_budget_bytes: Option<usize>,
     cache_budget_bytes: Option<usize>,
+    /// For the benchmark only, which compares the fixed rules with the usual one.
+    #[serde(skip_serializing)]
+    passing: Passing,
     /// Which events are logged, unless `TALLYFOLD_LOG` says.
     pub log: String,
     pub log_format: crate::log::Format,
@@ -152,6 +155,7 @@ impl Default for Settings {
             fan_in: query.fan_in,
             gather_bytes: None,
             slice_bytes: None,
+            passing: query.passing,
             rollups_budget_bytes: None,
             lexicons_budget_bytes: None,
             cache_budget_bytes: None,
@@ -206,6 +210,7 @@ impl Settings {
         let shares = QueryConfig::within(self.memory_bytes);
         QueryConfig {
             fan_in: self.fan_in,
+            passing: self.passing,
             gather_bytes: self.gather_bytes.unwrap_or(shares.gather_bytes),
             slice_bytes: self.slice_bytes.unwrap_or(shares.slice_bytes),
             rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(shares.rollups_budget_bytes),

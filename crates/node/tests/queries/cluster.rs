@@ -18,7 +18,7 @@ use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Config, Front, Node, json};
-use tallyfold_query::Question;
+use tallyfold_query::{Passing, Question};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -39,6 +39,7 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
+    Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
     SHUFFLED,
 ];
 
@@ -59,6 +60,7 @@ pub const PLAIN: Setup = Setup {
         it.query.rollups_budget_bytes = 0;
         it.query.lexicons_budget_bytes = 0;
         it.query.cache_budget_bytes = 0;
+        it.query.passing = Passing::Never;
     },
 };
 

@@ -9,7 +9,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
-use super::{Keys, Members};
+use super::{Keys, Members, Tail};
 use crate::error::OrModelError;
 
 /// The types of a table of groups. Both ends of the wire derive it from the question.
@@ -41,6 +41,7 @@ impl StateColumn {
 pub struct Cells {
     keys: Keys,
     states: Vec<StateColumn>,
+    tail: Option<Tail>,
 }
 
 impl Cells {
@@ -52,7 +53,36 @@ impl Cells {
                 false => StateColumn::Summaries(States::new(*kind, input)?),
             })
         });
-        Ok(Self { keys: Keys::new(&types.keys)?, states: states.collect::<Result<_>>()? })
+        Ok(Self {
+            keys: Keys::new(&types.keys)?,
+            states: states.collect::<Result<_>>()?,
+            tail: None,
+        })
+    }
+
+    /// The same empty table, which will also keep the rows of its small groups.
+    pub fn with_tail(self) -> Self {
+        Self { tail: Some(Tail::default()), ..self }
+    }
+
+    pub fn tail(&self) -> Option<&Tail> {
+        self.tail.as_ref()
+    }
+
+    pub fn limit_tail(&mut self, most_rows: u32) -> Result<()> {
+        self.tail.take_if(|_| most_rows == 0);
+        self.tail.as_mut().map_or(Ok(()), |tail| tail.limit(most_rows))
+    }
+
+    /// Whether it has all the rows of a group, and they are no more than so many.
+    pub fn is_small(&self, group: usize, most_rows: u32) -> bool {
+        self.tail().and_then(|tail| tail.rows_in(group)).is_some_and(|rows| rows <= most_rows)
+    }
+
+    /// The rows of some small groups, one group after another. With no rows there are no columns.
+    pub fn rows_of(&self, groups: &[usize]) -> Result<Vec<ArrayRef>> {
+        let tail = self.tail().filter(|_| !groups.is_empty());
+        tail.map_or(Ok(Vec::new()), |tail| tail.rows_of(groups))
     }
 
     pub fn keys(&self) -> &Keys {
@@ -72,7 +102,7 @@ impl Cells {
             StateColumn::Summaries(states) => states.heap_bytes(),
             StateColumn::Members(members) => members.heap_bytes(),
         });
-        self.keys.heap_bytes() + states.sum::<usize>()
+        self.keys.heap_bytes() + states.sum::<usize>() + self.tail().map_or(0, Tail::heap_bytes)
     }
 
     /// About the memory that one group takes.
@@ -81,7 +111,8 @@ impl Cells {
             StateColumn::Summaries(states) => states.bytes_of(group),
             StateColumn::Members(members) => members.bytes_of(group),
         });
-        self.keys.bytes_of(group) + states.sum::<usize>()
+        let rows = self.tail().map_or(0, |tail| tail.bytes_of(group));
+        self.keys.bytes_of(group) + states.sum::<usize>() + rows
     }
 
     /// Writes some groups just as they are, for this node's own disk.
@@ -125,11 +156,13 @@ impl Cells {
             StateColumn::Summaries(states) => states.resize(self.keys.len()),
             StateColumn::Members(members) => members.grow(self.keys.len()),
         });
+        self.tail.iter_mut().for_each(|tail| tail.grow(self.keys.len()));
         Ok(groups)
     }
 
-    /// Folds rows in: one column for each key, and then one for each state.
-    pub fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
+    /// Folds rows in: one column for each key, and then one for each state. `sources` are
+    /// the columns that those were computed from, for the tail. Says which group each row went into.
+    pub fn add(&mut self, columns: &[ArrayRef], sources: &[ArrayRef]) -> Result<Vec<usize>> {
         let (keys, arguments) = columns.split_at(columns.len() - self.states.len());
         let groups = self.number(keys)?;
         for (column, values) in self.states.iter_mut().zip(arguments) {
@@ -138,7 +171,7 @@ impl Cells {
                 StateColumn::Members(members) => members.add(&groups, values),
             }
         }
-        Ok(())
+        self.tail.as_mut().map_or(Ok(()), |tail| tail.add(&groups, sources)).map(|()| groups)
     }
 
     /// Merges in some groups of other states, each under the key in the matching row of `keys`.
@@ -150,6 +183,7 @@ impl Cells {
         their_groups: &[usize],
     ) -> Result<Vec<usize>> {
         let our_groups = self.number(keys)?;
+        self.tail.iter_mut().for_each(|tail| tail.make_hot(&our_groups));
         let pairs: Vec<_> = their_groups.iter().copied().zip(our_groups.iter().copied()).collect();
         for columns in self.states.iter_mut().zip(theirs) {
             match columns {

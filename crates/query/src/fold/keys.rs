@@ -12,49 +12,111 @@ use hashbrown::{HashTable, hash_table::Entry};
 use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::integer_keys::IntegerKeys;
 use crate::error::OrModelError;
 
 /// The keys seen so far, numbered in order of arrival. A key has one or more columns.
-pub struct Keys {
+pub struct Keys(Form);
+
+enum Form {
+    Integer(IntegerKeys),
+    Any(RowKeys),
+}
+
+impl Keys {
+    pub fn new(types: &[DataType]) -> Result<Self> {
+        Ok(Self(match IntegerKeys::of(types) {
+            Some(keys) => Form::Integer(keys),
+            None => Form::Any(RowKeys::new(types)?),
+        }))
+    }
+
+    pub fn len(&self) -> usize {
+        match &self.0 {
+            Form::Integer(keys) => keys.len(),
+            Form::Any(keys) => keys.rows.num_rows(),
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Integer(keys) => keys.heap_bytes(),
+            Form::Any(keys) => keys.rows.size() + keys.numbers.allocation_size(),
+        }
+    }
+
+    /// About the memory that one key takes, with its place in the table.
+    pub fn bytes_of(&self, number: usize) -> usize {
+        16 + match &self.0 {
+            Form::Integer(_) => 0,
+            Form::Any(keys) => keys.rows.row(number).data().len(),
+        }
+    }
+
+    /// The number of each row's key, adding those that are new.
+    pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        match &mut self.0 {
+            Form::Integer(keys) => keys.number(&columns[0]),
+            Form::Any(keys) => {
+                by_runs(&keys.converter.clone(), columns, |row| Some(keys.number(row)))
+            }
+        }
+    }
+
+    /// The number of each row's key, all of which must be known.
+    pub fn find(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        match &self.0 {
+            Form::Integer(keys) => keys.find(&columns[0]),
+            Form::Any(keys) => by_runs(&keys.converter, columns, |row| keys.find(row)),
+        }
+    }
+
+    /// The keys with these numbers, as columns.
+    pub fn columns(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
+        match &self.0 {
+            Form::Integer(keys) => Ok(vec![keys.column(numbers)?]),
+            Form::Any(keys) => {
+                keys.converter.convert_rows(numbers.iter().map(|&n| keys.rows.row(n))).or_model()
+            }
+        }
+    }
+
+    /// Puts numbers in the order of their keys. Sorted keys compress well.
+    pub fn sort(&self, numbers: &mut [usize]) {
+        match &self.0 {
+            Form::Integer(keys) => keys.sort(numbers),
+            Form::Any(keys) => numbers.sort_unstable_by_key(|&number| keys.rows.row(number)),
+        }
+    }
+
+    /// Every number, in the order of the keys.
+    pub fn sorted(&self) -> Vec<usize> {
+        let mut numbers: Vec<usize> = (0..self.len()).collect();
+        self.sort(&mut numbers);
+        numbers
+    }
+}
+
+/// Keys of any types, as bytes that compare as the keys do.
+struct RowKeys {
     converter: Arc<RowConverter>,
     rows: Rows,
     numbers: HashTable<u32>,
 }
 
-impl Keys {
-    pub fn new(types: &[DataType]) -> Result<Self> {
+impl RowKeys {
+    fn new(types: &[DataType]) -> Result<Self> {
         let fields = types.iter().cloned().map(SortField::new).collect();
         let converter = Arc::new(RowConverter::new(fields).or_model()?);
         Ok(Self { rows: converter.empty_rows(0, 0), converter, numbers: HashTable::new() })
     }
 
-    pub fn len(&self) -> usize {
-        self.rows.num_rows()
+    fn find(&self, row: Row<'_>) -> Option<usize> {
+        let found = self.numbers.find(hash(row), |&n| self.rows.row(n as usize) == row);
+        found.map(|&number| number as usize)
     }
 
-    pub fn heap_bytes(&self) -> usize {
-        self.rows.size() + self.numbers.allocation_size()
-    }
-
-    /// About the memory that one key takes, with its place in the table.
-    pub fn bytes_of(&self, number: usize) -> usize {
-        self.rows.row(number).data().len() + 16
-    }
-
-    /// The number of each row's key, adding those that are new.
-    pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
-        by_runs(&self.converter.clone(), columns, |row| Some(self.number_one(row)))
-    }
-
-    /// The number of each row's key, all of which must be known.
-    pub fn find(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
-        by_runs(&self.converter, columns, |row| {
-            let found = self.numbers.find(hash(row), |&n| self.rows.row(n as usize) == row);
-            found.map(|&number| number as usize)
-        })
-    }
-
-    fn number_one(&mut self, row: Row<'_>) -> usize {
+    fn number(&mut self, row: Row<'_>) -> usize {
         let known = |number: &u32| self.rows.row(*number as usize);
         match self.numbers.entry(hash(row), |n| known(n) == row, |n| hash(known(n))) {
             Entry::Occupied(number) => *number.get() as usize,
@@ -66,18 +128,10 @@ impl Keys {
             }
         }
     }
+}
 
-    /// The keys with these numbers, as columns.
-    pub fn columns(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
-        self.converter.convert_rows(numbers.iter().map(|&n| self.rows.row(n))).or_model()
-    }
-
-    /// Every number, in the order of the keys. Sorted keys compress well.
-    pub fn sorted(&self) -> Vec<usize> {
-        let mut numbers: Vec<usize> = (0..self.len()).collect();
-        numbers.sort_unstable_by_key(|&number| self.rows.row(number));
-        numbers
-    }
+pub(super) fn unknown() -> Error {
+    Error::new(Code::Internal, "a key is missing from a table that must have it")
 }
 
 fn hash(row: Row<'_>) -> u64 {
@@ -91,7 +145,6 @@ fn by_runs(
     columns: &[ArrayRef],
     mut look_up: impl FnMut(Row<'_>) -> Option<usize>,
 ) -> Result<Vec<usize>> {
-    let unknown = || Error::new(Code::Internal, "a key is missing from a table that must have it");
     let (rows, runs) = (columns[0].len(), partition(columns).or_model()?);
     let mut numbers = Vec::with_capacity(rows);
     if runs.len() > rows / 2 {

@@ -3,9 +3,11 @@
 mod cells;
 mod first_rows;
 mod grouping;
+mod integer_keys;
 mod keys;
 mod members;
 mod selection;
+mod tail;
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
@@ -19,6 +21,7 @@ pub use grouping::{Grouping, Need, identifying_column};
 pub use keys::Keys;
 pub use members::Members;
 pub use selection::{Selected, Selection};
+pub use tail::Tail;
 
 use crate::error::OrModelError;
 

@@ -3,16 +3,18 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch},
+    array::{ArrayRef, AsArray, RecordBatch, new_null_array},
     compute::filter_record_batch,
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::{
     logical_expr::Expr, logical_expr::utils::conjunction, physical_expr::PhysicalExpr,
 };
+use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::Planner;
 
+use super::batch_of;
 use crate::error::OrModelError;
 
 /// Keeps the rows that pass a filter, and computes columns from them.
@@ -23,6 +25,10 @@ pub struct Selection {
     pub types: Vec<DataType>,
     filter: Option<Arc<dyn PhysicalExpr>>,
     outputs: Vec<Arc<dyn PhysicalExpr>>,
+    /// The positions among `reads` of the columns that are still needed after the filter.
+    needs: Vec<usize>,
+    /// What it is given, though with NULL allowed everywhere.
+    schema: SchemaRef,
 }
 
 /// Columns of equal length, which is known even when there are none.
@@ -44,21 +50,58 @@ impl Selection {
         let schema: SchemaRef = Arc::new(input.project(&reads).or_model()?);
         let compile = |expr: &Expr| planner.compile(expr, &schema);
         let filter = conjunction(conjuncts.to_vec()).as_ref().map(compile).transpose()?;
+        let needs = outputs.iter().flat_map(Expr::column_refs);
+        let needs: BTreeSet<_> = needs.filter_map(|it| schema.index_of(&it.name).ok()).collect();
         let outputs = outputs.iter().map(compile).collect::<Result<Vec<_>>>()?;
         let types = outputs.iter().map(|output| output.data_type(&schema).or_model());
-        Ok(Self { reads, types: types.collect::<Result<_>>()?, filter, outputs })
+        let types = types.collect::<Result<_>>()?;
+        let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        Ok(Self { reads, types, filter, outputs, needs: needs.into_iter().collect(), schema })
     }
 
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {
-        let passed = match &self.filter {
-            None => batch.clone(),
-            Some(filter) => {
-                let mask = evaluate(filter, batch)?;
-                filter_record_batch(batch, mask.as_boolean()).or_model()?
-            }
-        };
-        let columns = self.outputs.iter().map(|output| evaluate(output, &passed));
+        self.compute(&self.filter(batch)?)
+    }
+
+    pub fn filter(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let Some(filter) = &self.filter else { return Ok(batch.clone()) };
+        filter_record_batch(batch, evaluate(filter, batch)?.as_boolean()).or_model()
+    }
+
+    /// The columns for rows that have passed the filter.
+    pub fn compute(&self, passed: &RecordBatch) -> Result<Selected> {
+        let columns = self.outputs.iter().map(|output| evaluate(output, passed));
         Ok(Selected { columns: columns.collect::<Result<_>>()?, rows: passed.num_rows() })
+    }
+
+    /// Whether [`Self::compute`] looks at any column.
+    pub fn has_needs(&self) -> bool {
+        !self.needs.is_empty()
+    }
+
+    /// The columns that it looks at.
+    pub fn needed(&self, passed: &RecordBatch) -> Vec<ArrayRef> {
+        self.needs.iter().map(|&at| passed.column(at).clone()).collect()
+    }
+
+    /// Writes what [`Self::needed`] gave. No columns stand for no rows.
+    pub fn write_needed(columns: &[ArrayRef], out: &mut Writer) -> Result<()> {
+        out.varint(columns.first().map_or(0, |column| column.len()) as u64);
+        columns.iter().try_for_each(|column| out.column(column))
+    }
+
+    /// Reads that back as rows for [`Self::compute`], with NULLs where only the filter looks.
+    pub fn read_needed(&self, input: &mut Reader) -> Result<RecordBatch> {
+        let rows = input.count()?;
+        input.afford(rows, size_of::<i128>() * (self.reads.len() + self.outputs.len()))?;
+        let columns = self.schema.fields().iter().enumerate().map(|(at, field)| {
+            match self.needs.contains(&at) {
+                true => input.column(field.data_type(), rows),
+                false => Ok(new_null_array(field.data_type(), rows)),
+            }
+        });
+        batch_of(&self.schema, columns.collect::<Result<_>>()?, rows)
     }
 }
 

@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch},
+    compute::concat_batches,
     datatypes::DataType,
 };
 use bytes::Bytes;
@@ -19,7 +20,8 @@ use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
 use crate::{
-    fold::{Cells, StateColumn, batch_of},
+    error::OrModelError,
+    fold::{Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
 
@@ -27,8 +29,17 @@ fn travels_as_state((kind, input): &(Kind, DataType)) -> bool {
     matches!(kind, Kind::Sum | Kind::Moments) && *input != DataType::Float64
 }
 
-/// Some groups of a worker's cells, which must hold all the rows of each.
-pub fn write(plan: &GroupPlan, cells: &Cells, groups: &[usize], by: PartitionId) -> Result<Bytes> {
+/// Some groups of a worker's cells, which must hold all the rows of each. Those that have no more
+/// than `most_rows` go last, as those rows.
+pub fn write(
+    plan: &GroupPlan,
+    cells: &Cells,
+    groups: &[usize],
+    most_rows: u32,
+    by: PartitionId,
+) -> Result<Bytes> {
+    let (small, groups) =
+        &groups.iter().partition::<Vec<_>, _>(|&&it| cells.is_small(it, most_rows));
     let mut out = Writer::new();
     if plan.sieve.is_some() {
         out.varint(by.0.into());
@@ -44,6 +55,9 @@ pub fn write(plan: &GroupPlan, cells: &Cells, groups: &[usize], by: PartitionId)
         if !travels_as_state(&plan.types.states[*state]) {
             out.column(&statistic(plan, cells, groups, nth)?)?;
         }
+    }
+    if !small.is_empty() {
+        Selection::write_needed(&cells.rows_of(small)?, &mut out)?;
     }
     Ok(out.into_bytes().into())
 }
@@ -101,6 +115,21 @@ pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
             None => input.column(plan.finished.field(columns.len()).data_type(), count)?,
         });
     }
-    input.finish()?;
-    batch_of(&plan.finished, columns, count)
+    let mut rows = batch_of(&plan.finished, columns, count)?;
+    if input.remaining() > 0 {
+        let small = finish_rows(plan, &plan.selection.read_needed(&mut input)?)?;
+        rows = concat_batches(&plan.finished, [&rows, &small]).or_model()?;
+    }
+    input.finish().map(|()| rows)
+}
+
+/// The groups of which these are all the rows.
+fn finish_rows(plan: &GroupPlan, rows: &RecordBatch) -> Result<RecordBatch> {
+    let mut cells = Cells::new(&plan.types, |_| false)?;
+    cells.add(&plan.selection.compute(rows)?.columns, &[])?;
+    let groups: Vec<usize> = (0..cells.keys().len()).collect();
+    let statistics =
+        (0..plan.grouping.statistics.len()).map(|nth| statistic(plan, &cells, &groups, nth));
+    let columns = cells.keys().columns(&groups)?.into_iter().map(Ok).chain(statistics);
+    batch_of(&plan.finished, columns.collect::<Result<_>>()?, groups.len())
 }

@@ -14,7 +14,7 @@ use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
 use crate::{
-    fold::{Cells, StateColumn, batch_of},
+    fold::{Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
 
@@ -28,12 +28,17 @@ pub struct Outgoing {
     pub states: Vec<States>,
     /// For each state, a tally for each group, or none at all.
     pub tallies: Vec<Vec<Tally>>,
+    /// The rows of other groups, in the place of their states; or no columns at all.
+    pub rows: Vec<ArrayRef>,
 }
 
 impl Outgoing {
     pub fn write(&self, out: &mut Writer) -> Result<()> {
         let groups: Vec<usize> = (0..self.keys[0].len()).collect();
-        out.varint(groups.len() as u64);
+        out.varint(groups.len() as u64 * 2 + u64::from(!self.rows.is_empty()));
+        if !self.rows.is_empty() {
+            Selection::write_needed(&self.rows, out)?;
+        }
         if groups.is_empty() {
             return Ok(());
         }
@@ -77,7 +82,13 @@ impl OpenGroups {
 
     /// Merges in what [`Outgoing::write`] wrote.
     pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
-        let count = input.count()?;
+        let (head, selection) = (input.count()?, &self.plan.selection);
+        if head % 2 == 1 {
+            let rows = selection.compute(&selection.read_needed(input)?)?;
+            let groups = self.cells.add(&rows.columns, &[])?;
+            self.note(groups, vec![Vec::new(); self.tallies.len()]);
+        }
+        let count = head / 2;
         if count == 0 {
             return Ok(());
         }
@@ -128,6 +139,7 @@ impl OpenGroups {
             keys: self.cells.keys().columns(&groups)?,
             states: states.collect(),
             tallies: self.tallies.iter().map(pick).collect(),
+            rows: Vec::new(),
         })
     }
 

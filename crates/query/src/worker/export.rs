@@ -6,9 +6,10 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample.
+//! them. Its quantiles are sent as a sample. And a group of either sort is sent as its rows
+//! if they are smaller: see `passing`.
 
-use std::sync::Arc;
+use std::{cmp::min_by_key, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::States;
 
-use super::{folder::Folder, strays::StraySet};
+use super::{Passing, folder::Folder, strays::StraySet};
 use crate::{
     fingerprint,
     fold::{Cells, Members, StateColumn},
@@ -118,17 +119,57 @@ impl Export {
             }
         }
         self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
-        let mut outgoing =
-            Outgoing { keys: news.keys().columns(&open)?, states: Vec::new(), tallies: Vec::new() };
+        let most_rows = self.most_rows_to_pass(news, &[&open[..], &done].concat())?;
+        let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
+        let mut bytes = self.encode((news, whole), open, done, most_rows)?;
+        // The trial was only a sample.
+        let is_passed = |&group: &usize| news.is_small(group, most_rows);
+        if self.folder.passing == Passing::Measured
+            && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
+        {
+            bytes = min_by_key(self.encode((news, whole), open, done, 0)?, bytes, Bytes::len);
+        }
+        self.allowance.check_encoded(bytes.len()).map(|()| bytes)
+    }
+
+    /// What some groups would take, if those of no more than `most_rows` went as rows.
+    pub(super) fn trial_bytes(
+        &self,
+        cells: &Cells,
+        groups: &[usize],
+        most_rows: u32,
+    ) -> Result<usize> {
+        let mut is_private = self.known.are_private(&cells.keys().columns(groups)?).into_iter();
+        let (done, open): (Vec<_>, Vec<_>) =
+            groups.iter().partition(|_| is_private.next() == Some(true));
+        let done = Some(&done[..]).filter(|done| !done.is_empty());
+        Ok(self.encode((cells, cells), (&open, &open), done, most_rows)?.len())
+    }
+
+    /// Open groups are given by their numbers in `news` and in `whole`, and finished ones in `whole`.
+    fn encode(
+        &self,
+        (news, whole): (&Cells, &Cells),
+        (open, in_whole): (&[usize], &[usize]),
+        done: Option<&[usize]>,
+        most_rows: u32,
+    ) -> Result<Bytes> {
+        // A value that came in a row would be counted again by the tally that a later wave sends.
+        let most_open_rows = if self.known.counts.is_empty() { most_rows } else { 0 };
+        let (passed, folded): (Vec<_>, Vec<_>) =
+            (0..open.len()).partition(|&at| news.is_small(open[at], most_open_rows));
+        let rows = news.rows_of(&picked(open, &passed))?;
+        let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
+        let keys = news.keys().columns(&open)?;
+        let mut outgoing = Outgoing { keys, states: Vec::new(), tallies: Vec::new(), rows };
         for state in 0..news.states().len() {
-            let (states, tallies) =
-                self.open_states(state, (news, &open), (whole, &open_in_whole))?;
+            let (states, tallies) = self.open_states(state, (news, &open), (whole, &in_whole))?;
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
-        let done = has_private.then(|| finished::write(plan, whole, &done, self.partition));
-        let bytes = encode_groups(&outgoing, done.transpose()?.as_slice())?;
-        self.allowance.check_encoded(bytes.len()).map(|()| bytes)
+        let done = done
+            .map(|done| finished::write(&self.folder.plan, whole, done, most_rows, self.partition));
+        encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 
     fn open_states(

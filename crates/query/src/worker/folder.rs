@@ -10,10 +10,10 @@ use arrow::{
 use tallyfold_model::{Result, Span, Table, TimeSpan};
 use tallyfold_store::{Scan, ShardReader};
 
-use super::lexicon::Lexicon;
+use super::{Passing, lexicon::Lexicon};
 use crate::{
     error::OrModelError,
-    fold::{Cells, Selection},
+    fold::Cells,
     plan::{GroupPlan, Plan},
     region::Region,
 };
@@ -22,18 +22,21 @@ use crate::{
 #[derive(Clone)]
 pub struct Folder {
     pub plan: Arc<GroupPlan>,
-    selection: Arc<Selection>,
     /// For each state, the lexicon whose numbers it is kept in, if it is.
     pub lexicons: Vec<Option<Arc<Lexicon>>>,
+    /// Unless this is `Never`, its cells have a tail.
+    pub passing: Passing,
 }
 
 impl Folder {
-    pub fn new(plan: &Plan, groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<Lexicon>>>) -> Self {
-        Self { plan: groups.clone(), selection: plan.selection.clone(), lexicons }
+    pub fn new(groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<Lexicon>>>) -> Self {
+        Self { plan: groups.clone(), lexicons, passing: Passing::Never }
     }
 
     pub fn empty(&self) -> Result<Cells> {
-        Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())
+        let cells = Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())?;
+        let has_tail = self.passing != Passing::Never && self.plan.selection.has_needs();
+        Ok(if has_tail { cells.with_tail() } else { cells })
     }
 
     /// Whether the other's cells can be merged with this one's.
@@ -42,14 +45,19 @@ impl Folder {
     }
 
     pub fn add(&self, cells: &mut Cells, batch: &RecordBatch) -> Result<()> {
-        let mut columns = self.selection.apply(batch)?.columns;
+        self.add_passed(cells, &self.plan.selection.filter(batch)?)
+    }
+
+    /// For rows that have passed the filter already.
+    pub fn add_passed(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
+        let mut columns = self.plan.selection.compute(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (values, lexicon) in arguments.iter_mut().zip(&self.lexicons) {
             if let Some(lexicon) = lexicon {
                 *values = lexicon.numbers(values)?;
             }
         }
-        cells.add(&columns)
+        cells.add(&columns, &self.plan.selection.needed(passed)).map(drop)
     }
 }
 

@@ -8,6 +8,7 @@ mod export;
 mod folder;
 mod lexicon;
 mod parked;
+mod passing;
 mod piece;
 mod recent;
 mod rollup;
@@ -26,6 +27,7 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub use self::passing::Passing;
 pub(crate) use self::rollup::RollupPlan;
 use self::{
     lexicon::Lexicons,

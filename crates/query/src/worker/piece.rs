@@ -89,10 +89,10 @@ impl Folding<'_> {
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
         if span.after == Snapshot::EMPTY {
-            let whole = self.whole(&folder).await?;
+            let whole = self.whole(&export).await?;
             return host.compute(move || export.all(&whole)).await;
         }
-        let news = self.scan(&folder, folder.empty()?, span, None).await?;
+        let news = self.scan(&export, folder.empty()?, span, None).await?;
         if !export.known.needs_whole() {
             return host.compute(move || export.all(&news)).await;
         }
@@ -105,9 +105,9 @@ impl Folding<'_> {
         let (mut whole, lacks_news) = match memo {
             Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
             Some(Memo { through: after, cells, .. }) => {
-                (self.scan(&folder, cells, Span { after, ..span }, None).await?, false)
+                (self.scan(&export, cells, Span { after, ..span }, None).await?, false)
             }
-            None => (self.whole(&folder).await?, false),
+            None => (self.whole(&export).await?, false),
         };
         let update = move || -> Result<_> {
             if lacks_news {
@@ -127,12 +127,17 @@ impl Folding<'_> {
         task: &Task,
         groups: &Arc<GroupPlan>,
         allowance: Allowance,
-    ) -> Result<Export> {
+    ) -> Result<Arc<Export>> {
         let known = self.learn(task, groups).await?;
-        let (folder, salt) = (self.folder(groups, &known).await?, self.worker.tree.host.random());
+        let (mut folder, salt) =
+            (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the lexicons too, and under a higher floor they hold other values.
         self.reader.check_floor()?;
-        Ok(Export { folder, known, partition: self.shard.partition, salt, allowance })
+        // A later wave may send what replaces, and nobody has the rows that that was made of.
+        if self.piece.span.after == Snapshot::EMPTY {
+            folder.passing = self.worker.tree.config.passing;
+        }
+        Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
     }
 
     /// Fetches the lists of strays, and checks that the directories have seen all that is here.
@@ -176,7 +181,7 @@ impl Folding<'_> {
                 _ => None,
             });
         }
-        Ok(Folder::new(&self.plan, groups, chosen))
+        Ok(Folder::new(groups, chosen))
     }
 
     /// `Conflict` tells the gateway to do without the directory.
@@ -187,26 +192,26 @@ impl Folding<'_> {
     }
 
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
-    pub async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
-        let (worker, through) = (self.worker, self.piece.span.through);
+    pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
+        let (worker, folder, through) = (self.worker, &export.folder, self.piece.span.through);
         let Some(taken) = worker
             .rollups
             .take(&self.plan, folder, self.shard, (through, self.reader.floor()))
             .await?
         else {
             let _admitted = worker.admit_scan()?;
-            return self.scan(folder, folder.empty()?, Span::through(through), None).await;
+            return self.scan(export, folder.empty()?, Span::through(through), None).await;
         };
         let Taken { mut cells, through: after, edges } = taken;
         for edge in edges {
-            cells = self.scan(folder, cells, Span::through(after), Some(edge)).await?;
+            cells = self.scan(export, cells, Span::through(after), Some(edge)).await?;
         }
-        self.scan(folder, cells, Span { after, through }, None).await
+        self.scan(export, cells, Span { after, through }, None).await
     }
 
     async fn scan(
         &mut self,
-        folder: &Folder,
+        export: &Arc<Export>,
         cells: Cells,
         span: Span,
         edge: Option<TimeSpan>,
@@ -214,10 +219,11 @@ impl Folding<'_> {
         if span.is_empty() {
             return Ok(cells);
         }
-        let (folder, room) = (folder.clone(), self.room.clone());
+        let (export, room) = (export.clone(), self.room.clone());
         let add = move |cells: &mut Cells, batch| {
-            folder.add(cells, &batch)?;
-            room.fit(cells, &folder).map(|()| Appetite::More)
+            export.folder.add(cells, &batch)?;
+            export.review(cells)?;
+            room.fit(cells, &export.folder).map(|()| Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
         let (cells, rows) = self.worker.scanner.fold(cells, rows, add).await?;

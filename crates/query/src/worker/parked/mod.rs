@@ -50,7 +50,7 @@ impl Room {
 struct Parked {
     coverage: Coverage,
     runs: Arc<RwLock<Runs>>,
-    export: Export,
+    export: Arc<Export>,
 }
 
 impl Parked {
@@ -116,7 +116,7 @@ impl Worker {
         if folding.is_unregistered {
             return Err(Error::corrupt("a shuffle began before its census had ended"));
         }
-        let (last, salt) = (folding.whole(&export.folder).await?, host.random());
+        let (last, salt) = (folding.whole(&export).await?, host.random());
         let parked = Arc::new(Parked { coverage, runs: runs.clone(), export });
         host.background(move || runs.write().write(&last, salt)).await?;
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));

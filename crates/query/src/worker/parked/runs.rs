@@ -12,7 +12,7 @@ use tallyfold_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    fold::Cells,
+    fold::{Cells, Selection},
     memory::Memory,
     slice::{Sample, Slice, sort_keys},
     worker::folder::Folder,
@@ -57,15 +57,24 @@ impl Runs {
             cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
         })?);
 
-        let (mut pages, mut start, mut page_bytes) = (Vec::new(), 0, 0);
+        // A small group is kept as its rows, so that it can still be sent as those.
+        let is_small = |group: &usize| cells.is_small(*group, u32::MAX);
+        let rows = cells.rows_of(&groups.iter().copied().filter(is_small).collect::<Vec<_>>())?;
+        let (mut pages, mut start, mut page_bytes, mut first_row) = (Vec::new(), 0, 0, 0);
         for end in 1..=groups.len() {
             page_bytes += sizes[end - 1];
-            if end - start == PAGE_GROUPS || page_bytes >= PAGE_BYTES || end == groups.len() {
-                let mut out = Writer::for_scans();
-                cells.write(&groups[start..end], &mut out)?;
-                pages.push(self.append(cells, [groups[start], groups[end - 1]], out)?);
-                (start, page_bytes) = (end, 0);
+            if end - start < PAGE_GROUPS && page_bytes < PAGE_BYTES && end < groups.len() {
+                continue;
             }
+            let (small, hot): (Vec<_>, Vec<_>) =
+                groups[start..end].iter().copied().partition(is_small);
+            let count: u32 = small.iter().filter_map(|&group| cells.tail()?.rows_in(group)).sum();
+            let rows: Vec<_> = rows.iter().map(|it| it.slice(first_row, count as usize)).collect();
+            let mut out = Writer::for_scans();
+            cells.write(&hot, &mut out)?;
+            Selection::write_needed(&rows, &mut out)?;
+            pages.push(self.append(cells, [groups[start], groups[end - 1]], out)?);
+            (start, page_bytes, first_row) = (end, 0, first_row + count as usize);
         }
         self.runs.push(pages);
         Ok(())
@@ -90,10 +99,22 @@ impl Runs {
                 if xxh3_64(&bytes) != page.checksum {
                     return Err(Error::corrupt("groups that were spilled have been damaged"));
                 }
-                cells.read(&folder.plan.types, &mut Reader::new(&bytes), |it| slice.pick(it))?;
+                read_page(&mut cells, folder, slice, Reader::new(&bytes))?;
                 memory.check_slice(cells.heap_bytes())?;
             }
         }
         Ok(cells)
     }
+}
+
+fn read_page(cells: &mut Cells, folder: &Folder, slice: &Slice, mut page: Reader) -> Result<()> {
+    let (types, selection) = (&folder.plan.types, &folder.plan.selection);
+    cells.read(types, &mut page, |keys| slice.pick(keys))?;
+    let rows = selection.read_needed(&mut page)?;
+    if rows.num_rows() > 0 {
+        let picked = slice.pick(&selection.compute(&rows)?.columns[..types.keys.len()])?;
+        // The rows are in the order of their keys, so those of a slice lie together.
+        folder.add_passed(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
+    }
+    Ok(())
 }

@@ -146,7 +146,7 @@ impl Rollups {
             });
         }
         // If a lexicon has been given up, so are the cells that were numbered by it.
-        let folder = Folder::new(&plan.plan, &plan.groups, numbered);
+        let folder = Folder::new(&plan.groups, numbered);
         let (floor, known) = (reader.floor(), known.filter(|it| it.folder.numbers_like(&folder)));
         let since = known.as_ref().and_then(|it| it.cells.read().right_since(&plan, floor));
         let (rollup, since) = match known.zip(since) {

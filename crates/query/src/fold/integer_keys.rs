@@ -1,0 +1,102 @@
+//! Keys that are one integer, as ids are: half the memory of the general form, and no conversion.
+
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array},
+    compute::cast,
+    datatypes::{DataType, Int64Type},
+};
+use hashbrown::HashTable;
+use tallyfold_model::Result;
+
+use crate::error::OrModelError;
+
+pub struct IntegerKeys {
+    data_type: DataType,
+    /// By number. NULL's place holds a 0, and is not in `numbers`.
+    values: Vec<i64>,
+    null: Option<usize>,
+    numbers: HashTable<u32>,
+}
+
+impl IntegerKeys {
+    pub fn of(types: &[DataType]) -> Option<Self> {
+        let [data_type @ (DataType::Int32 | DataType::Int64 | DataType::Timestamp(..))] = types
+        else {
+            return None;
+        };
+        let (data_type, numbers) = (data_type.clone(), HashTable::new());
+        Some(Self { data_type, values: Vec::new(), null: None, numbers })
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.values.capacity() * size_of::<i64>() + self.numbers.allocation_size()
+    }
+
+    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<usize>> {
+        by_runs(column, |key| Some(self.find_one(key).unwrap_or_else(|| self.push(key))))
+    }
+
+    pub fn find(&self, column: &ArrayRef) -> Result<Vec<usize>> {
+        by_runs(column, |key| self.find_one(key))
+    }
+
+    #[inline]
+    fn find_one(&self, key: Option<i64>) -> Option<usize> {
+        let Some(key) = key else { return self.null };
+        self.numbers.find(hash(key), |&n| self.values[n as usize] == key).map(|&n| n as usize)
+    }
+
+    fn push(&mut self, key: Option<i64>) -> usize {
+        let number = self.values.len();
+        self.values.push(key.unwrap_or(0));
+        match key {
+            Some(key) => {
+                let rehash = |&known: &u32| hash(self.values[known as usize]);
+                self.numbers.insert_unique(hash(key), number as u32, rehash);
+            }
+            None => self.null = Some(number),
+        }
+        number
+    }
+
+    fn key(&self, number: usize) -> Option<i64> {
+        (self.null != Some(number)).then(|| self.values[number])
+    }
+
+    pub fn column(&self, numbers: &[usize]) -> Result<ArrayRef> {
+        let keys: Int64Array = numbers.iter().map(|&number| self.key(number)).collect();
+        cast(&keys, &self.data_type).or_model()
+    }
+
+    pub fn sort(&self, numbers: &mut [usize]) {
+        numbers.sort_by_cached_key(|&number| self.key(number));
+    }
+}
+
+/// Both halves of a wide product, so that every bit of the key reaches both ends of the hash.
+fn hash(key: i64) -> u64 {
+    let product = u128::from(key as u64 ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// Looks up only the first of equal neighbours.
+fn by_runs(
+    column: &ArrayRef,
+    mut look_up: impl FnMut(Option<i64>) -> Option<usize>,
+) -> Result<Vec<usize>> {
+    let keys = cast(column, &DataType::Int64).or_model()?;
+    let (mut numbers, mut last) = (Vec::with_capacity(keys.len()), None);
+    for key in keys.as_primitive::<Int64Type>() {
+        let number = match last {
+            Some((same, number)) if same == key => number,
+            _ => look_up(key).ok_or_else(super::keys::unknown)?,
+        };
+        numbers.push(number);
+        last = Some((key, number));
+    }
+    Ok(numbers)
+}

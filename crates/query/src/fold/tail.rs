@@ -1,0 +1,126 @@
+//! The rows of small groups, kept beside their states in case they are the smaller of the two.
+//!
+//! Every row is folded. A group's rows are kept as well, until it has more than a limit: it is then
+//! *hot*, and only its states can be sent. The table of groups is there anyway, so a counter in it
+//! finds the hot keys exactly, and more cheaply than a sketch would.
+
+use arrow::{
+    array::{Array, ArrayRef, UInt32Array},
+    compute::{interleave, take_arrays},
+};
+use tallyfold_model::Result;
+
+use crate::error::OrModelError;
+
+/// The count of a group that has rows which were never seen here.
+const HOT: u32 = u32::MAX;
+/// Fewer rows cost too little to be worth a review.
+const FIRST_REVIEW_ROWS: usize = 16_384;
+/// About what a kept row takes in memory.
+const ROW_BYTES: usize = 24;
+
+pub struct Tail {
+    most_rows: u32,
+    /// How many rows each group has had.
+    counts: Vec<u32>,
+    /// Rows, by column, with the group of each. Some of those groups have since grown hot.
+    kept: Vec<(Vec<ArrayRef>, Vec<u32>)>,
+    kept_bytes: usize,
+    rows_until_review: usize,
+}
+
+impl Default for Tail {
+    fn default() -> Self {
+        let (counts, kept, rows_until_review) = (Vec::new(), Vec::new(), FIRST_REVIEW_ROWS);
+        Self { most_rows: HOT - 1, counts, kept, kept_bytes: 0, rows_until_review }
+    }
+}
+
+impl Tail {
+    pub fn most_rows(&self) -> u32 {
+        self.most_rows
+    }
+
+    /// How many rows a group has, if they are all here.
+    pub fn rows_in(&self, group: usize) -> Option<u32> {
+        self.counts.get(group).copied().filter(|count| (1..=self.most_rows).contains(count))
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.counts.capacity() * size_of::<u32>() + self.kept_bytes
+    }
+
+    pub fn bytes_of(&self, group: usize) -> usize {
+        self.rows_in(group).map_or(0, |rows| rows as usize * ROW_BYTES)
+    }
+
+    /// Whether the rows have doubled since the limit was last set.
+    pub fn is_due(&self) -> bool {
+        self.rows_until_review == 0
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        self.counts.resize(groups, 0);
+    }
+
+    /// For groups that have taken in states.
+    pub fn make_hot(&mut self, groups: &[usize]) {
+        groups.iter().for_each(|&group| self.counts[group] = HOT);
+    }
+
+    /// Row i belongs to `groups[i]`.
+    pub fn add(&mut self, groups: &[usize], columns: &[ArrayRef]) -> Result<()> {
+        groups.iter().for_each(|&group| self.counts[group] = self.counts[group].saturating_add(1));
+        let kept = self.keep(groups.iter().copied(), columns)?;
+        self.rows_until_review = self.rows_until_review.saturating_sub(kept);
+        Ok(())
+    }
+
+    /// Lets go of the rows of all groups that have more than so many.
+    pub fn limit(&mut self, most_rows: u32) -> Result<()> {
+        (self.most_rows, self.kept_bytes) = (most_rows.min(self.most_rows), 0);
+        let mut rows = 0;
+        for (columns, groups) in std::mem::take(&mut self.kept) {
+            rows += self.keep(groups.iter().map(|&group| group as usize), &columns)?;
+        }
+        self.rows_until_review = rows.max(FIRST_REVIEW_ROWS);
+        Ok(())
+    }
+
+    fn keep(&mut self, groups: impl Iterator<Item = usize>, columns: &[ArrayRef]) -> Result<usize> {
+        let small = (0u32..).zip(groups).filter(|&(_, group)| self.counts[group] <= self.most_rows);
+        let (rows, groups): (Vec<u32>, Vec<u32>) = small.map(|(row, it)| (row, it as u32)).unzip();
+        let count = rows.len();
+        if count > 0 {
+            let columns = take_arrays(columns, &UInt32Array::from(rows), None).or_model()?;
+            self.kept_bytes += columns.iter().map(|it| it.get_array_memory_size()).sum::<usize>();
+            self.kept_bytes += groups.capacity() * size_of::<u32>();
+            self.kept.push((columns, groups));
+        }
+        Ok(count)
+    }
+
+    /// All the rows of some groups, none of them hot, one group after another.
+    pub fn rows_of(&self, groups: &[usize]) -> Result<Vec<ArrayRef>> {
+        let (mut next, mut rows) = (vec![None; self.counts.len()], 0);
+        for &group in groups {
+            next[group] = Some(rows);
+            rows += self.rows_in(group).expect("a hot group has no rows to give");
+        }
+        let mut sources = vec![(0, 0); rows as usize];
+        for (batch, (_, groups)) in self.kept.iter().enumerate().take_while(|_| rows > 0) {
+            for (row, &group) in groups.iter().enumerate() {
+                if let Some(place) = &mut next[group as usize] {
+                    sources[*place as usize] = (batch, row);
+                    *place += 1;
+                }
+            }
+        }
+        let column = |at: usize| {
+            let parts: Vec<&dyn Array> = self.kept.iter().map(|(it, _)| &*it[at]).collect();
+            interleave(&parts, &sources).or_model()
+        };
+        let columns = self.kept.first().filter(|_| rows > 0).map_or(0, |(it, _)| it.len());
+        (0..columns).map(column).collect()
+    }
+}
