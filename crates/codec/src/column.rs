@@ -194,7 +194,7 @@ fn narrowed(ints: Vec<i64>, bytes: usize) -> Buffer {
 }
 
 /// Puts values back in their rows, with zeros under the NULLs.
-fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
+pub(crate) fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
     let Some(nulls) = nulls else { return values };
     let mut rows = vec![T::default(); nulls.len()];
     nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);

@@ -11,21 +11,36 @@ use crate::{Reader, Writer, corrupt};
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 const BIT_PATTERNS: u8 = u8::MAX;
 
+/// Doubles as whole numbers, and how many of their digits stand after the point.
+pub(crate) fn wholes(values: &[f64]) -> (u8, Vec<i64>) {
+    for (digits, scale) in (0..).zip(POWERS_OF_TEN) {
+        let whole = |value: &f64| {
+            let whole = (value * scale).round() as i64;
+            ((whole as f64 / scale).to_bits() == value.to_bits()).then_some(whole)
+        };
+        if let Some(wholes) = values.iter().map(whole).collect() {
+            return (digits, wholes);
+        }
+    }
+    (BIT_PATTERNS, values.iter().map(|value| value.to_bits() as i64).collect())
+}
+
+/// The inverse of [`wholes`].
+pub(crate) fn from_wholes(digits: u8, wholes: Vec<i64>) -> Result<Vec<f64>> {
+    let ints = wholes.into_iter();
+    match POWERS_OF_TEN.get(usize::from(digits)) {
+        Some(scale) => Ok(ints.map(|whole| whole as f64 / scale).collect()),
+        None if digits == BIT_PATTERNS => Ok(ints.map(|i| f64::from_bits(i as u64)).collect()),
+        None => Err(corrupt("its doubles have no known coding")),
+    }
+}
+
 impl Writer {
     /// A whole column of doubles, exact to the bit. Its length is not written.
     pub fn floats(&mut self, values: &[f64]) {
-        for (digits, scale) in POWERS_OF_TEN.into_iter().enumerate() {
-            let whole = |value: &f64| {
-                let whole = (value * scale).round() as i64;
-                ((whole as f64 / scale).to_bits() == value.to_bits()).then_some(whole)
-            };
-            if let Some(wholes) = values.iter().map(whole).collect::<Option<Vec<_>>>() {
-                self.u8(digits as u8);
-                return self.ints(&wholes);
-            }
-        }
-        self.u8(BIT_PATTERNS);
-        self.ints(&values.iter().map(|value| value.to_bits() as i64).collect::<Vec<_>>());
+        let (digits, wholes) = wholes(values);
+        self.u8(digits);
+        self.ints(&wholes);
     }
 
     /// A whole column of wide integers. Its length is not written.
@@ -45,12 +60,7 @@ impl Reader<'_> {
     /// The inverse of [`Writer::floats`].
     pub fn floats(&mut self, count: usize) -> Result<Vec<f64>> {
         let digits = self.u8()?;
-        let ints = self.ints(count)?.into_iter();
-        match POWERS_OF_TEN.get(usize::from(digits)) {
-            Some(scale) => Ok(ints.map(|whole| whole as f64 / scale).collect()),
-            None if digits == BIT_PATTERNS => Ok(ints.map(|i| f64::from_bits(i as u64)).collect()),
-            None => Err(corrupt("its doubles have no known coding")),
-        }
+        from_wholes(digits, self.ints(count)?)
     }
 
     /// The inverse of [`Writer::i128s`].

@@ -7,6 +7,8 @@
 //!
 //! A [`Block`] codes many batches of rows against each other, for keeping.
 //!
+//! A [`Precedent`] codes a batch against those that its reader has seen, for sending.
+//!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
 mod block;
@@ -16,12 +18,14 @@ mod floats;
 mod ints;
 mod ipc;
 mod packing;
+mod precedent;
 mod rows;
 mod scalars;
 mod text;
 
 pub use block::{Block, BlockReader};
 pub use digest::digest;
+pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};
 
 /// No column takes more memory than this once it is decoded.

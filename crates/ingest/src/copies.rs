@@ -5,7 +5,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::{Reader, Writer};
+use tallyfold_codec::{Precedent, Reader, Writer};
 use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, TableSpec};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
@@ -21,25 +21,63 @@ pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBa
     let mut reader = Reader::new(copy);
     let rows = reader.rows(&table.arrow_schema(), None)?;
     reader.finish()?;
+    prove(rows, digest)
+}
+
+/// The whole form of a short copy, if it holds the rows that `digest` names, and the next precedent.
+pub fn lengthen(
+    table: &TableSpec,
+    precedent: &Precedent,
+    coded: &[u8],
+    digest: Digest,
+) -> Result<(Bytes, Precedent)> {
+    let (rows, next) = precedent.decode(&table.arrow_schema(), coded)?;
+    Ok((encode(&prove(rows, digest)?)?, next))
+}
+
+fn prove(rows: RecordBatch, digest: Digest) -> Result<RecordBatch> {
     if tallyfold_codec::digest(&rows) != digest {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
 }
 
-/// Asks a replica to keep a new copy. The reply says that it is durable.
-#[derive(Serialize, Deserialize)]
+/// Asks a replica to keep a new copy.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Keep {
     pub shard: Shard,
     pub attempt: Attempt,
     /// A snapshot in which the table exists and the receiver is a replica.
     pub since: Snapshot,
     pub digest: Digest,
-    pub copy: Bytes,
+    pub form: Form,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Form {
+    /// The bytes to store.
+    Whole(Bytes),
+    /// Coded against the precedent that an earlier attempt left, or against an empty one. The replica
+    /// stores it whole, so that every stored copy stands alone.
+    Short { after: Option<Attempt>, coded: Bytes },
+}
+
+impl Form {
+    pub fn bytes(&self) -> &Bytes {
+        let (Self::Whole(bytes) | Self::Short { coded: bytes, .. }) = self;
+        bytes
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Kept {
+    Durable,
+    /// Nothing was stored, as the short form did not give the rows that the digest names.
+    SendWhole,
 }
 
 impl Request for Keep {
-    type Reply = ();
+    type Reply = Kept;
     const METHOD: Method = Method { id: 32, purpose: Purpose::Copy, cancellable: false };
 }
 

@@ -102,6 +102,7 @@ fn config(settings: &Settings, me: Member) -> Config {
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
     config.ingest.budget_bytes = settings.upload_budget_bytes();
+    config.ingest.precedents_budget_bytes = settings.memory_bytes / 12;
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
     config.query = settings.query();
     config.planner =

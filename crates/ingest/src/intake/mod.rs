@@ -6,6 +6,7 @@
 //! anew, so it is given only after a look at the newest snapshot.
 
 mod place;
+mod shorten;
 mod write;
 mod writer;
 
@@ -18,7 +19,7 @@ use tallyfold_ledger::{Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Extent, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
-use self::{write::Parcel, writer::Writer};
+use self::{shorten::Shortener, write::Parcel, writer::Writer};
 use crate::{
     Config, Format,
     budget::ByteBudget,
@@ -51,6 +52,7 @@ struct Shared {
     net: Net,
     ledger: Ledger,
     writer: Writer,
+    shortener: Shortener,
     budget: ByteBudget,
     backlog: Backlog,
     stragglers: ByteBudget,
@@ -65,6 +67,7 @@ impl Intake {
             net,
             writer: Writer::new(ledger.clone()),
             ledger,
+            shortener: Shortener::new(host.clone(), config.precedents_budget_bytes),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
             stragglers: ByteBudget::new(config.budget_bytes / 4),

@@ -3,7 +3,7 @@
 //! Every try is a new attempt, under the layout as it is then. Whatever an earlier try left on some
 //! disks was never committed, so it does not count and will be collected.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -13,8 +13,8 @@ use tallyfold_model::{
     Table,
 };
 
-use super::{Receipt, Shared, conflict, place::place};
-use crate::copies::{Keep, until};
+use super::{Receipt, Shared, conflict, place::place, shorten::Short};
+use crate::copies::{Form, Keep, Kept, until};
 
 const MOST_TRIES: u32 = 6;
 /// How long replicas that answer, but are slow to sync, are waited for at the first try.
@@ -31,10 +31,10 @@ pub struct Parcel {
 }
 
 impl Shared {
-    pub(super) async fn write(&self, table: &Table, parcel: Parcel) -> Result<Receipt> {
-        let Parcel { batch, digest, rows, extent, copy } = parcel;
+    pub(super) async fn write(&self, table: &Arc<Table>, parcel: Parcel) -> Result<Receipt> {
+        let Parcel { ref batch, digest, rows, ref extent, ref copy } = parcel;
         let home = match table.spec.placement {
-            Placement::Packed => self.ledger.home(table.id, &batch, &extent, rows).await?,
+            Placement::Packed => self.ledger.home(table.id, batch, extent, rows).await?,
             Placement::Scattered => None,
         };
         let mut failures = BTreeMap::new();
@@ -43,13 +43,19 @@ impl Shared {
             let attempt = self.writer.begin().await?;
             let layout = self.ledger.layout();
             let handicap = |id, it: &_| (!self.seems_reachable(it), failures.get(&id).copied());
-            let (id, partition) = place(&layout, home, &batch, handicap)
+            let (id, partition) = place(&layout, home, batch, handicap)
                 .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
             let (shard, epoch) = (Shard { table: table.id, partition: id }, partition.epoch);
 
             let since = epoch.max(table.created);
-            let keep = Keep { shard, attempt: attempt.name, since, digest, copy: copy.clone() };
-            if let Err(error) = self.copy(&layout, partition, &keep, tries).await {
+            let form = Form::Whole(copy.clone());
+            let keep = Keep { shard, attempt: attempt.name, since, digest, form };
+            let mut short = None;
+            if tries == 0 && partition.replicas != [self.net.me()] {
+                let catalog = self.ledger.catalog();
+                short = self.shortener.shorten(&catalog, table, shard, attempt.name, &parcel).await;
+            }
+            if let Err(error) = self.copy(&layout, partition, &keep, short, tries).await {
                 last_error = error.at(format_args!("too few replicas of partition {id} took it"));
                 if last_error.code == Code::UnknownTable {
                     break;
@@ -70,7 +76,7 @@ impl Shared {
                 Outcome::Duplicate(snapshot) => {
                     return Ok(Receipt { snapshot, rows, duplicate: true });
                 }
-                Outcome::Conflict => return Err(conflict(&batch)),
+                Outcome::Conflict => return Err(conflict(batch)),
                 Outcome::Stale => drop(self.ledger.newest().await?),
                 Outcome::Fenced => self.writer.was_fenced(name.writer).await,
             }
@@ -79,10 +85,19 @@ impl Shared {
     }
 
     /// Sends a copy to every replica, and returns once a quorum has made it durable.
-    async fn copy(&self, layout: &Layout, to: &Partition, keep: &Keep, tries: u32) -> Result<()> {
-        let travel = Duration::from_secs_f64(keep.copy.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+    async fn copy(
+        &self,
+        layout: &Layout,
+        to: &Partition,
+        keep: &Keep,
+        short: Option<Short>,
+        tries: u32,
+    ) -> Result<()> {
+        let bytes = keep.form.bytes().len();
+        let travel = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
         let timeout = PATIENCE * (tries + 1) + travel;
-        let send = |&node| self.net.call(node, keep, timeout).map(move |reply| (node, reply));
+        let send =
+            |&node| self.send(node, keep, short.as_ref(), timeout).map(move |reply| (node, reply));
         let mut replies: FuturesUnordered<_> = to.replicas.iter().map(send).collect();
         let (mut awaited, mut needed) = (to.replicas.clone(), to.write_quorum());
         while needed > 0 {
@@ -104,12 +119,37 @@ impl Shared {
                 Err(_) => {}
             }
         }
+        short.into_iter().for_each(|short| self.shortener.sent(short));
         // The last copy has a budget of its own, so that a stalled worker cannot use up the room of
         // new batches. If it is dropped here, its replica fetches it from the others.
-        if let Ok(room) = self.stragglers.admit(keep.copy.len()) {
+        if let Ok(room) = self.stragglers.admit(bytes) {
             self.host.spawn(replies.count().map(|_| drop(room)));
         }
         Ok(())
+    }
+
+    /// Has one replica make a copy durable, from its short form if it can.
+    fn send(
+        &self,
+        to: NodeId,
+        whole: &Keep,
+        short: Option<&Short>,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (net, whole) = (self.net.clone(), whole.clone());
+        let short = short.map(|it| (Keep { form: it.form.clone(), ..whole }, it.on_miss()));
+        async move {
+            if let Some((short, on_miss)) = short {
+                match net.call(to, &short, timeout).await? {
+                    Kept::Durable => return Ok(()),
+                    Kept::SendWhole => on_miss(),
+                }
+            }
+            match net.call(to, &whole, timeout).await? {
+                Kept::Durable => Ok(()),
+                Kept::SendWhole => Err(Error::corrupt(format!("{to} asks for what it was sent"))),
+            }
+        }
     }
 
     fn seems_reachable(&self, partition: &Partition) -> bool {

@@ -12,6 +12,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tallyfold_codec::Precedent;
 use tallyfold_host::Host;
 use tallyfold_ledger::{Cursor, Follower};
 use tallyfold_model::{Attempt, Catalog, Code, Digest, Layout, Result, Shard, Snapshot};
@@ -22,7 +23,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Config, budget::ByteBudget};
+use crate::{Config, budget::ByteBudget, shelf::Shelf};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -35,6 +36,8 @@ pub struct Replica {
     follower: Follower,
     view: watch::Sender<View>,
     budget: ByteBudget,
+    /// What the last short copy of each producer, from each gateway, has left for the next.
+    precedents: Mutex<Shelf<Attempt, Precedent>>,
     /// The copies that have arrived and are not yet on the disk.
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
@@ -63,6 +66,7 @@ impl Replica {
             follower,
             view: watch::Sender::default(),
             budget: ByteBudget::new(config.budget_bytes),
+            precedents: Shelf::new(config.precedents_budget_bytes).into(),
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),

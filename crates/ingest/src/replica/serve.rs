@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
-    copies::{self, Fetch, Keep},
+    copies::{self, Fetch, Form, Keep, Kept},
     steward::survey::{Probe, Report},
 };
 
@@ -29,8 +29,8 @@ impl Replica {
         });
     }
 
-    async fn keep(self: Arc<Self>, keep: Keep) -> Result<()> {
-        let _room = self.budget.admit(keep.copy.len())?;
+    async fn keep(self: Arc<Self>, keep: Keep) -> Result<Kept> {
+        let _room = self.budget.admit(keep.form.bytes().len())?;
         let attempt = keep.attempt;
         self.arriving.lock().insert(attempt);
         let kept = self.check_and_put(keep).await;
@@ -38,8 +38,8 @@ impl Replica {
         kept.map_err(|error| error.at(self.net.me()))
     }
 
-    async fn check_and_put(&self, keep: Keep) -> Result<()> {
-        let Keep { shard, attempt, since, digest, copy } = keep;
+    async fn check_and_put(&self, keep: Keep) -> Result<Kept> {
+        let Keep { shard, attempt, since, digest, form } = keep;
         // Were the copy stored first, an older view could yet arrive and have it deleted.
         if self.view.borrow().through < since {
             self.follower.expect(since);
@@ -48,9 +48,27 @@ impl Replica {
             heard.map(drop).map_err(|_| Error::unavailable("it is behind the ledger"))?;
         }
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
-        let bytes = copy.clone();
-        self.host.compute(move || copies::decode(&table.spec, &bytes, digest).map(drop)).await?;
-        self.put(shard, attempt, digest, copy).await
+        let (copy, _room) = match form {
+            Form::Whole(copy) => {
+                let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
+                (self.host.compute(check).await?, None)
+            }
+            Form::Short { after, coded } => {
+                let recall = |after| self.precedents.lock().take(&after);
+                let Some(last) = after.map_or(Some(Default::default()), recall) else {
+                    return Ok(Kept::SendWhole);
+                };
+                let lengthen = move || copies::lengthen(&table.spec, &last, &coded, digest);
+                let Ok((copy, next)) = self.host.compute(lengthen).await else {
+                    return Ok(Kept::SendWhole);
+                };
+                let bytes = next.bytes();
+                self.precedents.lock().put(attempt, next, bytes);
+                let room = self.budget.admit(copy.len())?;
+                (copy, Some(room))
+            }
+        };
+        self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
     }
 
     async fn report(self: Arc<Self>, Probe(duties): Probe) -> Result<Report> {

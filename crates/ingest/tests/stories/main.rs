@@ -4,3 +4,4 @@ mod cluster;
 mod layout;
 mod repair;
 mod saving;
+mod short_copies;

@@ -1,0 +1,87 @@
+//! A column of any numeric type as plain integers, so that one value can be taken from another.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array},
+    buffer::NullBuffer,
+    compute::cast,
+    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
+};
+use tallyfold_model::Result;
+
+use crate::{
+    Reader, Writer,
+    column::spread,
+    corrupt,
+    floats::{from_wholes, wholes},
+};
+
+/// All that it takes to turn a column's integers back into the column.
+pub(super) struct Frame {
+    nulls: Option<NullBuffer>,
+    /// For doubles: see [`wholes`].
+    digits: Option<u8>,
+}
+
+impl Frame {
+    /// The frame of a column and its values other than NULL, if they are numbers that fit 64 bits.
+    pub fn of(column: &dyn Array) -> Option<(Self, Vec<i64>)> {
+        let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        let mut frame = Self { nulls, digits: None };
+        let values = match column.data_type() {
+            DataType::Float64 => {
+                let (digits, values) =
+                    wholes(&frame.present(column.as_primitive::<Float64Type>().values()));
+                frame.digits = Some(digits);
+                values
+            }
+            DataType::Decimal128(..) => {
+                let values = frame.present(column.as_primitive::<Decimal128Type>().values());
+                values.into_iter().map(|value| value.try_into().ok()).collect::<Option<_>>()?
+            }
+            DataType::Int32 | DataType::Int64 | DataType::Date32 | DataType::Timestamp(..) => frame
+                .present(cast(column, &DataType::Int64).ok()?.as_primitive::<Int64Type>().values()),
+            _ => return None,
+        };
+        Some((frame, values))
+    }
+
+    /// Of one item for each row, those whose row is not NULL.
+    pub fn present<T: Copy>(&self, items: &[T]) -> Vec<T> {
+        match &self.nulls {
+            None => items.to_vec(),
+            Some(nulls) => nulls.valid_indices().map(|row| items[row]).collect(),
+        }
+    }
+
+    /// The inverse of [`Self::of`].
+    pub fn fill(self, data_type: &DataType, values: Vec<i64>) -> Result<ArrayRef> {
+        let (values, nulls) = (spread(values, &self.nulls), self.nulls);
+        Ok(match (data_type, self.digits) {
+            (_, Some(digits)) => {
+                Arc::new(Float64Array::new(from_wholes(digits, values)?.into(), nulls))
+            }
+            (DataType::Decimal128(..), _) => {
+                let values = values.into_iter().map(i128::from).collect();
+                Arc::new(Decimal128Array::new(values, nulls).with_data_type(data_type.clone()))
+            }
+            _ => cast(&Int64Array::new(values.into(), nulls), data_type).map_err(corrupt)?,
+        })
+    }
+
+    pub fn write(&self, out: &mut Writer) {
+        out.u8(self.nulls.is_some().into());
+        if let Some(nulls) = &self.nulls {
+            out.ints(&nulls.iter().map(i64::from).collect::<Vec<_>>());
+        }
+        out.raw(self.digits.as_slice());
+    }
+
+    pub fn read(data_type: &DataType, rows: usize, input: &mut Reader) -> Result<Self> {
+        let valid = (input.u8()? != 0).then(|| input.ints(rows)).transpose()?;
+        let nulls = valid.map(|valid| valid.into_iter().map(|it| it != 0).collect());
+        let digits = (*data_type == DataType::Float64).then(|| input.u8()).transpose()?;
+        Ok(Self { nulls, digits })
+    }
+}

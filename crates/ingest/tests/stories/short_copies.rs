@@ -1,0 +1,92 @@
+//! Copies travel coded against earlier ones, and nothing depends on that.
+
+use std::ops::Range;
+
+use arrow::{array::AsArray, datatypes::Int64Type};
+use tallyfold_host::MemoryMachine;
+use tallyfold_model::{Placement, TableSpec};
+use tallyfold_net::Purpose;
+
+use crate::cluster::{Cluster, batch, held, seconds, table_of};
+
+const METERS: u64 = 500;
+
+/// Two integers, so only a trial can tell which is the meter and which its reading.
+async fn cluster() -> Cluster {
+    let cluster = Cluster::of(3).await;
+    let columns = [table_of("reading").columns, table_of("meter").columns].concat();
+    let table = TableSpec { columns, placement: Placement::Packed, ..table_of("") };
+    cluster.ledger(0).drop_table("t", false).await.unwrap();
+    cluster.ledger(0).create_table(table, false).await.unwrap();
+    cluster
+}
+
+/// A few meters are missing, and the readings have eight bits of news.
+fn rows(seq: u64) -> Vec<(i64, i64)> {
+    let noise = |of: u64| xxhash_rust::xxh3::xxh3_64(&of.to_le_bytes()) >> 32;
+    let row = |meter| {
+        let luck = noise((seq + 1) * METERS + meter);
+        (luck >> 8 & 63 > 0).then(|| ((luck % 256) as i64, noise(meter) as i64))
+    };
+    (0..METERS).filter_map(row).collect()
+}
+
+/// Saves batches through the gateways in turn, and gives the bytes that a copy of a row took.
+async fn save(cluster: &Cluster, seqs: Range<u64>) -> f64 {
+    let before = cluster.sent_bytes(Purpose::Copy);
+    for seq in seqs.clone() {
+        let lines = rows(seq).into_iter().map(|(reading, meter)| format!("{reading},{meter}\n"));
+        let csv = format!("reading,meter\n{}", lines.collect::<String>());
+        cluster.save_csv(seq as u32 % 3, seq, &csv).await.unwrap();
+        seconds(1).await;
+    }
+    (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (3 * METERS * seqs.count() as u64) as f64
+}
+
+async fn assert_all_are_held(cluster: &Cluster, batches: u64) {
+    assert_eq!(cluster.total(held), 3 * batches);
+    for seq in 0..batches {
+        let back = cluster.intake(0).fetch("t", &batch(seq)).await.unwrap();
+        let column = |at| back.column(at).as_primitive::<Int64Type>().values().to_vec();
+        assert_eq!((column(0), column(1)), rows(seq).into_iter().unzip());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_costs_little_more_than_its_news() {
+    let cluster = cluster().await;
+    assert!(save(&cluster, 0..3).await > 4.9);
+    save(&cluster, 3..12).await;
+    let bytes = save(&cluster, 12..24).await;
+    assert!(bytes < 1.2, "{bytes}");
+    assert_all_are_held(&cluster, 24).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_forgotten_is_sent_whole_copies_and_soon_short_ones_again() {
+    let mut cluster = cluster().await;
+    save(&cluster, 0..12).await;
+    for (seq, node) in [(12, 3), (30, 1)] {
+        let machine = cluster.kill(node);
+        cluster.start(node, machine).await;
+        cluster.heal().await;
+        save(&cluster, seq..seq + 12).await;
+        assert!(save(&cluster, seq + 12..seq + 18).await < 1.2);
+    }
+    assert_eq!(cluster.sent_bytes(Purpose::Repair), 0);
+    assert_all_are_held(&cluster, 48).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_can_remember_nothing_still_get_every_copy() {
+    let mut cluster = cluster().await;
+    cluster.config.precedents_budget_bytes = 0;
+    for node in [3, 4] {
+        cluster.kill(node);
+        cluster.start(node, MemoryMachine::new(node.into())).await;
+    }
+    cluster.heal().await;
+    save(&cluster, 0..18).await;
+    assert_eq!(cluster.sent_bytes(Purpose::Repair), 0);
+    assert_all_are_held(&cluster, 18).await;
+}
