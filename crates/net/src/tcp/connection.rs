@@ -1,4 +1,4 @@
-//! Moves a [`Session`]'s frames over any stream of bytes, and runs the handlers that they call.
+//! Moves a [`Session`]'s frames over its stream, and runs the handlers that they call.
 
 use std::{convert::Infallible, io, sync::Arc};
 
@@ -15,6 +15,7 @@ use super::{
     frame::{CallId, Frame, Leg, Packets},
     inbox::{Inbox, Message},
     session::Session,
+    tls::{Stream, overhead_of},
 };
 use crate::{Method, Purpose, endpoint::Endpoint, request::refusal};
 
@@ -52,14 +53,15 @@ impl Connection {
     /// Reads and writes until the stream fails. `site` is the other node's.
     pub async fn run(
         self: &Arc<Self>,
-        stream: impl AsyncRead + AsyncWrite,
+        stream: &mut Stream,
         endpoint: &Endpoint,
         site: &Arc<str>,
         inbox: Inbox,
     ) -> io::Error {
+        let overhead = overhead_of(stream);
         let (reader, writer) = tokio::io::split(stream);
         let (writing, reading) =
-            (self.write(writer, endpoint, site), self.read(reader, endpoint, inbox));
+            (self.write(writer, overhead, endpoint, site), self.read(reader, endpoint, inbox));
         let Err(why) = futures::future::try_join(writing, reading).await;
         why
     }
@@ -67,6 +69,7 @@ impl Connection {
     async fn write(
         &self,
         mut stream: impl AsyncWrite + Unpin,
+        overhead: fn(usize) -> usize,
         endpoint: &Endpoint,
         site: &Arc<str>,
     ) -> io::Result<Infallible> {
@@ -80,7 +83,7 @@ impl Connection {
                 continue;
             }
             let packet = packets.seal(&frames);
-            sizes[0].1 += packet.len() - frames.len();
+            sizes[0].1 += packet.len() - frames.len() + overhead(packet.len());
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }

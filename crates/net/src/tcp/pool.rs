@@ -6,7 +6,7 @@
 //! other machine has rebooted), and it is closed. A node that is only slow thus loses no call, and
 //! a healed link is back in use without waiting for TCP.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -52,6 +52,7 @@ pub struct Pool {
     links: Mutex<BTreeMap<NodeId, Vec<Link>>>,
     /// Who last answered at each address that was called without a name.
     seeds: Mutex<BTreeMap<Arc<str>, NodeId>>,
+    quiet_until: Mutex<Instant>,
 }
 
 struct Link {
@@ -96,6 +97,7 @@ impl Pool {
             inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
             links: Mutex::default(),
             seeds: Mutex::default(),
+            quiet_until: Instant::now().into(),
         });
         pool.endpoint.host.spawn(pool.clone().accept(listener));
         pool
@@ -112,10 +114,7 @@ impl Pool {
             self.endpoint.host.spawn(async move {
                 match pool.greet(async { Ok(stream) }, End::Accepting).await {
                     Ok(greeted) => pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await,
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                        tracing::warn!(%from, %error, "refused a connection");
-                    }
-                    Err(_) => {}
+                    Err(error) => pool.complain(from, &error),
                 }
                 drop(place);
             });
@@ -175,7 +174,10 @@ impl Pool {
     /// Finds out which node listens at an address.
     async fn identify(self: &Arc<Self>, address: &str) -> Result<NodeId> {
         let greeted = self.greet(socket::connect(address), End::Dialling).await;
-        let greeted = greeted.map_err(|error| Error::unavailable(error.to_string()))?;
+        let greeted = greeted.map_err(|error| {
+            self.complain(address, &error);
+            Error::unavailable(error.to_string())
+        })?;
         let (pool, peer) = (self.clone(), greeted.peer);
         let connection = self.add(peer, self.endpoint.id);
         self.endpoint.host.spawn(async move { pool.carry(connection, greeted).await });
@@ -244,11 +246,19 @@ impl Pool {
         self.links.lock().get(&peer).is_some_and(|links| links.iter().any(proved))
     }
 
+    /// Logs a wrong version, cluster, certificate or frame, but not so often that a stranger could
+    /// fill the disk.
+    fn complain(&self, peer: impl fmt::Display, error: &io::Error) {
+        let (now, mut quiet_until) = (Instant::now(), self.quiet_until.lock());
+        if error.kind() == io::ErrorKind::InvalidData && now >= *quiet_until {
+            *quiet_until = now + Duration::from_secs(1);
+            tracing::warn!(%peer, %error, "refused a connection");
+        }
+    }
+
     /// Must be called while the socket is still open, so that its counts can be kept.
     fn close(&self, connection: &Arc<Connection>, why: io::Error) {
-        if why.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!(peer = %connection.peer, %why, "closed a connection");
-        }
+        self.complain(connection.peer, &why);
         let mut all_links = self.links.lock();
         let links = all_links.entry(connection.peer).or_default();
         let closed = links.extract_if(.., |link| Arc::ptr_eq(&link.connection, connection));

@@ -83,3 +83,14 @@ pub fn socket_of(stream: &Stream) -> &TcpStream {
         Either::Right(tls) => tls.get_ref().0,
     }
 }
+
+/// What a stream adds to a packet of a given size, so that the meter agrees with the kernel.
+pub fn overhead_of(stream: &Stream) -> fn(usize) -> usize {
+    const RECORD_BYTES: usize = 16 << 10;
+    /// A header, a content type and a tag.
+    const OVERHEAD_BYTES: usize = 5 + 1 + 16;
+    match stream {
+        Either::Left(_) => |_| 0,
+        Either::Right(_) => |bytes| bytes.div_ceil(RECORD_BYTES) * OVERHEAD_BYTES,
+    }
+}

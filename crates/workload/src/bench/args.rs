@@ -67,6 +67,9 @@ pub struct Args {
     /// The first of its ports [default: any free range]
     #[arg(long, help_heading = CLUSTER)]
     pub base_port: Option<u16>,
+    /// Start it with TLS and tokens
+    #[arg(long, help_heading = CLUSTER)]
+    pub secure: bool,
     /// Start none, but use the one that `cluster up` runs in this folder
     #[arg(long, help_heading = CLUSTER, value_name = "DIR", conflicts_with_all = STARTING)]
     pub cluster: Option<PathBuf>,
@@ -98,7 +101,7 @@ pub struct Args {
 const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
 const FAULTS: &str = "The fault run";
-const STARTING: [&str; 3] = ["nodes", "dir", "base_port"];
+const STARTING: [&str; 4] = ["nodes", "dir", "base_port", "secure"];
 
 /// Something to measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -160,7 +163,7 @@ impl Args {
             nodes: self.nodes.unwrap_or(usual_nodes),
             sites: 3,
             base_port: self.base_port,
-            options: Vec::new(),
+            options: self.secure.then(|| "--secure".into()).into_iter().collect(),
         })
     }
 
