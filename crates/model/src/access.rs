@@ -10,7 +10,7 @@ use crate::{Code, Error, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
-    /// To ask questions, and to list and fetch batches.
+    /// To ask questions, and to fetch batches.
     Read,
     /// To save batches. It does not include reading: a meter's token is the easiest to steal.
     Write,

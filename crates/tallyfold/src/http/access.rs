@@ -50,10 +50,10 @@ pub async fn admit(app: &App, method: &Method, route: &str, headers: &HeaderMap)
 fn needed(method: &Method, route: &str) -> Option<Right> {
     const BATCH: &str = "/v1/tables/{table}/batches/{producer}/{seq}";
     match (method.as_str(), route) {
-        // Writers too need to know a table's columns.
-        ("GET", "/v1/tables") => None,
+        // Writers too need to know a table's columns, and which of their batches are saved.
+        ("GET", "/v1/tables" | "/v1/tables/{table}/batches") => None,
         ("PUT", BATCH) => Some(Right::Write),
-        ("GET", BATCH | "/v1/tables/{table}/batches" | "/v1/cluster") => Some(Right::Read),
+        ("GET", BATCH | "/v1/cluster") => Some(Right::Read),
         // The gateway asks for more if the statement changes anything.
         ("POST", "/v1/query") => Some(Right::Read),
         _ => Some(Right::Admin),

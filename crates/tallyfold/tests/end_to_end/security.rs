@@ -67,10 +67,12 @@ async fn each_route_wants_its_right() {
         let client = cluster.bearer(1, token);
         let ask = async |sql| status(client.ask(&Question::new(sql)).await);
         assert_eq!(ask("SELECT count(*) FROM t").await, reads);
-        for path in ["/v1/tables/t/batches", "/v1/tables/t/batches/p/0", "/v1/cluster"] {
+        for path in ["/v1/tables/t/batches/p/0", "/v1/cluster"] {
             assert_eq!(status(client.get(path).await), reads, "{path}");
         }
-        assert_eq!(status(client.get("/v1/tables").await), reads.min(writes));
+        for path in ["/v1/tables", "/v1/tables/t/batches"] {
+            assert_eq!(status(client.get(path).await), reads.min(writes), "{path}");
+        }
         assert_eq!(status(client.put("t", "p", 1, Format::Csv, "n\n1\n".into()).await), writes);
         for sql in [
             "/* SELECT */ create TABLE u (n INT)",
