@@ -26,9 +26,24 @@ threads and 23 MiB resident, of which 5.6 MiB is its own and the rest the shared
 had 59 threads and 59 MiB. Plain workers get two runtime threads; with one a core, these nodes would
 need more threads than the usual `pid_max` of 32,768 allows.
 
-Not solved: 12 s after taking three batches of 62 MiB, an idle gateway still had 243 MiB resident. The
-likely cause is that jemalloc returns pages only while a process allocates, its background thread
-being off.
+Later the binary grew, and an idle worker with it, to 31.5 MiB. Of that, 5.4 MiB were a list of
+relocations that is read once. With the list packed by the linker, the worker has 24.5 MiB.
+
+## Giving memory back
+
+12 s after taking three batches of 62 MiB, an idle gateway still had 243 MiB resident: jemalloc
+returns pages only while a process allocates. To compare remedies, eight nodes took 16 batches of 1.2
+million rows and were then left alone. The figures are one run each, on a busy machine.
+
+| | the gateway's own memory after 20 s | CPU for the load |
+| --- | --- | --- |
+| nothing | 129 MiB, and 126 after 45 s | 17.4 s |
+| jemalloc's background thread | 15 MiB, and one more thread a node | |
+| return every page at once | 14 MiB | 21.5 s |
+| **a timer that lets jemalloc look at the clock every 4 s** | 15 MiB | 18.3 s |
+
+The first two rows are of an earlier build, and the second had six nodes. Both losers are settings of
+the allocator (`_RJEM_MALLOC_CONF`), so there was no code to keep.
 
 ## Panics
 

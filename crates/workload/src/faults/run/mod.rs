@@ -59,6 +59,7 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
     let steps = if args.only.is_empty() { FULL_RUN } else { &args.only };
     let mut repeat = format!("--seed {seed} --nodes {} --seconds {}", spec.nodes, lasts.as_secs());
     repeat.extend(args.only.iter().map(|step| format!(" --only {step}")));
+    repeat.extend(spec.options.iter().map(|option| format!(" {option}")));
     eprintln!("to repeat this run: tallyfold bench --faults {repeat}");
 
     let mut stage = Stage::start(spec, steps.len()).await?;
