@@ -5,6 +5,7 @@
 //! from a rollup if one fits and from rows if not. The partials merge on their way up a tree, each
 //! carrying its coverage, and the gateway finishes the result only if the coverage is whole.
 //! Groups that are too many for that are shuffled instead: spilled, and merged a slice at a time.
+//! Where few of them matter, as to a `LIMIT` or a median, rounds find out which.
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
@@ -22,6 +23,7 @@ mod messages;
 mod partial;
 mod plan;
 mod region;
+mod rounds;
 mod sieve;
 mod slice;
 mod tree;
@@ -31,6 +33,7 @@ pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
+pub use rounds::RoundsConfig;
 pub use worker::{Passing, Worker};
 
 /// The limits that a node's queries run under.
@@ -54,6 +57,8 @@ pub struct QueryConfig {
     pub lexicons_budget_bytes: usize,
     /// The most memory that standing questions take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
+    /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
+    pub rounds: RoundsConfig,
 }
 
 impl QueryConfig {
@@ -71,6 +76,7 @@ impl QueryConfig {
             rollups_budget_bytes: 3 * sixteenth,
             lexicons_budget_bytes: 2 * sixteenth,
             cache_budget_bytes: sixteenth,
+            rounds: RoundsConfig::default(),
         }
     }
 }

@@ -10,6 +10,8 @@ use tallyfold_net::{Method, Purpose, Request};
 use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
 
+use crate::rounds::Focus;
+
 /// One life of the gateway that a question came from. The numbers that it gives to questions and
 /// directories mean something only together with this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,11 +37,15 @@ impl Task {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Wording {
     Spelled(Bytes),
     /// A standing question, which a worker that has forgotten it can [`Recall`].
     Numbered(u32),
+    /// Spelled, for one of several rounds.
+    Focused(Bytes, Focus),
+    /// Spelled, for a shuffle whose mergers count the values of the last key.
+    Counted(Bytes),
 }
 
 /// How a worker can know that no other partition holds a value.

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::RecordBatch,
-    compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch},
+    array::{Int64Array, RecordBatch, UInt32Array},
+    compute::{
+        SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
+    },
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use tallyfold_model::{Result, Table};
+use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
 use tallyfold_summary::States;
 
@@ -16,6 +18,7 @@ use crate::{
     error::OrModelError,
     fold::{CellTypes, Grouping, RowLimit, Selection, batch_of},
     region::Region,
+    rounds::Method,
     sieve::Sieve,
 };
 
@@ -32,6 +35,8 @@ pub struct Plan {
     pub target: Target,
     /// The shape of the fragment's result.
     pub output: SchemaRef,
+    /// See [`Plan::counting`].
+    pub counts_last_key: bool,
 }
 
 /// What rows are folded into.
@@ -49,6 +54,8 @@ pub struct GroupPlan {
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
     pub sieve: Option<Sieve>,
+    /// How they could be had for less than a merge of them all.
+    pub rounds: Option<Method>,
 }
 
 impl GroupPlan {
@@ -78,13 +85,15 @@ impl Plan {
                 let finished = Arc::new(Schema::new(fields));
                 let sieve = (!fragment.sieve.is_open())
                     .then(|| Sieve::compile(planner, &fragment.sieve, &finished, keys.len()));
-                let groups = GroupPlan {
+                let mut groups = GroupPlan {
                     sieve: sieve.transpose()?,
+                    rounds: None,
                     grouping,
                     types,
                     selection: selection.clone(),
                     finished,
                 };
+                groups.rounds = Method::of(&fragment, &groups);
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
@@ -95,7 +104,28 @@ impl Plan {
         };
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);
-        Ok(Self { table, encoded, fragment, region, selection, target, output })
+        Ok(Self {
+            table,
+            encoded,
+            fragment,
+            region,
+            selection,
+            target,
+            output,
+            counts_last_key: false,
+        })
+    }
+
+    /// The same groups, presented without their last key: a row for each value of the other keys,
+    /// which says how many values the last has with it, apart from NULL.
+    pub fn counting(self) -> Result<Self> {
+        let keys = self.groups().map_or(0, |groups| groups.types.keys.len());
+        if keys < 2 {
+            return Err(Error::corrupt("a fragment has no key to count"));
+        }
+        let count = Arc::new(Field::new("count", DataType::Int64, false));
+        let output = Arc::new(Schema::new([&self.output.fields()[..keys - 1], &[count]].concat()));
+        Ok(Self { output, counts_last_key: true, ..self })
     }
 
     pub fn groups(&self) -> Option<&Arc<GroupPlan>> {
@@ -120,7 +150,9 @@ impl Plan {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =
                 keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();
-            return take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model();
+            let sorted =
+                take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model()?;
+            return if self.counts_last_key { self.count_runs(&sorted) } else { Ok(sorted) };
         }
         if rows.num_rows() > 0 {
             return batch_of(&self.output, rows.columns()[1..].to_vec(), rows.num_rows());
@@ -133,5 +165,16 @@ impl Plan {
             nothing.finish(statistic, &[0])
         });
         batch_of(&self.output, of_nothing.collect::<Result<_>>()?, 1)
+    }
+
+    fn count_runs(&self, sorted: &RecordBatch) -> Result<RecordBatch> {
+        let (keys, values) = sorted.columns().split_at(self.output.fields().len() - 1);
+        let runs = partition(keys).or_model()?.ranges();
+        let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
+        let counts =
+            runs.iter().map(|run| run.len() - values[0].slice(run.start, run.len()).null_count());
+        let mut columns = take_arrays(keys, &heads, None).or_model()?;
+        columns.push(Arc::new(Int64Array::from_iter_values(counts.map(|count| count as i64))));
+        batch_of(&self.output, columns, runs.len())
     }
 }

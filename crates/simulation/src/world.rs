@@ -10,6 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Config, Node};
+use tallyfold_query::RoundsConfig;
 use tokio::time::sleep;
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
@@ -105,6 +106,7 @@ impl World {
             config.store.segment_batches = 4;
             config.store.log_slack_bytes = 512;
             config.query.fan_in = 2;
+            config.query.rounds = RoundsConfig::EAGER;
         }
         let host = slot.host.insert(Host::new(slot.machine.clone())).clone();
         let (world, net) = (self.clone(), self.network.attach(&slot.member, host.clone()));

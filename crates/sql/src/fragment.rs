@@ -16,7 +16,7 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{Sieve, error_of, type_name};
+use crate::{Sieve, error_of, type_name, typing::Typer};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -87,6 +87,12 @@ impl Fragment {
         };
         self.filter.iter_mut().chain(shaped).collect()
     }
+}
+
+/// An expression over a table's rows as a key, under which values that SQL calls equal are equal.
+pub fn as_key(value: &Expr, table: &Table) -> Result<Expr> {
+    let rows = DFSchema::try_from(table.spec.arrow_schema()).map_err(error_of)?;
+    Typer::of(&rows).comparable(value.clone()).map_err(error_of)
 }
 
 /// Reads much like the SQL that it came from, for `EXPLAIN`.

@@ -37,7 +37,7 @@ mod wire;
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use error::error_of;
-pub use fragment::{Fragment, Measure, Shape};
+pub use fragment::{Fragment, Measure, Shape, as_key};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};

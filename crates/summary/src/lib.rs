@@ -24,6 +24,7 @@ mod extreme;
 mod frequent;
 mod histogram;
 mod moments;
+mod narrowing;
 mod percentile;
 mod quantiles;
 mod states;
@@ -33,5 +34,6 @@ mod summary;
 mod value;
 mod wire;
 
+pub use narrowing::Thinning;
 pub use states::States;
 pub use statistic::{Bound, Fraction, Kind, Statistic};

@@ -17,29 +17,36 @@ pub fn finish<V: Value>(
     statistic: &Statistic,
     input: &DataType,
 ) -> Result<ArrayRef> {
-    let pick = |rank_among: &dyn Fn(u64) -> u64| {
-        let value = |state: &&Histogram<V>| state.value_at(rank_among(state.rows()));
+    let pick = |end: usize| {
+        let value = |state: &&Histogram<V>| state.value_at(ranks(statistic, state.rows())[end]);
         V::to_array(states.iter().map(value).collect(), input)
     };
+    let Statistic::PercentileCont(share) = *statistic else { return pick(0) };
+    let (lower, upper) = (pick(0)?, pick(1)?);
+    let ends = lower.as_primitive::<Float64Type>().iter().zip(upper.as_primitive::<Float64Type>());
+    let between = ends.zip(states).map(|((lower, upper), state)| {
+        let (lower, upper, onward) = (lower?, upper?, place(share, state.rows()).fract());
+        Some(if onward == 0.0 { lower } else { lower + onward * (upper - lower) })
+    });
+    Ok(Arc::new(between.collect::<Float64Array>()))
+}
+
+/// The two rows, counted from 1, that a percentile lies between. Unless it interpolates they are one.
+pub fn ranks(statistic: &Statistic, rows: u64) -> [u64; 2] {
     match *statistic {
         Statistic::PercentileDisc(share) | Statistic::ApproxQuantile(share) => {
-            pick(&|rows| rank(share, rows))
+            [rank(share, rows); 2]
         }
-        Statistic::PercentileDiscDesc(share) => pick(&|rows| rows + 1 - rank(share, rows)),
+        Statistic::PercentileDiscDesc(share) => [rows + 1 - rank(share, rows); 2],
         Statistic::PercentileCont(share) => {
-            let place = |rows: u64| share.get() * rows.saturating_sub(1) as f64;
-            let lower = pick(&|rows| place(rows).floor() as u64 + 1)?;
-            let upper = pick(&|rows| place(rows).ceil() as u64 + 1)?;
-            let ends =
-                lower.as_primitive::<Float64Type>().iter().zip(upper.as_primitive::<Float64Type>());
-            let between = ends.zip(states).map(|((lower, upper), state)| {
-                let (lower, upper, onward) = (lower?, upper?, place(state.rows()).fract());
-                Some(if onward == 0.0 { lower } else { lower + onward * (upper - lower) })
-            });
-            Ok(Arc::new(between.collect::<Float64Array>()))
+            [f64::floor, f64::ceil].map(|round| round(place(share, rows)) as u64 + 1)
         }
         _ => unreachable!("no other statistic is finished from a histogram"),
     }
+}
+
+fn place(share: Fraction, rows: u64) -> f64 {
+    share.get() * rows.saturating_sub(1) as f64
 }
 
 /// The first row, counted from 1, that has at least this share of the rows at or below it.

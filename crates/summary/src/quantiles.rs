@@ -79,7 +79,12 @@ fn combine(a: u64, b: u64) -> u64 {
 
 /// One row from each block, with the block's weight. The first and the last row are blocks by
 /// themselves, so the least and the greatest value stay exact.
-fn thin<V: Value>(entries: Vec<Entry<V>>, rows: u64, block_rows: u64, salt: u64) -> Vec<Entry<V>> {
+pub fn thin<V: Value>(
+    entries: Vec<Entry<V>>,
+    rows: u64,
+    block_rows: u64,
+    salt: u64,
+) -> Vec<Entry<V>> {
     // Draws come from the data: a run can be replayed, yet no two thinnings err in step.
     let mix = |seed, number: u64| xxh3_64_with_seed(&number.to_le_bytes(), seed);
     let seed = entries.iter().fold(mix(salt, rows), |seed, (value, count)| {

@@ -142,6 +142,20 @@ impl States {
         self.column.finish(statistic, &self.input, groups)
     }
 
+    pub(crate) fn input(&self) -> &DataType {
+        &self.input
+    }
+
+    /// One group's state, which must be an `S`.
+    pub(crate) fn state<S: Summary>(&self, group: usize) -> &S {
+        self.column.part(group, self.kind).downcast_ref().expect("the caller knows the kind")
+    }
+
+    /// Other states of the same kind and input type.
+    pub(crate) fn with<S: Summary>(&self, states: Vec<S>) -> Self {
+        Self { kind: self.kind, input: self.input.clone(), column: Box::new(Column::of(states)) }
+    }
+
     /// That these states can stand for that kind over that input.
     fn check(&self, kind: Kind, input: &DataType) -> Result<()> {
         if self.kind.includes(kind) && (kind == Kind::Count || self.input == *input) {

@@ -18,7 +18,7 @@ use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Config, Front, Node, json};
-use tallyfold_query::{Passing, Question};
+use tallyfold_query::{Gateway, Passing, Question, RoundsConfig};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -41,7 +41,16 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
     Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
     SHUFFLED,
+    IN_ROUNDS,
 ];
+
+/// Every `LIMIT`, `HAVING` and exact percentile that can be is answered in rounds, through mergers.
+pub const IN_ROUNDS: Setup = Setup {
+    name: "in_rounds",
+    nodes: 5,
+    sites: 1,
+    tune: |it| (it.query.rounds, it.query.fan_in) = (RoundsConfig::EAGER, 3),
+};
 
 /// Every fold spills after each batch, and every question is merged a few groups at a time.
 pub const SHUFFLED: Setup = Setup {
@@ -155,9 +164,13 @@ impl Cluster {
     }
 
     pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
-        let answer = self.fronts[gateway % self.fronts.len()].gateway.ask(question).await?;
+        let answer = self.gateway(gateway).ask(question).await?;
         let body: Vec<u8> = json::answer(answer, Instant::now(), false).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+    }
+
+    pub fn gateway(&self, nth: usize) -> &Gateway {
+        &self.fronts[nth % self.fronts.len()].gateway
     }
 
     pub fn layout(&self) -> Arc<Layout> {

@@ -5,12 +5,14 @@
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
 //! - `shedding` gives a rollup too little memory.
+//! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
 mod random;
+mod rounds;
 mod script;
 mod shedding;
 mod shortcuts;
@@ -34,6 +36,9 @@ fn main() {
         trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
     }
     trials.push(trial("shedding".into(), shedding::run));
+    for &(name, story) in rounds::STORIES {
+        trials.push(trial(format!("rounds::{name}"), async move || story().await));
+    }
     for seed in seeds(0..4) {
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));

@@ -13,7 +13,7 @@ use tallyfold_query::{OnUnreachable, Question};
 
 use crate::cluster::{Cluster, Reply, Setup, catch_up, text};
 
-type Story = fn() -> LocalBoxFuture<'static, Result<()>>;
+pub type Story = fn() -> LocalBoxFuture<'static, Result<()>>;
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_meter_roams_between_two_askings", || a_meter_roams().boxed_local()),

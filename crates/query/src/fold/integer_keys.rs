@@ -44,6 +44,11 @@ impl IntegerKeys {
         by_runs(column, |key| self.find_one(key))
     }
 
+    pub fn search(&self, column: &ArrayRef) -> Result<Vec<Option<usize>>> {
+        let keys = cast(column, &DataType::Int64).or_model()?;
+        Ok(keys.as_primitive::<Int64Type>().iter().map(|key| self.find_one(key)).collect())
+    }
+
     #[inline]
     fn find_one(&self, key: Option<i64>) -> Option<usize> {
         let Some(key) = key else { return self.null };

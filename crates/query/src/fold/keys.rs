@@ -71,6 +71,17 @@ impl Keys {
         }
     }
 
+    /// The number of each row's key, where it is known.
+    pub fn search(&self, columns: &[ArrayRef]) -> Result<Vec<Option<usize>>> {
+        match &self.0 {
+            Form::Integer(keys) => keys.search(&columns[0]),
+            Form::Any(keys) => {
+                let rows = keys.converter.convert_columns(columns).or_model()?;
+                Ok(rows.iter().map(|row| keys.find(row)).collect())
+            }
+        }
+    }
+
     /// The keys with these numbers, as columns.
     pub fn columns(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
         match &self.0 {

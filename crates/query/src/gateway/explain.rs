@@ -6,7 +6,9 @@ use tallyfold_model::{Catalog, Result, Snapshot};
 use tallyfold_sql::{Fragment, Query};
 
 use super::{Shared, Stats, gathering::Scope};
-use crate::{fold::identifying_column, plan::Plan, tree::levels, worker::RollupPlan};
+use crate::{
+    fold::identifying_column, plan::Plan, rounds::Method, tree::levels, worker::RollupPlan,
+};
 
 /// The plan of a query, a line at a time.
 pub fn plan(
@@ -73,6 +75,7 @@ fn steps(
         ("rollup", rollup(gateway, catalog, &plan)),
         ("finished locally", locality(&plan, &scope)),
         ("dropped early", dropped(&plan).into()),
+        ("rounds", rounds(gateway, &plan, &scope).into()),
         ("cached", cached),
         ("merged", format!("{asked} partials, through a tree of depth {depth}")),
     ])
@@ -83,6 +86,14 @@ fn dropped(plan: &Plan) -> &'static str {
         None => "nothing",
         Some(sieve) if sieve.is_by_keys => "all but each partition's first keys",
         Some(_) => "the groups that HAVING or LIMIT does not need, wherever they are finished",
+    }
+}
+
+fn rounds(gateway: &Shared, plan: &Plan, scope: &Scope) -> &'static str {
+    match super::rounds::method(gateway, plan, scope) {
+        None => "one",
+        Some(Method::Thresholds(_)) => "thresholds, if many groups lie in several partitions",
+        Some(Method::Narrowing(_)) => "samples and then brackets, if the histograms are large",
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     messages::{Listing, Piece, Privacy, Proof, Task, Wording},
     partial::Partial,
     plan::Plan,
+    rounds::Focus,
     tree::Gathered,
 };
 
@@ -28,6 +29,8 @@ pub struct Gathering {
     plan: Arc<Plan>,
     /// Its number, if it is a standing question.
     number: Option<u32>,
+    /// What it asks for, if it is one of several rounds.
+    focus: Option<Focus>,
     /// What the workers were told. The partial means nothing under any other terms.
     privacy: Privacy,
     /// Only ever absent while it is away being worked on.
@@ -149,12 +152,17 @@ impl Gathering {
         Ok(Self {
             plan,
             number,
+            focus: None,
             privacy: Privacy::Alone,
             partial,
             held,
             is_anew: true,
             furthest: Snapshot::EMPTY,
         })
+    }
+
+    pub fn focused(gateway: &Shared, plan: Arc<Plan>, focus: Focus) -> Result<Self> {
+        Ok(Self { focus: Some(focus), ..Self::new(gateway, plan, None)? })
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -173,6 +181,20 @@ impl Gathering {
         wanted: impl Fn(PartitionId) -> bool,
         stats: &Stats,
     ) -> Result<Reached> {
+        match self.cover(gateway, snapshot, wanted, stats).await? {
+            Ok(expected) => self.finish(gateway, expected).await,
+            Err(unreached) => Ok(Reached::Short(unreached)),
+        }
+    }
+
+    /// All of [`Self::reach`] but the finishing: what the ledger expects, or what is out of reach.
+    pub async fn cover(
+        &mut self,
+        gateway: &Shared,
+        snapshot: Snapshot,
+        wanted: impl Fn(PartitionId) -> bool,
+        stats: &Stats,
+    ) -> Result<Result<Coverage, Vec<(PartitionId, Error)>>> {
         assert!(self.furthest <= snapshot, "a partial cannot give batches back");
         self.furthest = snapshot;
         loop {
@@ -192,10 +214,11 @@ impl Gathering {
                 unreached => unreached?,
             };
             if !unreached.is_empty() {
-                return Ok(Reached::Short(unreached));
+                return Ok(Err(unreached));
             }
             if !self.held.values().any(|held| held.is_unregistered) {
-                return self.finish(gateway, &scope).await;
+                let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
+                return Ok(Ok(Coverage::try_from(whole.collect::<Vec<_>>())?));
             }
         }
     }
@@ -206,7 +229,7 @@ impl Gathering {
         Ok(())
     }
 
-    fn take_partial(&mut self) -> Partial {
+    pub fn take_partial(&mut self) -> Partial {
         self.partial.take().expect("a gathering that failed is not used again")
     }
 
@@ -237,9 +260,11 @@ impl Gathering {
         if pieces.is_empty() {
             return Ok(Vec::new());
         }
-        let number = self.number.filter(|_| !self.held.is_empty());
-        let fragment =
-            number.map_or_else(|| Wording::Spelled(self.plan.encoded.clone()), Wording::Numbered);
+        let fragment = match (&self.focus, self.number) {
+            (Some(focus), _) => Wording::Focused(self.plan.encoded.clone(), focus.clone()),
+            (None, Some(number)) if !self.held.is_empty() => Wording::Numbered(number),
+            (None, _) => Wording::Spelled(self.plan.encoded.clone()),
+        };
         let (origin, table, privacy) = (gateway.origin, self.plan.table.id, self.privacy.clone());
         let task = Task { origin, serial: stats.query().serial, table, fragment, privacy };
         let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces).await;
@@ -260,6 +285,7 @@ impl Gathering {
     }
 
     /// A group that was finished in one partition may now have rows in another, and cannot be mended.
+    /// Nor can anything that was sent under a focus.
     fn has_new_stray_keys(&self, scope: &Scope, pieces: &[Piece]) -> bool {
         let keys = self.plan.groups().into_iter().flat_map(|groups| &groups.grouping.keys);
         let columns: Vec<_> =
@@ -267,7 +293,8 @@ impl Gathering {
         let mut listings =
             pieces.iter().flat_map(|piece| scope.directories.iter().zip(&piece.listings));
         listings.any(|(directory, it)| {
-            it.strays != it.strays_before && columns.contains(&directory.column)
+            it.strays != it.strays_before
+                && (self.focus.is_some() || columns.contains(&directory.column))
         })
     }
 
@@ -301,9 +328,7 @@ impl Gathering {
             .insert(piece.partition, Held { through: piece.span.through, strays, is_unregistered });
     }
 
-    async fn finish(&mut self, gateway: &Shared, scope: &Scope) -> Result<Reached> {
-        let whole = scope.asked.iter().map(|shard| (shard.partition, Span::through(shard.changed)));
-        let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
+    async fn finish(&mut self, gateway: &Shared, expected: Coverage) -> Result<Reached> {
         let mut partial = self.take_partial();
         let finish = move || partial.take_changes(&expected).map(|rows| (partial, rows));
         let (partial, rows) = gateway.tree.host.compute(finish).await?;

@@ -6,6 +6,7 @@ mod explain;
 mod floors;
 mod gathering;
 mod question;
+mod rounds;
 mod run;
 mod session;
 mod shuffle;

@@ -76,13 +76,20 @@ impl Run<'_> {
         self.gateway.check_retained(&plan, self.snapshot)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
-        let held = self.cached(fragment, &plan, is_first).await.transpose();
+        let held = match self.in_rounds(&plan).await.transpose() {
+            None => self.cached(fragment, &plan, is_first).await.transpose(),
+            held => held,
+        };
         if held.as_ref().is_none_or(Result::is_err) {
             plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         }
         let held = match held {
             Some(held) => held,
             None => self.gathered(&plan).await,
+        };
+        let held = match held {
+            Err(error) if error.code == Code::TooLarge => self.by_value(&plan).await?.ok_or(error),
+            held => held,
         };
         self.note_covered(&plan)?;
         let schema = plan.output.clone();
@@ -133,7 +140,7 @@ impl Run<'_> {
         Ok(Some(rows))
     }
 
-    async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {
+    pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {
         let mut gathering = Gathering::new(self.gateway, plan.clone(), None)?;
         loop {
             let wanted = |partition| !self.left_out.contains(&partition);

@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Coverage, Error, Result};
 use self::open::OpenGroups;
 pub use self::open::{Outgoing, Tally};
 use crate::{
-    fold::FirstRows,
+    fold::{Cells, FirstRows},
     plan::{GroupPlan, Plan, Target},
 };
 
@@ -44,6 +44,15 @@ pub fn encode_groups(open: &Outgoing, finished: &[Bytes]) -> Result<Bytes> {
     open.write(&mut out)?;
     finished.iter().for_each(|groups| out.bytes(groups));
     Ok(out.into_bytes().into())
+}
+
+/// The wire form of no groups, and one partition's note for the gateway, or else an empty one. It
+/// travels in the place of finished groups, which mergers pass on unread.
+pub fn encode_note(note: Option<Bytes>) -> Bytes {
+    let mut out = Writer::new();
+    out.varint(0);
+    out.bytes(&note.unwrap_or_default());
+    out.into_bytes().into()
 }
 
 /// The wire form of some plain rows.
@@ -140,14 +149,35 @@ impl Partial {
         }
     }
 
+    /// The states of the groups that have been merged.
+    pub fn open_cells(&self) -> Option<&Cells> {
+        match &self.body {
+            Body::Groups { open, .. } => Some(open.cells()),
+            Body::Rows(_) => None,
+        }
+    }
+
+    /// What [`encode_note`] was given, provided that no partition's is missing.
+    pub fn into_notes(self, expected: &Coverage) -> Result<Vec<Bytes>> {
+        self.check_covers(expected)?;
+        match self.body {
+            Body::Groups { finished, .. } => Ok(finished),
+            Body::Rows(_) => Ok(Vec::new()),
+        }
+    }
+
+    fn check_covers(&self, expected: &Coverage) -> Result<()> {
+        let message = || format!("a result covers {:?}, not {expected:?}", self.coverage);
+        (self.coverage == *expected)
+            .then_some(())
+            .ok_or_else(|| Error::new(Code::Internal, message()))
+    }
+
     /// The finished rows that have changed since the last call, provided that the partial covers
     /// exactly what the ledger expects. A later row of a group replaces an earlier one. Under a
     /// sieve they are all the needed rows, changed or not.
     pub fn take_changes(&mut self, expected: &Coverage) -> Result<Vec<RecordBatch>> {
-        if self.coverage != *expected {
-            let message = format!("a result covers {:?}, not {expected:?}", self.coverage);
-            return Err(Error::new(Code::Internal, message));
-        }
+        self.check_covers(expected)?;
         match &mut self.body {
             Body::Groups { plan, open, finished } => {
                 let read = |bytes: Bytes| {

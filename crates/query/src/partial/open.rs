@@ -71,6 +71,10 @@ impl OpenGroups {
         Ok(Self { plan: plan.clone(), cells, tallies, changed: Vec::new() })
     }
 
+    pub fn cells(&self) -> &Cells {
+        &self.cells
+    }
+
     pub fn len(&self) -> usize {
         self.cells.keys().len()
     }

@@ -53,6 +53,8 @@ impl Known {
     }
 }
 
+type Revise<'a> = &'a dyn Fn(&mut Outgoing) -> Result<()>;
+
 pub struct Export {
     pub folder: Folder,
     pub known: Known,
@@ -64,7 +66,20 @@ pub struct Export {
 impl Export {
     /// For an asker that has nothing yet, or to whom nothing is sent that replaces.
     pub fn all(&self, cells: &Cells) -> Result<Bytes> {
-        self.write(cells, cells.keys().len(), None)
+        self.write(cells, cells.keys().len(), None, None)
+    }
+
+    /// The same, after a last change to the open groups. None of them is sent as rows.
+    pub fn all_revised(&self, cells: &Cells, revise: Revise) -> Result<Bytes> {
+        self.write(cells, cells.keys().len(), None, Some(revise))
+    }
+
+    /// The groups that another partition may hold too.
+    pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
+        let mut groups: Vec<usize> = (0..cells.keys().len()).collect();
+        let mut is_private = self.known.are_private(&cells.keys().columns(&groups)?).into_iter();
+        groups.retain(|_| is_private.next() == Some(false));
+        Ok(groups)
     }
 
     /// For an asker that has all of `whole` but `news`.
@@ -84,11 +99,17 @@ impl Export {
                 }
             }
         }
-        self.write(&news, with_rows, Some(whole))
+        self.write(&news, with_rows, Some(whole), None)
     }
 
     /// The groups of `news` from `with_rows` on have no new rows, only new strays.
-    fn write(&self, news: &Cells, with_rows: usize, whole: Option<&Cells>) -> Result<Bytes> {
+    fn write(
+        &self,
+        news: &Cells,
+        with_rows: usize,
+        whole: Option<&Cells>,
+        revise: Option<Revise>,
+    ) -> Result<Bytes> {
         let groups = news.keys().sorted();
         let keys = news.keys().columns(&groups)?;
         let is_private = self.known.are_private(&keys);
@@ -119,15 +140,18 @@ impl Export {
             }
         }
         self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
-        let most_rows = self.most_rows_to_pass(news, &[&open[..], &done].concat())?;
+        let most_rows = match revise {
+            None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
+            Some(_) => 0,
+        };
         let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
-        let mut bytes = self.encode((news, whole), open, done, most_rows)?;
+        let mut bytes = self.encode((news, whole), open, done, most_rows, revise)?;
         // The trial was only a sample.
         let is_passed = |&group: &usize| news.is_small(group, most_rows);
         if self.folder.passing == Passing::Measured
             && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
         {
-            bytes = min_by_key(self.encode((news, whole), open, done, 0)?, bytes, Bytes::len);
+            bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }
         self.allowance.check_encoded(bytes.len()).map(|()| bytes)
     }
@@ -143,7 +167,7 @@ impl Export {
         let (done, open): (Vec<_>, Vec<_>) =
             groups.iter().partition(|_| is_private.next() == Some(true));
         let done = Some(&done[..]).filter(|done| !done.is_empty());
-        Ok(self.encode((cells, cells), (&open, &open), done, most_rows)?.len())
+        Ok(self.encode((cells, cells), (&open, &open), done, most_rows, None)?.len())
     }
 
     /// Open groups are given by their numbers in `news` and in `whole`, and finished ones in `whole`.
@@ -153,6 +177,7 @@ impl Export {
         (open, in_whole): (&[usize], &[usize]),
         done: Option<&[usize]>,
         most_rows: u32,
+        revise: Option<Revise>,
     ) -> Result<Bytes> {
         // A value that came in a row would be counted again by the tally that a later wave sends.
         let most_open_rows = if self.known.counts.is_empty() { most_rows } else { 0 };
@@ -167,6 +192,7 @@ impl Export {
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
+        revise.map_or(Ok(()), |revise| revise(&mut outgoing))?;
         let done = done
             .map(|done| finished::write(&self.folder.plan, whole, done, most_rows, self.partition));
         encode_groups(&outgoing, done.transpose()?.as_slice())

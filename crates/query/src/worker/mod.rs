@@ -5,6 +5,7 @@
 //! standing question at any point.
 
 mod export;
+mod focus;
 mod folder;
 mod lexicon;
 mod parked;
@@ -190,10 +191,13 @@ impl Worker {
             if fragment.table != task.table {
                 return Err(Error::corrupt("a task and its fragment name different tables"));
             }
-            Plan::compile(&self.planner, table.clone(), fragment).map(Arc::new)
+            Plan::compile(&self.planner, table.clone(), fragment)
         };
         let number = match &task.fragment {
-            Wording::Spelled(encoded) => return compile(encoded),
+            Wording::Spelled(encoded) | Wording::Focused(encoded, _) => {
+                return compile(encoded).map(Arc::new);
+            }
+            Wording::Counted(encoded) => return compile(encoded)?.counting().map(Arc::new),
             Wording::Numbered(number) => *number,
         };
         if let Some(plan) = self.standing.get(&(task.origin, number)).filter(|it| it.table == table)
@@ -201,7 +205,8 @@ impl Worker {
             return Ok(plan);
         }
         let recall = Recall(task.origin, number);
-        let plan = compile(&self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?)?;
+        let encoded = self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?;
+        let plan = Arc::new(compile(&encoded)?);
         self.standing.put((task.origin, number), plan.clone(), 1);
         Ok(plan)
     }

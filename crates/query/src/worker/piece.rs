@@ -9,6 +9,7 @@ use tallyfold_store::ShardReader;
 use super::{
     Worker,
     export::{Export, Known},
+    focus,
     folder::{Folder, rows_for},
     lexicon::Lexicon,
     parked::Room,
@@ -18,13 +19,14 @@ use super::{
 use crate::{
     fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
     memory::Allowance,
-    messages::{Folded, Piece, Privacy, Task},
+    messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
 };
 
 /// All that a standing question has folded of a shard, kept so that the next wave need only read
-/// the new batches. This is what makes a repeated question cheap where no rollup fits it.
+/// the new batches. This is what makes a repeated question cheap where no rollup fits it, and
+/// what spares each of several rounds a scan of its own.
 pub struct Memo {
     folder: Folder,
     through: Snapshot,
@@ -88,8 +90,18 @@ impl Folding<'_> {
         let allowance = Allowance::among(partitions, &self.worker.tree.config);
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
+        if let Wording::Focused(_, focus) = &task.fragment {
+            let whole = self.caught_up(self.recall(&folder), &export).await?;
+            let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
+            let reply = move || (focus::reply(&export, &whole, &focus, &config), whole);
+            let (states, whole) = host.compute(reply).await;
+            self.remember(folder, whole);
+            return states;
+        }
         if span.after == Snapshot::EMPTY {
-            let whole = self.whole(&export).await?;
+            // Rounds that were given up have left their fold behind.
+            let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
+            let whole = self.caught_up(memo, &export).await?;
             return host.compute(move || export.all(&whole)).await;
         }
         let news = self.scan(&export, folder.empty()?, span, None).await?;
@@ -97,29 +109,45 @@ impl Folding<'_> {
             return host.compute(move || export.all(&news)).await;
         }
 
-        let key = (self.shard, self.plan.encoded.clone());
-        let floor = self.reader.floor();
-        let memo = self.worker.memos.take(&key).filter(|memo| {
-            memo.through <= span.through && memo.floor == floor && memo.folder.numbers_like(&folder)
-        });
-        let (mut whole, lacks_news) = match memo {
+        let (mut whole, lacks_news) = match self.recall(&folder) {
             Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
-            Some(Memo { through: after, cells, .. }) => {
-                (self.scan(&export, cells, Span { after, ..span }, None).await?, false)
-            }
-            None => (self.whole(&export).await?, false),
+            memo => (self.caught_up(memo, &export).await?, false),
         };
         let update = move || -> Result<_> {
+            // A memo that rounds have left may still have rows, which a wave never sends.
+            whole.limit_tail(0)?;
             if lacks_news {
                 whole.merge(&news)?;
             }
             Ok((export.changes(news, &whole)?, whole))
         };
-        let (states, cells) = host.compute(update).await?;
-        let weight = cells.heap_bytes();
-        let memo = Memo { folder, through: span.through, floor, cells };
-        self.worker.memos.put(key, memo, weight);
+        let (states, whole) = host.compute(update).await?;
+        self.remember(folder, whole);
         Ok(states)
+    }
+
+    /// Takes out the memo, if it can be brought to the piece's end.
+    fn recall(&self, folder: &Folder) -> Option<Memo> {
+        self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
+            memo.through <= self.piece.span.through
+                && memo.floor == self.reader.floor()
+                && memo.folder.numbers_like(folder)
+        })
+    }
+
+    fn remember(&self, folder: Folder, cells: Cells) {
+        let (key, weight) = ((self.shard, self.plan.encoded.clone()), cells.heap_bytes());
+        let memo =
+            Memo { floor: self.reader.floor(), folder, through: self.piece.span.through, cells };
+        self.worker.memos.put(key, memo, weight);
+    }
+
+    /// The fold of every batch up to the piece's end, from a memo if there is one.
+    async fn caught_up(&mut self, memo: Option<Memo>, export: &Arc<Export>) -> Result<Cells> {
+        let Some(Memo { through: after, cells, .. }) = memo else {
+            return self.whole(export).await;
+        };
+        self.scan(export, cells, Span { after, ..self.piece.span }, None).await
     }
 
     pub async fn export(

@@ -106,6 +106,12 @@ impl Cache {
         gateway.tree.host.compute(read).await
     }
 
+    /// Whether some standing question would serve this one.
+    pub fn has(&self, gateway: &Shared, question: &Plan) -> bool {
+        let is_routed = self.kept.lock().routes.contains_key(&question.encoded);
+        is_routed || self.describe(gateway, question).is_some()
+    }
+
     /// For `EXPLAIN`: the standing question that would serve this one, and its snapshot.
     pub fn describe(&self, gateway: &Shared, question: &Plan) -> Option<(Arc<Plan>, Snapshot)> {
         let route = self.best(gateway, question, &Normal::of(question))?;

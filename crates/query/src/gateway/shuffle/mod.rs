@@ -72,7 +72,9 @@ impl Run<'_> {
             return self.react(unreached).await.map(|()| None);
         }
         let (origin, table, privacy) = (gateway.origin, plan.table.id, scope.privacy());
-        let fragment = Wording::Spelled(plan.encoded.clone());
+        let fragment = if plan.counts_last_key { Wording::Counted } else { Wording::Spelled }(
+            plan.encoded.clone(),
+        );
         let mut shuffle = Shuffle {
             gateway: gateway.clone(),
             plan: plan.clone(),

@@ -1,0 +1,274 @@
+//! Tries to fool the sieve and the rounds, and holds them to their budgets.
+//!
+//! Every answer must have the same bits as that of one node that takes no shortcut.
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
+use tallyfold_net::Purpose;
+use tallyfold_query::{Question, RoundsConfig};
+
+use crate::{
+    cluster::{Cluster, IN_ROUNDS, PLAIN, Setup, catch_up, text},
+    shortcuts::Story,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("awkward_values_do_not_fool_the_bounds", || awkward_values().boxed_local()),
+    ("a_standing_top_follows_groups_in_and_out", || a_standing_top().boxed_local()),
+    ("thresholds_keep_their_budgets", || thresholds().boxed_local()),
+    ("narrowing_keeps_its_budgets", || narrowing().boxed_local()),
+    ("huge_sets_are_counted_by_mergers", || huge_sets().boxed_local()),
+];
+
+const PARTITIONS: u32 = 6;
+const USUAL: Setup = Setup { name: "usual", nodes: PARTITIONS, sites: 1, tune: |_| {} };
+const FULL_MERGE: Setup = Setup {
+    name: "full_merge",
+    tune: |it| it.query.rounds = RoundsConfig { from_entries: usize::MAX, ..it.query.rounds },
+    ..USUAL
+};
+/// A few thousand values are then too many for a gateway, and for a slice.
+const CRAMPED: Setup = Setup {
+    name: "cramped",
+    tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (200_000, 100_000),
+    ..USUAL
+};
+const SCATTERED: &str = "placement = 'scattered'";
+
+/// The same table in several clusters. The first has the truth.
+struct Trial {
+    clusters: Vec<Cluster>,
+    batches: u64,
+}
+
+impl Trial {
+    async fn start(setups: &[&'static Setup], options: &str) -> Result<Self> {
+        let mut clusters = Vec::new();
+        for setup in [&PLAIN].iter().chain(setups) {
+            let cluster = Cluster::start(setup).await;
+            let table = format!("CREATE TABLE t (k BIGINT, n BIGINT, x DOUBLE) WITH ({options})");
+            cluster.ask(&table, None).await?;
+            clusters.push(cluster);
+        }
+        Ok(Self { clusters, batches: 0 })
+    }
+
+    async fn save(&mut self, producer: u64, lines: impl Iterator<Item = String>) -> Result<()> {
+        let csv = lines.fold("k,n,x\n".to_owned(), |csv, line| csv + &line + "\n");
+        self.batches += 1;
+        for cluster in &self.clusters {
+            cluster.save("t", &format!("p{producer}"), self.batches, &csv).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks each setup's answer, and says how many bytes each moved.
+    async fn put(&self, question: Question) -> Result<Vec<u64>> {
+        let (mut truth, mut moved, sql) = (None, Vec::new(), &question.sql);
+        for cluster in &self.clusters {
+            let bytes = || cluster.wires.traffic().bytes_for(Purpose::Query);
+            let (before, name) = (bytes(), cluster.setup.name);
+            let reply = cluster.put_at(0, question.clone()).await;
+            let rows = reply.with_context(|| format!("{name}: {sql}"))?.rows;
+            let rows: Vec<Vec<_>> = rows.iter().map(|row| row.iter().map(text).collect()).collect();
+            let truth = truth.get_or_insert_with(|| rows.clone());
+            ensure!(rows == *truth, "{name}: {sql}\n gives {rows:?}\n   not {truth:?}");
+            moved.push(bytes() - before);
+        }
+        Ok(moved.split_off(1))
+    }
+
+    async fn ask_anew(&self, sql: &str) -> Result<Vec<u64>> {
+        self.put(Question { cache: false, ..Question::new(sql) }).await
+    }
+
+    /// Holds the first setup to so many percent of the second's bytes.
+    async fn hold_to(&self, budgets: &[(u64, &str)]) -> Result<()> {
+        for (percent, sql) in budgets {
+            let [ours, theirs] = self.ask_anew(sql).await?[..] else { unreachable!() };
+            ensure!(ours * 100 <= theirs * percent, "{sql}: {ours} bytes against {theirs}");
+        }
+        Ok(())
+    }
+}
+
+async fn awkward_values() -> Result<()> {
+    const RANKS: [&str; 9] = [
+        "sum(n)",
+        "sum(x)",
+        "count(*)",
+        "count(DISTINCT n)",
+        "min(x)",
+        "max(n)",
+        "avg(x)",
+        "avg(n)",
+        "sum(n) FILTER (WHERE n < 0)",
+    ];
+    const ODD: [&str; 6] = ["", "NaN", "Infinity", "-Infinity", "-0", "1e300"];
+    for seed in 0..3 {
+        let chance = &mut Chance::seed_from_u64(seed);
+        let mut trial = Trial::start(&[&IN_ROUNDS], SCATTERED).await?;
+        for _ in 0..12 {
+            let line = |_| {
+                let k = chance.random_range(0..80_i64);
+                // Seed 0 ties, 1 has large parts that cancel, and 2 differs beyond a double's digits.
+                let n = match seed {
+                    0 => chance.random_range(-1..3),
+                    1 => k * chance.random_range(-1000..1001) + k * k,
+                    _ => (1 << 60) + chance.random_range(0..40),
+                };
+                let x = match chance.random_range(0..120 * (seed as usize + 1)) {
+                    odd if odd < ODD.len() => ODD[odd].to_owned(),
+                    _ => (n as f64 / 3.0).to_string(),
+                };
+                match k {
+                    0 => format!(",{n},{x}"),
+                    1 | 2 => format!("{k},,"),
+                    _ => format!("{k},{n},{x}"),
+                }
+            };
+            trial.save(0, (0..60).map(line)).await?;
+        }
+        for rank in RANKS {
+            let groups = format!("SELECT k, {rank}, count(*) FROM t GROUP BY k");
+            for tail in [
+                "ORDER BY 2 DESC LIMIT 4",
+                "ORDER BY 2 DESC NULLS LAST, 3, 1 DESC LIMIT 3 OFFSET 2",
+                "ORDER BY 2 LIMIT 3",
+                "HAVING count(*) % 3 > 0 ORDER BY 2 NULLS FIRST LIMIT 2",
+                &format!("HAVING {rank} >= 12 ORDER BY 1"),
+                &format!("HAVING {rank} < -3 AND count(*) > 5 ORDER BY 1"),
+            ] {
+                trial.ask_anew(&format!("{groups} {tail}")).await?;
+            }
+        }
+        for share in [0.0, 0.01, 0.37, 0.5, 1.0] {
+            let percentiles = format!(
+                "percentile_disc({share}) WITHIN GROUP (ORDER BY n), median(x), \
+                 percentile_disc({share}) WITHIN GROUP (ORDER BY n::text DESC), \
+                 percentile_cont({share}) WITHIN GROUP (ORDER BY x)"
+            );
+            trial.ask_anew(&format!("SELECT {percentiles}, count(DISTINCT x) FROM t")).await?;
+            trial
+                .ask_anew(&format!("SELECT {percentiles} FROM t GROUP BY k % 7 ORDER BY k % 7"))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+async fn a_standing_top() -> Result<()> {
+    const TOP: &str = "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 5";
+    const OTHERS: [&str; 4] = [
+        "SELECT k, sum(n) FROM t GROUP BY k HAVING sum(n) > 996 ORDER BY 1",
+        "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 1 LIMIT 4",
+        "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 9",
+        "SELECT k, sum(n) FROM t WHERE k < 2000 GROUP BY k ORDER BY 2 DESC LIMIT 5",
+    ];
+    let mut trial = Trial::start(&[&USUAL], "placement = 'packed'").await?;
+    for producer in 0..6 {
+        trial.save(producer, (0..1000).map(|n| format!("{},{n},", producer * 1000 + n))).await?;
+    }
+    catch_up().await;
+    trial.put(Question::new(TOP)).await?;
+    for step in 0..12 {
+        // The leaders fall back, so groups that have had no new row come in. One key also roams.
+        let (producer, n) = (step % 6, 999 - step / 6);
+        let mut lines = vec![format!("{},-500,", producer * 1000 + n)];
+        lines.extend((step == 8).then(|| "7,5000,".to_owned()));
+        trial.save(producer, lines.into_iter()).await?;
+        let moved = trial.put(Question::new(TOP)).await?[0];
+        ensure!(step == 8 || moved < 300, "step {step} moved {moved} bytes");
+        for sql in OTHERS.iter().chain(&OTHERS) {
+            trial.put(Question::new(*sql)).await?;
+        }
+    }
+    let moved = trial.ask_anew(TOP).await?[0];
+    ensure!(moved < 1500, "a first asking moved {moved} bytes");
+    Ok(())
+}
+
+/// About normal, with a mean of 0 and a deviation of 1.
+fn normal(chance: &mut Chance) -> f64 {
+    (0..3).map(|_| chance.random_range(-1.0..1.0)).sum()
+}
+
+async fn thresholds() -> Result<()> {
+    let chance = &mut Chance::seed_from_u64(0);
+    let levels: Vec<f64> = (0..8000).map(|_| (0.8 * normal(chance)).exp()).collect();
+    let mut trial = Trial::start(&[&USUAL, &FULL_MERGE], SCATTERED).await?;
+    // Every key is everywhere. Its n has a level of its own, and its x is mere noise.
+    for _ in 0..2 * PARTITIONS {
+        let line = |(k, level): (usize, &f64)| {
+            let n = (300.0 * level * (0.4 * normal(chance)).exp()) as i64 - 100;
+            format!("{},{n},{:.2}", k * 7919 % 1_000_003, normal(chance))
+        };
+        trial.save(0, levels.iter().enumerate().map(line)).await?;
+    }
+    trial
+        .hold_to(&[
+            (12, "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
+            (5, "SELECT k, max(n), var_samp(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
+            (7, "SELECT k, min(x) FROM t GROUP BY k ORDER BY 2 LIMIT 20"),
+            (18, "SELECT k, avg(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
+            (15, "SELECT k FROM t GROUP BY k HAVING sum(n) > 25000 ORDER BY 1"),
+            (15, "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 LIMIT 20"),
+            // No bound can rule out much among ties or noise, and trying must cost little.
+            (130, "SELECT k, count(*) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
+            (110, "SELECT k, sum(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
+            (130, "SELECT k, sum(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 200"),
+            (102, "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 4000"),
+        ])
+        .await?;
+    let moved = trial.ask_anew("SELECT k, sum(n) FROM t GROUP BY k ORDER BY k LIMIT 20").await?[0];
+    ensure!(moved < 2000, "the first keys moved {moved} bytes");
+    Ok(())
+}
+
+async fn narrowing() -> Result<()> {
+    let chance = &mut Chance::seed_from_u64(0);
+    let mut trial = Trial::start(&[&USUAL, &FULL_MERGE], SCATTERED).await?;
+    // Each batch has a range of its own, so no partition's median is near the true one.
+    for batch in 0..2 * PARTITIONS {
+        let line = |k| {
+            let x = f64::from(batch) + normal(chance).exp();
+            format!("{k},{},{x}", x as i64)
+        };
+        trial.save(0, (0..10_000).map(line)).await?;
+    }
+    trial
+        .hold_to(&[
+            (2, "SELECT median(x) FROM t"),
+            (3, "SELECT median(x), percentile_disc(0.99) WITHIN GROUP (ORDER BY x) FROM t"),
+            (6, "SELECT median(x) FROM t GROUP BY k % 10 ORDER BY 1"),
+            (21, "SELECT median(x) FROM t GROUP BY k % 100 ORDER BY 1"),
+            // Small groups, and few distinct values, are better sent as they are.
+            (101, "SELECT median(x) FROM t GROUP BY k % 2000 ORDER BY 1"),
+            (200, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM t"),
+        ])
+        .await
+}
+
+async fn huge_sets() -> Result<()> {
+    const VALUES: u64 = 10_000;
+    let chance = &mut Chance::seed_from_u64(0);
+    let ids: Vec<i64> = (0..VALUES).map(|_| chance.random_range(0..100 * VALUES as i64)).collect();
+    let mut trial = Trial::start(&[&CRAMPED, &USUAL], SCATTERED).await?;
+    for _ in 0..PARTITIONS {
+        trial.save(0, ids.iter().map(|id| format!("{},{id},", id % 3 / 2))).await?;
+    }
+    // One id in a hundred takes log₂(100e) = 8.1 bits, and the gateway holds three partitions itself.
+    let entropy = VALUES * 81 / 80;
+    let moved = trial.ask_anew("SELECT count(DISTINCT n) FROM t").await?;
+    ensure!(moved[1] < entropy * 32 / 10, "whole sets moved {} bytes", moved[1]);
+    ensure!(moved[0] < entropy * 8, "sliced sets moved {} bytes", moved[0]);
+
+    let sql = "SELECT k, count(DISTINCT n), sum(n), count(DISTINCT x) FROM t GROUP BY k ORDER BY k";
+    trial.ask_anew(sql).await?;
+    let answer = trial.clusters[1].gateway(0).ask(Question::new(sql)).await?;
+    let at_gateway = answer.stats.tree().into_iter().filter(|edge| edge.level == 1);
+    let bytes: u64 = at_gateway.map(|edge| edge.bytes).sum();
+    ensure!(bytes < entropy * 3 / 2, "the gateway's own calls moved {bytes} bytes");
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Exact distinct counts of sets that no one node can merge.
+//!
+//! A shuffle cuts between groups, so it is no help with one huge group. But the value can be made a
+//! further key. Each distinct value then lies in one slice, each merger counts those in its own,
+//! and the counts add. The gateway sees a few numbers for each slice.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, RecordBatch},
+    compute::max,
+    datatypes::Int64Type,
+};
+use datafusion::logical_expr::Expr;
+use futures::TryStreamExt;
+use tallyfold_model::{Code, Result};
+use tallyfold_sql::{Fragment, Measure, Shape, Sieve, Statistic};
+
+use crate::{
+    fold::{Keys, batch_of},
+    gateway::run::Run,
+    plan::Plan,
+};
+
+/// More groups than this are left to a plain shuffle.
+const MOST_GROUPS: usize = 1 << 16;
+/// About what a value takes in a set.
+const VALUE_BYTES: usize = 16;
+
+impl Run<'_> {
+    /// The fragment's groups, if they are few and some group's set may be larger than a slice.
+    pub async fn by_value(&mut self, plan: &Plan) -> Result<Option<Vec<RecordBatch>>> {
+        let (Shape::Groups { measures, .. }, Some(groups)) = (&plan.fragment.shape, plan.groups())
+        else {
+            return Ok(None);
+        };
+        let is_set = |measure: &Measure| measure.statistic == Statistic::CountDistinct;
+        if !measures.iter().any(is_set) {
+            return Ok(None);
+        }
+        // In the place of each set, the most values that it could have.
+        let counted = |measure: &Measure| match is_set(measure) {
+            true => Measure { statistic: Statistic::Count, ..measure.clone() },
+            false => measure.clone(),
+        };
+        let keys = &groups.grouping.keys;
+        let others = Fragment {
+            shape: Shape::Groups {
+                keys: keys.clone(),
+                measures: measures.iter().map(counted).collect(),
+            },
+            sieve: Sieve { limit: Some(MOST_GROUPS), ..Sieve::default() },
+            ..plan.fragment.clone()
+        };
+        let others = Arc::new(Plan::compile(&self.gateway.planner, plan.table.clone(), others)?);
+        let rows = match self.gathered(&others).await {
+            Err(error) if error.code == Code::TooLarge => return Ok(None),
+            rows => others.present(&rows?)?,
+        };
+
+        let sets: Vec<_> = (keys.len()..).zip(measures).filter(|(_, it)| is_set(it)).collect();
+        let largest =
+            sets.iter().filter_map(|&(at, _)| max(rows.column(at).as_primitive::<Int64Type>()));
+        let largest_bytes = (largest.max().unwrap_or(0) as usize).saturating_mul(VALUE_BYTES);
+        let config = &self.gateway.tree.config;
+        let is_huge = largest_bytes > config.slice_bytes || config.rounds.splits_every_set;
+        if rows.num_rows() == MOST_GROUPS || !is_huge {
+            return Ok(None);
+        }
+        let (mut columns, mut numbers) = (rows.columns().to_vec(), Keys::new(&groups.types.keys)?);
+        numbers.number(&columns[..keys.len()])?;
+        for (at, Measure { argument, .. }) in sets {
+            columns[at] = self.count_values(plan, keys, argument, &numbers).await?;
+        }
+        Ok(Some(vec![batch_of(&groups.finished, columns, rows.num_rows())?]))
+    }
+
+    /// How many distinct values each of the numbered groups has.
+    async fn count_values(
+        &mut self,
+        plan: &Plan,
+        keys: &[Expr],
+        value: &Expr,
+        groups: &Keys,
+    ) -> Result<ArrayRef> {
+        let value = tallyfold_sql::as_key(value, &plan.table)?;
+        let shape = Shape::Groups { keys: [keys, &[value]].concat(), measures: Vec::new() };
+        let pairs = Fragment { shape, sieve: Sieve::default(), ..plan.fragment.clone() };
+        let pairs = Plan::compile(&self.gateway.planner, plan.table.clone(), pairs)?.counting()?;
+        let (mut slices, mut totals) =
+            (self.shuffled(&Arc::new(pairs)).await?, vec![0i64; groups.len()]);
+        while let Some(slice) = slices.try_next().await? {
+            let counts = slice.column(keys.len()).as_primitive::<Int64Type>().values();
+            for (group, &count) in
+                groups.search(&slice.columns()[..keys.len()])?.into_iter().zip(counts)
+            {
+                group.into_iter().for_each(|it| totals[it] = totals[it].saturating_add(count));
+            }
+        }
+        Ok(Arc::new(Int64Array::from(totals)))
+    }
+}

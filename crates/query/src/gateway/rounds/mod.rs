@@ -1,0 +1,107 @@
+//! A gateway's side of rounds: see [`crate::rounds`].
+//!
+//! Rounds are only ever a shortcut. Whatever stops them, the groups are merged in full instead. If a
+//! partition drops out between two of them, the query begins again, as it does between fragments.
+
+mod by_value;
+mod narrowing;
+mod thresholds;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use tallyfold_model::{Code, Coverage, Result};
+
+use super::{
+    Shared,
+    gathering::{Gathering, Scope},
+    run::Run,
+};
+use crate::{
+    partial::Partial,
+    plan::{GroupPlan, Plan},
+    rounds::{Focus, Method},
+};
+
+/// The rounds of one fragment.
+struct Rounds<'a, 'b> {
+    run: &'a mut Run<'b>,
+    plan: &'a Arc<Plan>,
+    groups: &'a Arc<GroupPlan>,
+}
+
+/// The rounds that a question will try, unless it is small or already stands.
+pub fn method<'a>(gateway: &Shared, plan: &'a Plan, scope: &Scope) -> Option<&'a Method> {
+    let rows = scope.asked.iter().map(|it| it.rows as f64 * plan.region.share_of(&it.extent));
+    let is_large = rows.fold(0.0, f64::max) >= gateway.tree.config.rounds.from_entries as f64;
+    plan.groups()?.rounds.as_ref().filter(|_| is_large && scope.asked.len() > 1)
+}
+
+impl Run<'_> {
+    /// The fragment's needed groups, if rounds are the way to get them.
+    pub async fn in_rounds(&mut self, plan: &Arc<Plan>) -> Result<Option<Vec<RecordBatch>>> {
+        let gateway = self.gateway;
+        let Some(groups) = plan.groups().filter(|it| it.rounds.is_some()) else {
+            let splits = gateway.tree.config.rounds.splits_every_set;
+            return if splits { self.by_value(plan).await } else { Ok(None) };
+        };
+        if self.may_cache && gateway.cache.has(gateway, plan) {
+            return Ok(None);
+        }
+        let scope = Scope::of(gateway, plan, self.snapshot, |it| !self.left_out.contains(&it))?;
+        let mut rounds = Rounds { run: self, plan, groups };
+        let rows = match method(gateway, plan, &scope) {
+            Some(Method::Thresholds(goal)) => rounds.thresholds(goal).await,
+            Some(Method::Narrowing(histograms)) => rounds.narrowing(histograms).await,
+            None => Ok(None),
+        };
+        match rows {
+            // One partition's part of a sum may overflow where the whole does not.
+            Err(error) if error.code == Code::Overflow => Ok(None),
+            rows => rows,
+        }
+    }
+}
+
+impl Rounds<'_, '_> {
+    async fn round(&mut self, focus: Focus) -> Result<(Partial, Coverage)> {
+        let run = &mut *self.run;
+        let mut gathering = Gathering::focused(run.gateway, self.plan.clone(), focus)?;
+        loop {
+            let wanted = |partition| !run.left_out.contains(&partition);
+            match gathering.cover(run.gateway, run.snapshot, wanted, &run.stats).await? {
+                Err(unreached) => run.react(unreached).await?,
+                Ok(expected) => {
+                    run.counted.extend(gathering.partitions());
+                    return Ok((gathering.take_partial(), expected));
+                }
+            }
+        }
+    }
+
+    /// One from each partition.
+    async fn notes(&mut self, focus: Focus) -> Result<Vec<Bytes>> {
+        let (partial, expected) = self.round(focus).await?;
+        partial.into_notes(&expected)
+    }
+
+    /// Every partition's note, if enough of them think that rounds will pay.
+    async fn survey(&mut self) -> Result<Option<Vec<Bytes>>> {
+        let mut notes = self.notes(Focus::Survey { insists: false }).await?;
+        let willing = notes.iter().filter(|note| !note.is_empty()).count();
+        // Those that are not may only be small, as where a hot value spills into a few partitions.
+        if 0 < willing && willing < notes.len() {
+            notes = self.notes(Focus::Survey { insists: true }).await?;
+        }
+        Ok(complete(notes))
+    }
+
+    fn limit_bytes(&self) -> usize {
+        self.run.gateway.tree.config.groups_budget_bytes
+    }
+}
+
+fn complete(notes: Vec<Bytes>) -> Option<Vec<Bytes>> {
+    (!notes.is_empty() && !notes.iter().any(Bytes::is_empty)).then_some(notes)
+}

@@ -1,0 +1,187 @@
+//! Scores: how far ahead a group is in one partition, and what that says of the whole group.
+//!
+//! A score is the statistic that the question ranks by, as a double, turned so that higher is
+//! better. NULL and NaN are infinite, on the side where they sort. Scores only ever *rule groups
+//! out*, so they may be rounded up at will: what is answered always comes from exact states.
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray},
+    compute::{SortOptions, cast},
+    datatypes::{DataType, Float64Type},
+};
+use bytes::Bytes;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, utils::split_conjunction};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::Result;
+use tallyfold_sql::{Sieve, Statistic};
+
+use super::{read_keys, write_keys};
+use crate::{error::OrModelError, plan::GroupPlan};
+
+/// A note has at least this many scores.
+const FEWEST_SCORES: usize = 4;
+/// An excess keeps seven bits after its first, and so errs by under 1%.
+const DROPPED_BITS: u64 = (1 << 45) - 1;
+
+/// Which groups a question is after.
+#[derive(Clone, Debug)]
+pub struct Goal {
+    /// The position of the statistic among the plan's.
+    pub statistic: usize,
+    options: SortOptions,
+    pub bound: Bound,
+    pub wanted: Wanted,
+}
+
+/// What a group's score cannot exceed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bound {
+    /// The sum of those of its partitions' scores that are positive.
+    Sum,
+    /// The highest of its partitions' scores.
+    Highest,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Wanted {
+    First(usize),
+    AtLeast(f64),
+}
+
+impl Goal {
+    pub fn of(sieve: &Sieve, plan: &GroupPlan) -> Option<Self> {
+        let first = sieve.order.first().zip(sieve.limit.filter(|&limit| limit > 0));
+        let first = first
+            .and_then(|((by, options), limit)| Self::on(by, *options, Wanted::First(limit), plan));
+        let mut tests = sieve.having.iter().flat_map(split_conjunction);
+        first.or_else(|| tests.find_map(|test| Self::passing(test, plan)))
+    }
+
+    fn passing(test: &Expr, plan: &GroupPlan) -> Option<Self> {
+        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
+        let descending = match op {
+            Operator::Gt | Operator::GtEq => true,
+            Operator::Lt | Operator::LtEq => false,
+            _ => return None,
+        };
+        let goal = Self::on(left, SortOptions::new(descending, false), Wanted::First(0), plan)?;
+        let least = goal.scores(&right.as_literal()?.to_array().ok()?).ok()?[0];
+        Some(Self { wanted: Wanted::AtLeast(least), ..goal })
+    }
+
+    fn on(value: &Expr, options: SortOptions, wanted: Wanted, plan: &GroupPlan) -> Option<Self> {
+        // A double is sorted as a cast to its own type, which only makes one value of 0 and -0.
+        let (column, cast_to) = match value {
+            Expr::ScalarFunction(call) if call.name() == "cast" => {
+                (call.args.first()?, Some(call.args.get(1)?.as_literal()?.data_type()))
+            }
+            column => (column, None),
+        };
+        let (at, field) = plan.finished.column_with_name(&column.try_as_col()?.name)?;
+        let own = field.data_type();
+        let statistic = at.checked_sub(plan.types.keys.len())?;
+        let bound = match plan.grouping.statistics[statistic].0 {
+            Statistic::Count | Statistic::CountDistinct if !options.descending => Bound::Highest,
+            Statistic::Count | Statistic::CountDistinct | Statistic::Sum => Bound::Sum,
+            Statistic::Min | Statistic::Max | Statistic::Avg => Bound::Highest,
+            _ => return None,
+        };
+        ((own.is_numeric() || own.is_temporal()) && cast_to.is_none_or(|to| to == *own))
+            .then_some(Self { statistic, options, bound, wanted })
+    }
+
+    /// A value that sorts before another never has a lower score.
+    pub fn scores(&self, values: &ArrayRef) -> Result<Vec<f64>> {
+        let numbers = match values.data_type().is_temporal() {
+            true => cast(values, &DataType::Int64).or_model()?,
+            false => values.clone(),
+        };
+        let doubles = cast(&numbers, &DataType::Float64).or_model()?;
+        let sign = if self.options.descending { 1.0 } else { -1.0 };
+        let score = |value: Option<f64>| match value {
+            Some(value) => sign * if value.is_nan() { f64::INFINITY } else { value },
+            None if self.options.nulls_first => f64::INFINITY,
+            None => f64::NEG_INFINITY,
+        };
+        Ok(doubles.as_primitive::<Float64Type>().iter().map(score).collect())
+    }
+
+    /// How many scores each partition surveys, and how many groups are then fetched to set a mark.
+    pub fn shortlist(&self) -> usize {
+        match self.wanted {
+            Wanted::First(limit) => limit.saturating_mul(2).max(FEWEST_SCORES),
+            Wanted::AtLeast(_) => FEWEST_SCORES,
+        }
+    }
+}
+
+/// Where each partition is to put its floor, in terms of the one that it surveyed with.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub enum Bar {
+    Times(f64),
+    At(f64),
+}
+
+/// One partition's note: every score above a floor.
+pub struct Scores {
+    /// How many groups the partition has.
+    pub groups: usize,
+    /// No group that is not listed has a higher score here. Under [`Bound::Sum`] it is never
+    /// negative, since a group may have no rows here at all.
+    pub floor: f64,
+    pub keys: Vec<ArrayRef>,
+    /// One for each key. Under [`Bound::Sum`] the wire rounds them up.
+    pub scores: Vec<f64>,
+}
+
+impl Scores {
+    /// The floor for all of a partition's scores, and the positions of those to be listed.
+    pub fn choose(goal: &Goal, scores: &[f64], bar: Option<Bar>) -> (f64, Vec<usize>) {
+        let (mut listed, mut rest): (Vec<_>, Vec<_>) =
+            (0..scores.len()).partition(|&at| scores[at] == f64::INFINITY);
+        let mut floor = f64::NEG_INFINITY;
+        if goal.shortlist() < rest.len() {
+            let higher_first = |a: &usize, b: &usize| scores[*b].total_cmp(&scores[*a]);
+            floor = scores[*rest.select_nth_unstable_by(goal.shortlist(), higher_first).1];
+        }
+        let least = if goal.bound == Bound::Sum { 0.0 } else { f64::NEG_INFINITY };
+        let floor = match bar {
+            None => floor.max(least),
+            Some(Bar::Times(factor)) => floor.max(least) * factor,
+            Some(Bar::At(floor)) => floor,
+        };
+        match bar {
+            // Whichever of some ties are listed, there are then enough to set a mark.
+            None => rest.truncate(goal.shortlist()),
+            Some(_) => rest.retain(|&at| scores[at] > floor),
+        }
+        listed.extend(rest);
+        (floor, listed)
+    }
+
+    pub fn encode(&self, goal: &Goal) -> Result<Bytes> {
+        let mut out = Writer::new();
+        out.varint(self.groups as u64);
+        out.floats(&[self.floor]);
+        write_keys(&self.keys, &mut out)?;
+        let excess = |score: &f64| {
+            let excess = if *score > self.floor { score - self.floor } else { 0.0 };
+            f64::from_bits((excess.to_bits() + DROPPED_BITS) & !DROPPED_BITS)
+        };
+        match goal.bound {
+            Bound::Sum => out.floats(&self.scores.iter().map(excess).collect::<Vec<_>>()),
+            Bound::Highest => out.floats(&self.scores),
+        }
+        Ok(out.into_bytes().into())
+    }
+
+    pub fn decode(plan: &GroupPlan, goal: &Goal, mut input: Reader) -> Result<Self> {
+        let (groups, floor) = (input.varint()? as usize, input.floats(1)?[0]);
+        let keys = read_keys(plan, &mut input)?;
+        let mut scores = input.floats(keys[0].len())?;
+        if goal.bound == Bound::Sum {
+            scores.iter_mut().for_each(|excess| *excess += floor);
+        }
+        input.finish().map(|()| Self { groups, floor, keys, scores })
+    }
+}

@@ -1,0 +1,108 @@
+//! A worker's side of rounds: from all of a shard's groups to the little that one round asks for.
+
+use bytes::Bytes;
+use tallyfold_codec::Reader;
+use tallyfold_model::{Error, Result};
+use tallyfold_sql::Statistic;
+
+use super::export::Export;
+use crate::{
+    QueryConfig,
+    fold::Cells,
+    partial::{encode_note, finished},
+    rounds::{
+        Focus, Method, RoundsConfig, read_keys,
+        samples::Histograms,
+        scores::{Bar, Goal, Scores},
+    },
+};
+
+/// What all the threshold rounds usually come to, in shortlists.
+const SHORTLISTS_IN_ALL: usize = 8;
+/// What a listed score may come to: itself, and as much again in keys and states to be fetched.
+const ENTRIES_PER_SCORE: usize = 4;
+
+/// The reply to one round.
+pub fn reply(export: &Export, cells: &Cells, focus: &Focus, config: &QueryConfig) -> Result<Bytes> {
+    let (plan, rounds) = (&*export.folder.plan, &config.rounds);
+    let reader = |bytes| Reader::with_limit(bytes, config.groups_budget_bytes);
+    match (&plan.rounds, focus) {
+        // Too large for a memo, they would be folded anew for each of four rounds.
+        (Some(Method::Thresholds(_)), Focus::Survey { .. })
+            if cells.heap_bytes() > config.cache_budget_bytes =>
+        {
+            Ok(encode_note(None))
+        }
+        (Some(Method::Thresholds(goal)), &Focus::Survey { insists }) => {
+            let cost = goal.shortlist().saturating_mul(SHORTLISTS_IN_ALL);
+            let is_wanted = insists || rounds.pays(cost, export.open_groups(cells)?.len());
+            let note = is_wanted.then(|| scores(export, cells, goal, None, rounds));
+            Ok(encode_note(note.transpose()?.flatten()))
+        }
+        (Some(Method::Thresholds(goal)), &Focus::Above(bar)) => {
+            scores(export, cells, goal, Some(bar), rounds).map(encode_note)
+        }
+        (Some(Method::Thresholds(_)), Focus::Only(keys)) => {
+            let found = cells.keys().search(&read_keys(plan, &mut reader(keys))?)?;
+            let (found, mut only) = (found.into_iter().flatten(), export.folder.empty()?);
+            let found: Vec<_> = found.collect();
+            only.merge_under(&cells.keys().columns(&found)?, cells.states(), &found)?;
+            export.all(&only)
+        }
+        (Some(Method::Narrowing(histograms)), &Focus::Survey { insists }) => {
+            samples(export, cells, histograms, (!insists).then_some(rounds)).map(encode_note)
+        }
+        (Some(Method::Narrowing(histograms)), Focus::Within(brackets)) => {
+            let brackets = Histograms::decode(plan, histograms, reader(brackets))?;
+            export.all_revised(cells, &|open| {
+                let places = brackets.places(plan, &open.keys)?;
+                for ((state, _), brackets) in histograms.iter().zip(&brackets.states) {
+                    open.states[*state] = open.states[*state].collapsed(brackets, &places);
+                }
+                Ok(())
+            })
+        }
+        _ => Err(Error::corrupt("a round does not suit its question")),
+    }
+}
+
+fn scores(
+    export: &Export,
+    cells: &Cells,
+    goal: &Goal,
+    bar: Option<Bar>,
+    rounds: &RoundsConfig,
+) -> Result<Option<Bytes>> {
+    let all: Vec<usize> = (0..cells.keys().len()).collect();
+    let scores = finished::statistic(&export.folder.plan, cells, &all, goal.statistic)?;
+    let scores = goal.scores(&scores)?;
+    let (floor, mut listed) = Scores::choose(goal, &scores, bar);
+    let cost = listed.len().saturating_sub(goal.shortlist()) * ENTRIES_PER_SCORE;
+    if cost > rounds.from_entries && !rounds.pays(cost, all.len()) {
+        return Ok(None);
+    }
+    cells.keys().sort(&mut listed);
+    let (keys, scores) = (cells.keys().columns(&listed)?, listed.iter().map(|&at| scores[at]));
+    Scores { groups: all.len(), floor, keys, scores: scores.collect() }.encode(goal).map(Some)
+}
+
+/// Samples of the open groups, unless `rounds` is given and says that they would not pay.
+fn samples(
+    export: &Export,
+    cells: &Cells,
+    histograms: &[(usize, Vec<Statistic>)],
+    rounds: Option<&RoundsConfig>,
+) -> Result<Option<Bytes>> {
+    let mut open = export.open_groups(cells)?;
+    cells.keys().sort(&mut open);
+    let (mut states, mut cost, mut values) = (Vec::new(), 0, 0);
+    for (state, percentiles) in histograms {
+        let (sample, thinning) = cells.states()[*state].summaries().sampled(&open, export.salt);
+        // A bracket holds about as many of a partition's values as its sample does, or twice that.
+        cost += thinning.sampled * (2 + 2 * percentiles.len());
+        values += thinning.values;
+        states.push(sample);
+    }
+    let samples = Histograms { keys: cells.keys().columns(&open)?, states };
+    rounds.is_none_or(|rounds| rounds.pays(cost, values)).then(|| samples.encode()).transpose()
+}

@@ -1,0 +1,165 @@
+//! Exact percentiles from about √n of n values.
+//!
+//! 1. Each holder cuts its n sorted values into blocks of √n, and sends one from each block. The
+//!    samples merge like any histograms. No rank in the result is off by more than the sum of the
+//!    blocks, and seldom by more than a few *blurs*: the root of the sum of their squares, which is
+//!    the root of the group's rows however those are shared out.
+//! 2. The values that many ranks to either side of a percentile *bracket* it.
+//! 3. Each holder sends its values within the brackets, and one value for each stretch between them
+//!    that stands for all in it. Those merge to a histogram that is true within the brackets.
+//!
+//! A group's brackets are themselves kept as a histogram: the multiset of their ends.
+
+use arrow::datatypes::DataType;
+
+use crate::{
+    States, Statistic,
+    histogram::{Entry, Histogram},
+    percentile::ranks,
+    quantiles::thin,
+    value::{NARROW_DIGITS, Text, Value},
+};
+
+/// Calls a function that is generic over the form in which the states keep their values.
+macro_rules! typed {
+    ($function:ident($states:expr, $($argument:expr),*)) => {
+        match *$states.input() {
+            DataType::Utf8 => $function::<Text>($states, $($argument),*),
+            DataType::Decimal128(digits, _) if digits > NARROW_DIGITS => {
+                $function::<i128>($states, $($argument),*)
+            }
+            _ => $function::<i64>($states, $($argument),*),
+        }
+    };
+}
+
+/// How many distinct values some histograms hold, and how many of them their samples do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Thinning {
+    /// In the histograms.
+    pub values: usize,
+    /// In the samples.
+    pub sampled: usize,
+}
+
+/// All of these panic unless the states are of [`crate::Kind::Histogram`].
+impl States {
+    /// A sample of each of these groups. `salt` must differ among samples that will be merged.
+    pub fn sampled(&self, groups: &[usize], salt: u64) -> (Self, Thinning) {
+        typed!(sampled(self, groups, salt))
+    }
+
+    /// From merged samples, these groups' brackets, which reach so many blurs to either side of each
+    /// percentile. A group gets none if they would hold half of it.
+    pub fn brackets(&self, groups: &[usize], percentiles: &[Statistic], blurs: f64) -> Self {
+        typed!(brackets(self, groups, percentiles, blurs))
+    }
+
+    /// All the groups, each collapsed outside the brackets that `places` names for it, if any.
+    pub fn collapsed(&self, brackets: &Self, places: &[Option<usize>]) -> Self {
+        typed!(collapsed(self, brackets, places))
+    }
+
+    /// Whether these percentiles of the merged, collapsed groups are the true ones.
+    pub fn are_bracketed(
+        &self,
+        percentiles: &[Statistic],
+        brackets: &Self,
+        places: &[Option<usize>],
+    ) -> bool {
+        typed!(are_bracketed(self, percentiles, brackets, places))
+    }
+}
+
+fn sampled<V: Value>(states: &States, groups: &[usize], salt: u64) -> (States, Thinning) {
+    let mut thinning = Thinning::default();
+    let sample = |&group: &usize| {
+        let all: &Histogram<V> = states.state(group);
+        let entries = all.entries();
+        thinning.values += entries.len();
+        let sample = thin(entries, all.rows(), all.rows().isqrt(), salt);
+        thinning.sampled += sample.len();
+        Histogram::of(sample)
+    };
+    (states.with(groups.iter().map(sample).collect()), thinning)
+}
+
+fn brackets<V: Value>(
+    states: &States,
+    groups: &[usize],
+    percentiles: &[Statistic],
+    blurs: f64,
+) -> States {
+    let of_group = |&group: &usize| {
+        let sample: &Histogram<V> = states.state(group);
+        let rows = sample.rows();
+        let slack = (blurs * (rows as f64).sqrt()).ceil() as u64;
+        let mut spans = Vec::new();
+        if slack.saturating_add(1).saturating_mul(4 * percentiles.len() as u64) < rows {
+            for [first, last] in percentiles.iter().map(|percentile| ranks(percentile, rows)) {
+                let low = sample.value_at(first.saturating_sub(slack).max(1));
+                spans.extend(low.zip(sample.value_at(last.saturating_add(slack).min(rows))));
+            }
+        }
+        spans.sort();
+        let mut ends: Vec<V> = Vec::new();
+        for (low, high) in spans {
+            match ends.last_mut() {
+                Some(end) if low <= *end => *end = high.max(end.clone()),
+                _ => ends.extend([low, high]),
+            }
+        }
+        let ends = ends.chunk_by(|a, b| a == b).map(|same| (same[0].clone(), same.len() as u64));
+        Histogram::of(ends.collect())
+    };
+    states.with(groups.iter().map(of_group).collect())
+}
+
+/// The ends of one group's brackets in rising order: low, high, low, high.
+struct Ends<V>(Vec<V>);
+
+impl<V: Value> Ends<V> {
+    fn of(brackets: &States, place: Option<usize>) -> Option<Self> {
+        let ends = brackets.state::<Histogram<V>>(place?).entries().into_iter();
+        let ends = ends.flat_map(|(end, count)| vec![end; count.min(2) as usize]);
+        Some(Self(ends.collect())).filter(|ends| !ends.0.is_empty())
+    }
+
+    /// Which stretch between brackets a value lies in, unless it lies in a bracket.
+    fn stretch(&self, value: &V) -> Option<usize> {
+        let below = self.0.partition_point(|end| end < value);
+        (below % 2 == 0 && self.0.get(below) != Some(value)).then_some(below)
+    }
+}
+
+fn collapsed<V: Value>(states: &States, brackets: &States, places: &[Option<usize>]) -> States {
+    let collapse = |(group, &place)| {
+        let all: &Histogram<V> = states.state(group);
+        let Some(ends) = Ends::of(brackets, place) else { return all.clone() };
+        let (mut kept, mut previous): (Vec<Entry<V>>, _) = (Vec::new(), None);
+        for (value, count) in all.entries() {
+            let stretch = ends.stretch(&value);
+            match kept.last_mut() {
+                Some(last) if stretch.is_some() && stretch == previous => last.1 += count,
+                _ => kept.push((value, count)),
+            }
+            previous = stretch;
+        }
+        Histogram::of(kept)
+    };
+    states.with(places.iter().enumerate().map(collapse).collect())
+}
+
+fn are_bracketed<V: Value>(
+    states: &States,
+    percentiles: &[Statistic],
+    brackets: &States,
+    places: &[Option<usize>],
+) -> bool {
+    places.iter().enumerate().all(|(group, &place)| {
+        let merged: &Histogram<V> = states.state(group);
+        let wanted = percentiles.iter().flat_map(|percentile| ranks(percentile, merged.rows()));
+        let mut values = wanted.filter_map(|rank| merged.value_at(rank));
+        Ends::of(brackets, place).is_none_or(|ends| values.all(|it| ends.stretch(&it).is_none()))
+    })
+}
