@@ -98,3 +98,7 @@ failed none, and the stall was 6 s.
 
 **A distinct count was one too high after an expiry** (simulation, seed 109). Two replicas disagreed on
 whether a value was new, since only one had seen the expired batch that first held it: see [retention](retention.md).
+
+**After a storm, one question timed out for ever at one gateway** (simulation, 10 seeds of 400). A cached answer is brought up to
+date by a wave that outlives its asker. One whose call had been lost waited without a deadline, and every later asking waited for
+it. A wave now outlives its asker by two seconds, and others wait no longer than that for it.

@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_model::{Code, ColumnType, Error, Result, Snapshot, Table};
 use tallyfold_sql::{Fragment, Shape, Sieve};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::sheet::Sheet;
 use crate::{
@@ -23,6 +26,9 @@ use crate::{
 /// After a partition was out of reach, questions go their own way for this long. Each has its own
 /// partitions, and its own idea of what to do.
 const TROUBLED_FOR: Duration = Duration::from_secs(1);
+/// A later wave that takes this long may be waiting for a call that was lost. Others stop waiting for
+/// it, and it outlives its own asker by no more.
+const LONG_WAVE: Duration = Duration::from_secs(2);
 
 /// A question as it is kept: by the start of each bucket of time, over whole buckets only. Every
 /// way of writing the bucket, and every window that slides over it, then has the same `family`.
@@ -152,7 +158,12 @@ impl Standing {
         if let Some(sheet) = ready() {
             return Ok(Some(sheet));
         }
-        let mut work = self.work.clone().lock_owned().await;
+        let has_sheet = self.status.lock().sheet.is_some();
+        let mut work = tokio::select! {
+            biased;
+            work = self.work.clone().lock_owned() => work,
+            () = sleep(LONG_WAVE), if has_sheet => return Ok(None),
+        };
         let target = if or_later { gateway.ledger.applied().max(snapshot) } else { snapshot };
         let is_past = work.as_ref().is_some_and(|(gathering, _)| gathering.furthest > target);
         let is_troubled = self.status.lock().troubled.is_some_and(|at| at.elapsed() < TROUBLED_FOR);
@@ -167,8 +178,18 @@ impl Standing {
             return wave.await;
         }
         // A wave is short, and goes on if its asker hangs up: to lose it would cost a first asking.
-        let (done, sheet) = oneshot::channel();
-        gateway.tree.host.spawn(async move { drop(done.send(wave.await)) });
+        let (mut done, sheet) = oneshot::channel();
+        gateway.tree.host.spawn(async move {
+            let abandoned = async {
+                done.closed().await;
+                sleep(LONG_WAVE).await;
+            };
+            tokio::select! {
+                biased;
+                sheet = wave => drop(done.send(sheet)),
+                () = abandoned => {}
+            }
+        });
         sheet.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 
