@@ -101,4 +101,5 @@ whether a value was new, since only one had seen the expired batch that first he
 
 **After a storm, one question timed out for ever at one gateway** (simulation, 10 seeds of 400). A cached answer is brought up to
 date by a wave that outlives its asker. One whose call had been lost waited without a deadline, and every later asking waited for
-it. A wave now outlives its asker by two seconds, and others wait no longer than that for it.
+it. A wave now outlives its asker by two seconds, and others wait no longer than that for it. That mended two of
+the seeds. In the other eight it was the background census of a key directory that waited so, and it now has a deadline too.

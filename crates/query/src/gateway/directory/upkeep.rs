@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyfold_model::{Catalog, Code, Result, Table};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     gateway::{Shared, Stats},
@@ -14,6 +14,9 @@ use crate::{
 /// question that meets new values takes its own.
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
 const QUIET_PAUSE: Duration = Duration::from_secs(30);
+/// Questions wait for a census, and one of its calls may have been lost. The partitions that have
+/// answered by then stay registered.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn run(gateway: Arc<Shared>) {
     let (mut catalog, mut counted) = (Arc::<Catalog>::default(), Vec::new());
@@ -28,7 +31,7 @@ pub async fn run(gateway: Arc<Shared>) {
         }
         for (at, (table, column)) in counted.iter().enumerate() {
             if quiet_until.get(&at).is_none_or(|until| Instant::now() >= *until)
-                && let Ok(true) = count(&gateway, table, *column).await
+                && let Ok(Ok(true)) = timeout(CENSUS_TIMEOUT, count(&gateway, table, *column)).await
             {
                 quiet_until.insert(at, Instant::now() + QUIET_PAUSE);
             }
