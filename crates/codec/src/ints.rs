@@ -6,7 +6,10 @@
 //! a constant. pco, which models the distribution, competes once the column is long enough to pay
 //! for its header and its tables.
 
-use pco::standalone::{simple_compress, simple_decompress_into};
+use pco::{
+    ChunkConfig, DEFAULT_COMPRESSION_LEVEL,
+    standalone::{simple_compress, simple_decompress_into},
+};
 use tallyfold_model::{Error, Result};
 
 use crate::scalars::{varint_bytes, zigzag};
@@ -25,6 +28,8 @@ const PCO: u8 = 70;
 const DEEPEST: u8 = 3;
 const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
+/// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
+const PCO_LEVEL_FOR_SCANS: usize = 4;
 
 impl Writer {
     /// A whole column. Its length is not written.
@@ -35,8 +40,11 @@ impl Writer {
         // A column that is down to a few bytes, or to a bit a row, has little left for pco to find.
         let little_bytes = if self.for_scans { values.len() / 8 } else { PCO_FROM_VALUES / 2 };
         if values.len() >= enough && self.len() - start > little_bytes {
-            let modelled = simple_compress(values, &pco::ChunkConfig::default());
-            let modelled = modelled.expect("pco takes any integers in its default configuration");
+            let level =
+                if self.for_scans { PCO_LEVEL_FOR_SCANS } else { DEFAULT_COMPRESSION_LEVEL };
+            let modelled =
+                simple_compress(values, &ChunkConfig::default().with_compression_level(level));
+            let modelled = modelled.expect("pco takes any integers at any level");
             self.keep_shorter(start, |writer| {
                 writer.u8(PCO);
                 writer.bytes(&modelled);

@@ -23,7 +23,7 @@ mod rows;
 mod scalars;
 mod text;
 
-pub use block::{Block, BlockReader};
+pub use block::{Block, BlockReader, Condition};
 pub use digest::digest;
 pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};

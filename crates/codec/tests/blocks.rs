@@ -2,9 +2,12 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::{array::*, compute::concat_batches};
+use arrow::{
+    array::*,
+    compute::{concat_batches, filter_record_batch},
+};
 use proptest::prelude::*;
-use tallyfold_codec::{Block, BlockReader, LARGEST_COLUMN_BYTES, Writer};
+use tallyfold_codec::{Block, BlockReader, Condition, LARGEST_COLUMN_BYTES, Writer};
 use tallyfold_mutate::for_cases;
 
 /// Rows of every type that a table can have. All but the last column follow from the thing's number.
@@ -56,6 +59,19 @@ fn report() -> impl Strategy<Value = Vec<u8>> {
     prop_oneof![3 => steady, 1 => prop::collection::vec(0..60u8, 1..50)]
 }
 
+/// That the text in a column is short, which NULL is not.
+fn is_short(column: usize) -> Condition {
+    let test = |rows: &RecordBatch| {
+        Some(BooleanArray::from_unary(rows.column(0).as_string::<i32>(), |text| text.len() < 8))
+    };
+    Condition { columns: vec![column], test: Arc::new(test) }
+}
+
+fn passing(rows: &RecordBatch, condition: &Condition) -> RecordBatch {
+    let mask = (condition.test)(&rows.project(&condition.columns).unwrap()).unwrap();
+    filter_record_batch(rows, &mask).unwrap()
+}
+
 proptest! {
     #[test]
     fn any_batches_come_back_as_copies_and_as_rows(
@@ -66,15 +82,20 @@ proptest! {
         let pages = pages.iter().map(|page| page.iter().zip(0..).map(|(it, n)| rows_of(it, n)));
         let pages: Vec<Vec<_>> = pages.map(Iterator::collect).collect();
         let (block, schema) = (pack(&pages).unwrap(), pages[0][0].schema());
-        let reader = BlockReader::new(&block.head, &schema, &projection).unwrap();
+        let reader = BlockReader::new(&block.head, &schema, &projection, &[]).unwrap();
         for (page, bytes) in pages.iter().zip(&block.pages) {
             let copies = BlockReader::untyped(&block.head).unwrap().copies(bytes, &ranges(page));
             prop_assert_eq!(copies.unwrap(), Vec::from_iter(page.iter().map(copy_of)));
 
             let chosen = page.iter().zip(ranges(page)).zip(0..).filter(|(_, n)| choice >> n & 1 == 1);
             let (batches, wanted): (Vec<_>, Vec<_>) = chosen.map(|(pair, _)| pair).unzip();
-            let expected = concat_batches(&schema, batches).unwrap().project(&projection).unwrap();
-            prop_assert_eq!(reader.rows(bytes, &wanted).unwrap(), expected);
+            let all = concat_batches(&schema, batches).unwrap();
+            prop_assert_eq!(reader.rows(bytes, &wanted).unwrap(), all.project(&projection).unwrap());
+
+            let (columns, short) = (Vec::from_iter(0..8), [is_short(3)]);
+            let sifting = BlockReader::new(&block.head, &schema, &columns, &short).unwrap();
+            let sifted = sifting.rows(bytes, &wanted).unwrap();
+            prop_assert_eq!(passing(&sifted, &short[0]), passing(&all, &short[0]));
         }
     }
 }
@@ -84,6 +105,19 @@ fn what_repeats_together_is_kept_once_whatever_its_type() {
     let rows = rows_of(&Vec::from_iter(0..200), 0).project(&[0, 1, 2, 3, 4, 5, 6]).unwrap();
     let steady = pack(&[vec![rows.clone(); 20]]).unwrap();
     assert!(steady.head.len() < copy_of(&rows).len() + 20 && steady.pages[0].len() < 30);
+}
+
+#[test]
+fn a_condition_on_the_roster_leaves_rows_out_unless_it_fails() {
+    let page = Vec::from_iter((0..9).map(|n| rows_of(&Vec::from_iter(n..90), n.into())));
+    let (block, schema) = (pack(std::slice::from_ref(&page)).unwrap(), page[0].schema());
+    let all = concat_batches(&schema, &page).unwrap().project(&[7, 3]).unwrap();
+    let read = |condition| {
+        let reader = BlockReader::new(&block.head, &schema, &[7, 3], &[condition]).unwrap();
+        reader.rows(&block.pages[0], &ranges(&page)).unwrap()
+    };
+    assert_eq!(read(is_short(1)), passing(&all, &is_short(1)));
+    assert_eq!(read(Condition { columns: vec![1], test: Arc::new(|_| None) }), all);
 }
 
 #[test]
@@ -105,7 +139,7 @@ fn no_change_to_a_head_or_a_page_makes_its_reader_panic() {
         let mut parts = [block.head.clone(), block.pages[0].clone()];
         let victim = mutator.below(2);
         parts[victim] = mutator.bytes(&parts[victim]);
-        let typed = BlockReader::new(&parts[0], &page[0].schema(), &[7, 3, 0, 5]);
+        let typed = BlockReader::new(&parts[0], &page[0].schema(), &[7, 3, 0, 5], &[is_short(1)]);
         for reader in [typed, BlockReader::untyped(&parts[0])].into_iter().flatten() {
             reader.rows(&parts[1], &ranges(&page)[2..4]).ok();
             reader.copies(&parts[1], &ranges(&page)).ok();

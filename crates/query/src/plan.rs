@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Int64Array, RecordBatch, UInt32Array},
+    array::{AsArray, Int64Array, RecordBatch, UInt32Array},
     compute::{
         SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
     },
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
+use datafusion::logical_expr::Expr;
 use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
+use tallyfold_store::Condition;
 use tallyfold_summary::States;
 
 use crate::{
@@ -32,6 +34,8 @@ pub struct Plan {
     pub region: Region,
     /// From a table's rows to the input of `target`.
     pub selection: Arc<Selection>,
+    /// The parts of its filter, for the store to try on the columns that the selection reads.
+    pub conditions: Vec<Condition>,
     pub target: Target,
     /// The shape of the fragment's result.
     pub output: SchemaRef,
@@ -64,6 +68,13 @@ impl GroupPlan {
         let all = concat_batches(&self.finished, groups).or_model()?;
         self.sieve.as_ref().map_or_else(|| Ok(all.clone()), |sieve| sieve.apply(&all))
     }
+}
+
+fn condition(planner: &Planner, read: &Schema, conjunct: &Expr) -> Result<Condition> {
+    let truth = Selection::compile(planner, read, &[], std::slice::from_ref(conjunct))?;
+    let columns = truth.reads.clone();
+    let test = move |rows: &_| truth.apply(rows).ok()?.columns[0].as_boolean_opt().cloned();
+    Ok(Condition { columns, test: Arc::new(test) })
 }
 
 impl Plan {
@@ -102,6 +113,9 @@ impl Plan {
                 (select(columns)?, Target::Rows(wanted))
             }
         };
+        let read = schema.project(&selection.reads).or_model()?;
+        let conditions = fragment.filter.iter().map(|part| condition(planner, &read, part));
+        let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);
         Ok(Self {
@@ -110,6 +124,7 @@ impl Plan {
             fragment,
             region,
             selection,
+            conditions,
             target,
             output,
             counts_last_key: false,

@@ -27,5 +27,6 @@ mod upkeep;
 
 pub use batch::Wanted;
 pub use holdings::Status;
-pub use reader::{Scan, ShardReader};
+pub use reader::{Scan, Scanned, ShardReader};
 pub use store::{Scrubbed, Store, StoreConfig};
+pub use tallyfold_codec::Condition;

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use tallyfold_codec::{BlockReader, Reader};
+use tallyfold_codec::{BlockReader, Condition, Reader};
 use tallyfold_model::{Error, Result};
 
-use crate::batch::Batch;
+use crate::{Scanned, batch::Batch};
 
 /// What one read gives.
 pub enum Piece {
@@ -48,20 +48,22 @@ pub fn rows(
     pieces: Pieces,
     schema: SchemaRef,
     columns: Vec<usize>,
-) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    conditions: Vec<Condition>,
+) -> impl Iterator<Item = Result<Scanned>> + Send {
     let mut block = LastBlock::default();
     pieces.map(move |piece| match piece? {
         Piece::Copy(batch, copy) => {
             let rows = Reader::new(&copy).rows(&schema, Some(&columns))?;
             (rows.num_rows() == batch.rows as usize)
-                .then_some(rows)
+                .then(|| rows.into())
                 .ok_or_else(|| Error::corrupt("a batch has another number of rows than its entry"))
         }
         Piece::Page { head, page, batches } => {
             let runs = batches.chunk_by(|(_, a), (_, b)| a.end == b.start);
             let wanted: Vec<_> = runs.map(|run| run[0].1.start..run[run.len() - 1].1.end).collect();
-            let open = |head: &[u8]| BlockReader::new(head, &schema, &columns);
-            block.reader(head, open)?.rows(&page, &wanted)
+            let open = |head: &[u8]| BlockReader::new(head, &schema, &columns, &conditions);
+            let rows = block.reader(head, open)?.rows(&page, &wanted)?;
+            Ok(Scanned { rows, read_rows: wanted.iter().map(Range::len).sum() })
         }
     })
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use tallyfold_codec::Condition;
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
@@ -26,6 +27,20 @@ pub struct Scan {
     pub keys: KeySet,
     /// The positions of the columns to decode, in the order wanted.
     pub columns: Vec<usize>,
+}
+
+/// One step of a scan.
+pub struct Scanned {
+    /// Those that may be wanted.
+    pub rows: RecordBatch,
+    /// How many rows it stands for, with those that a condition has left out.
+    pub read_rows: usize,
+}
+
+impl From<RecordBatch> for Scanned {
+    fn from(rows: RecordBatch) -> Self {
+        Self { read_rows: rows.num_rows(), rows }
+    }
 }
 
 /// Reads one shard, at one snapshot or before it.
@@ -82,13 +97,24 @@ impl ShardReader {
         scan: Scan,
         schema: &SchemaRef,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send + 'static + use<> {
+        self.scan_where(scan, schema, Vec::new()).map(|scanned| Ok(scanned?.rows))
+    }
+
+    /// As [`Self::scan`], but rows that fail one of the conditions may be left out.
+    pub fn scan_where(
+        &self,
+        scan: Scan,
+        schema: &SchemaRef,
+        conditions: Vec<Condition>,
+    ) -> impl Iterator<Item = Result<Scanned>> + Send + 'static + use<> {
         let Scan { span, times, keys, columns } = scan;
         let pieces = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
             self.folder.select(Selection { span, times, keys, floor: self.floor })
         };
-        let mut parts = Some(pieces.map(|pieces| piece::rows(pieces, schema.clone(), columns)));
+        let mut parts =
+            Some(pieces.map(|pieces| piece::rows(pieces, schema.clone(), columns, conditions)));
         std::iter::from_fn(move || {
             let next = parts.take()?.and_then(|mut rest| {
                 let rows = next_rows(&mut rest)?;
@@ -100,18 +126,21 @@ impl ShardReader {
     }
 }
 
-fn next_rows(rest: &mut impl Iterator<Item = Result<RecordBatch>>) -> Result<Option<RecordBatch>> {
-    let (mut parts, mut rows, mut bytes) = (Vec::new(), 0, 0);
-    while rows < ENOUGH_ROWS
+fn next_rows(rest: &mut impl Iterator<Item = Result<Scanned>>) -> Result<Option<Scanned>> {
+    let (mut parts, mut read_rows, mut bytes) = (Vec::new(), 0, 0);
+    while read_rows < ENOUGH_ROWS
         && bytes < ENOUGH_BYTES
         && let Some(part) = rest.next().transpose()?
     {
-        (rows, bytes) = (rows + part.num_rows(), bytes + part.get_array_memory_size());
-        parts.push(part);
+        read_rows += part.read_rows;
+        bytes += part.rows.get_array_memory_size();
+        parts.push(part.rows);
     }
-    if parts.len() < 2 {
-        return Ok(parts.pop());
-    }
-    let joined = concat_batches(parts[0].schema_ref(), &parts);
-    joined.map(Some).map_err(|error| Error::new(Code::TooLarge, error.to_string()))
+    let rows = match &parts[..] {
+        [] => return Ok(None),
+        [only] => only.clone(),
+        [first, ..] => concat_batches(first.schema_ref(), &parts)
+            .map_err(|error| Error::new(Code::TooLarge, error.to_string()))?,
+    };
+    Ok(Some(Scanned { rows, read_rows }))
 }

@@ -12,6 +12,7 @@
 //! A page holds whole batches, and is decoded with the head alone. A reader thus skips the pages
 //! that it does not need, and a damaged page costs no other.
 
+mod condition;
 mod read;
 mod roster;
 mod stretches;
@@ -24,6 +25,7 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
+pub use condition::Condition;
 pub use read::BlockReader;
 
 use crate::{Reader, Writer, column::carrier, corrupt, rows::CodedRows};

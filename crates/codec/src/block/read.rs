@@ -3,12 +3,17 @@
 use std::{ops::Range, slice, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{Array, ArrayRef, BooleanArray, RecordBatch},
+    buffer::BooleanBuffer,
+    compute::{filter, take},
     datatypes::{Field, Schema, SchemaRef},
 };
 use tallyfold_model::{Error, Result};
 
-use super::stretches::{self, gather};
+use super::{
+    condition::{Condition, Passed},
+    stretches::{self, gather},
+};
 use crate::{Reader, Writer, column::carrier, corrupt, rows::batch_of};
 
 /// Decodes some columns of the pages of one block.
@@ -16,6 +21,8 @@ pub struct BlockReader {
     schema: SchemaRef,
     sources: Vec<Source>,
     roster_rows: usize,
+    /// If there is one, the roster's columns hold only these tuples.
+    passed: Option<Passed>,
 }
 
 enum Source {
@@ -26,7 +33,13 @@ enum Source {
 
 impl BlockReader {
     /// `schema` is that of all the columns, and `projection` says which to decode, in which order.
-    pub fn new(head: &[u8], schema: &Schema, projection: &[usize]) -> Result<Self> {
+    /// Rows that fail one of the `conditions` may be left out.
+    pub fn new(
+        head: &[u8],
+        schema: &Schema,
+        projection: &[usize],
+        conditions: &[Condition],
+    ) -> Result<Self> {
         let mut input = Reader::new(head);
         if input.bytes()?.len() != schema.fields().len() {
             return Err(Error::corrupt("a block has another number of columns than its schema"));
@@ -40,7 +53,32 @@ impl BlockReader {
                 _ => roster.decode(place, field.data_type()).map(Source::Roster),
             }
         });
-        Ok(Self { sources: sources.collect::<Result<_>>()?, schema, roster_rows: roster.rows })
+        let sources = sources.collect::<Result<_>>()?;
+        let mut reader = Self { sources, schema, roster_rows: roster.rows, passed: None };
+        let masks = conditions.iter().filter_map(|condition| reader.test_roster(condition));
+        if let Some(mask) = masks.reduce(|a, b| &a & &b).filter(|it| it.count_set_bits() < it.len())
+        {
+            reader.passed = Some(Passed::new(&mask));
+            let mask = BooleanArray::new(mask, None);
+            for source in &mut reader.sources {
+                if let Source::Roster(column) = source {
+                    *column = filter(column, &mask).map_err(corrupt)?;
+                }
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Which tuples meet a condition, if the roster has all that it looks at.
+    fn test_roster(&self, condition: &Condition) -> Option<BooleanBuffer> {
+        let columns = condition.columns.iter().map(|&at| match self.sources.get(at)? {
+            Source::Roster(column) => Some(column.clone()),
+            Source::Page(_) => None,
+        });
+        let schema = self.schema.project(&condition.columns).ok()?;
+        let tuples = RecordBatch::try_new(schema.into(), columns.collect::<Option<_>>()?).ok()?;
+        let mask = (condition.test)(&tuples).filter(|mask| mask.len() == self.roster_rows)?;
+        Some(mask.nulls().map_or_else(|| mask.values().clone(), |it| it.inner() & mask.values()))
     }
 
     /// For one who does not know the schema: every column, in a type that can hold it.
@@ -48,7 +86,7 @@ impl BlockReader {
         let tags = Reader::new(head).bytes()?;
         let fields = tags.iter().map(|&tag| Ok(Field::new("", carrier(tag)?, true)));
         let schema = Schema::new(fields.collect::<Result<Vec<_>>>()?);
-        Self::new(head, &schema, &Vec::from_iter(0..tags.len()))
+        Self::new(head, &schema, &Vec::from_iter(0..tags.len()), &[])
     }
 
     /// Some ranges of a page's rows, which must be in order and apart.
@@ -58,16 +96,29 @@ impl BlockReader {
         if wanted.iter().any(|range| range.end > own.rows) {
             return Err(Error::corrupt("a page has fewer rows than its batches"));
         }
-        let in_roster = match self.sources.iter().any(|from| matches!(from, Source::Roster(_))) {
+        let stretches = match self.sources.iter().any(|from| matches!(from, Source::Roster(_))) {
             true => stretches::read(&mut input, own.rows, self.roster_rows, wanted)?,
             false => Vec::new(),
         };
+        let (picked, in_roster) = match self.passed.as_ref().map(|it| it.narrow(&stretches)) {
+            Some((picked, in_roster)) => (Some(picked), in_roster),
+            None => (None, stretches.into_iter().map(|stretch| stretch.places).collect()),
+        };
+        let rows = picked.as_ref().map_or(wanted.iter().map(Range::len).sum(), Array::len);
+        if rows == 0 {
+            return Ok(RecordBatch::new_empty(self.schema.clone()));
+        }
         let sources = self.sources.iter().zip(self.schema.fields());
         let columns = sources.map(|(source, field)| match source {
             Source::Roster(column) => gather(column, &in_roster),
-            Source::Page(place) => gather(&own.decode(*place, field.data_type())?, wanted),
+            Source::Page(place) => {
+                let column = own.decode(*place, field.data_type())?;
+                match &picked {
+                    Some(picked) => take(&column, picked, None).map_err(corrupt),
+                    None => gather(&column, wanted),
+                }
+            }
         });
-        let rows = wanted.iter().map(Range::len).sum();
         batch_of(self.schema.clone(), columns.collect::<Result<_>>()?, rows)
     }
 

@@ -16,6 +16,12 @@ use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt};
 /// Stretches that are shorter than this on average are copied faster row by row.
 const LONG_ROWS: usize = 8;
 
+/// Rows of a page, from `row` on, whose tuples lie side by side in the roster.
+pub struct Stretch {
+    pub row: usize,
+    pub places: Range<usize>,
+}
+
 /// Each stretch is its distance from the end of the one before, and its length.
 pub fn write(out: &mut Writer, places: &[u32]) {
     let mut end = 0;
@@ -29,16 +35,16 @@ pub fn write(out: &mut Writer, places: &[u32]) {
     out.ints(&lengths);
 }
 
-/// The parts of the roster that the `wanted` ones of a page's `rows` point to.
+/// The stretches of the `wanted` ones of a page's `rows`.
 pub fn read(
     input: &mut Reader,
     rows: usize,
     roster_rows: usize,
     wanted: &[Range<usize>],
-) -> Result<Vec<Range<usize>>> {
+) -> Result<Vec<Stretch>> {
     let misfit = || corrupt("its stretches do not fit it");
     let count = Some(input.count()?).filter(|&count| count <= rows).ok_or_else(misfit)?;
-    input.afford(count, size_of::<Range<usize>>())?;
+    input.afford(count, size_of::<Stretch>())?;
     let (jumps, lengths) = (input.ints(count)?, input.ints(count)?);
     let (mut parts, mut wanted) = (Vec::with_capacity(count), wanted);
     let (mut row, mut end) = (0, 0usize);
@@ -50,7 +56,7 @@ pub fn read(
         }
         for range in wanted.iter().take_while(|range| range.start < row + length) {
             let (from, to) = (range.start.saturating_sub(row), length.min(range.end - row));
-            parts.push(start + from..start + to);
+            parts.push(Stretch { row: row + from, places: start + from..start + to });
         }
         row += length;
     }

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::TimestampMicrosecondType,
 };
 use tallyfold_model::{Result, Span, Table, TimeSpan};
-use tallyfold_store::{Scan, ShardReader};
+use tallyfold_store::{Scan, Scanned, ShardReader};
 
 use super::{Passing, lexicon::Lexicon};
 use crate::{
@@ -72,14 +72,15 @@ pub fn rows_for(
     reader: &ShardReader,
     span: Span,
     edge: Option<TimeSpan>,
-) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+) -> impl Iterator<Item = Result<Scanned>> + Send + use<> {
     let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
     let mut columns = plan.selection.reads.clone();
     columns.extend(spec.time_column.filter(|_| edge.is_some()));
     let scan = Scan { span, times: edge.or(times), keys, columns };
-    reader.scan(scan, &spec.arrow_schema()).map(move |batch| match edge {
-        Some(edge) => within(batch?, edge),
-        None => batch,
+    let rows = reader.scan_where(scan, &spec.arrow_schema(), plan.conditions.clone());
+    rows.map(move |scanned| match (scanned?, edge) {
+        (scanned, Some(edge)) => Ok(Scanned { rows: within(scanned.rows, edge)?, ..scanned }),
+        (scanned, None) => Ok(scanned),
     })
 }
 

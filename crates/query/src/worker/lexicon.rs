@@ -239,7 +239,7 @@ impl Lexicons {
                 false => Ok(Appetite::More),
             }
         };
-        let rows = reader.scan(scan, &table.spec.arrow_schema());
+        let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
         let (_, rows) = self.scanner.fold(lexicon.clone(), rows, add).await?;
         lexicon.words.write().settle(span, rows)
     }

@@ -9,6 +9,7 @@ use std::sync::{
 use arrow::array::RecordBatch;
 use tallyfold_host::Host;
 use tallyfold_model::Result;
+use tallyfold_store::Scanned;
 
 /// A few milliseconds of work.
 const ROWS_PER_STEP: u64 = 200_000;
@@ -39,7 +40,7 @@ impl Scanner {
         self.steps.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// The state, and how many rows it was given.
+    /// The state, and how many rows were read for it.
     pub async fn fold<State, Rows, Add>(
         &self,
         mut state: State,
@@ -48,7 +49,7 @@ impl Scanner {
     ) -> Result<(State, u64)>
     where
         State: Send + 'static,
-        Rows: Iterator<Item = Result<RecordBatch>> + Send + 'static,
+        Rows: Iterator<Item = Result<Scanned>> + Send + 'static,
         Add: FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
     {
         let mut seen = 0;
@@ -73,14 +74,14 @@ impl Scanner {
 
 fn step<State>(
     state: &mut State,
-    rows: impl Iterator<Item = Result<RecordBatch>>,
+    rows: impl Iterator<Item = Result<Scanned>>,
     mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite>,
     seen: &mut u64,
 ) -> Result<Appetite> {
     let pause = *seen + ROWS_PER_STEP;
-    for batch in rows {
-        let batch = batch?;
-        *seen += batch.num_rows() as u64;
+    for scanned in rows {
+        let Scanned { rows: batch, read_rows } = scanned?;
+        *seen += read_rows as u64;
         match add(state, batch)? {
             Appetite::More if *seen < pause => {}
             appetite => return Ok(appetite),
