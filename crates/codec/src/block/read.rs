@@ -8,7 +8,7 @@ use arrow::{
     compute::{filter, take},
     datatypes::{Field, Schema, SchemaRef},
 };
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Code, Error, Result};
 
 use super::{
     condition::{Condition, Passed},
@@ -126,6 +126,12 @@ impl BlockReader {
     pub fn copies(&self, page: &[u8], wanted: &[Range<usize>]) -> Result<Vec<Vec<u8>>> {
         let end = wanted.iter().map(|range| range.end).max().unwrap_or(0);
         let rows = self.rows(page, slice::from_ref(&(0..end)))?;
+        if rows.num_rows() < end {
+            return Err(Error::new(
+                Code::Internal,
+                "a reader that leaves out rows cannot make copies",
+            ));
+        }
         let copies = wanted.iter().map(|range| {
             let mut out = Writer::new();
             out.rows(&rows.slice(range.start, range.len())).map(|()| out.into_bytes())

@@ -36,7 +36,8 @@ impl Roster {
         let (mut columns, mut bytes) = (vec![seed], bytes_apart[seed]);
         for (at, other) in alone.iter().rev() {
             let pairs = chain.numbers.iter().zip(&other.numbers);
-            if let Some(joint) = Chain::link(pairs, 2 * chain.first_rows.len())
+            let most = 2 * chain.first_rows.len().max(other.first_rows.len());
+            if let Some(joint) = Chain::link(pairs, most)
                 && joint.gain_bytes(bytes + bytes_apart[*at]) > chain.gain_bytes(bytes)
             {
                 (chain, bytes) = (joint, bytes + bytes_apart[*at]);

@@ -70,6 +70,7 @@ pub const PLAIN: Setup = Setup {
         it.query.lexicons_budget_bytes = 0;
         it.query.cache_budget_bytes = 0;
         it.query.passing = Passing::Never;
+        it.store.quiet_segment_bytes = u64::MAX;
     },
 };
 
