@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Cursor, Fences, cluster::message, node::Node, storage::View};
+use crate::{Cursor, Fences, cluster::message, node::Node, rules::Amendment, storage::View};
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ message!(Follow => Page, 8, Feed, cancellable: true);
 pub(crate) struct Page {
     pub through: Snapshot,
     pub catalog: Option<Arc<Catalog>>,
-    pub layout: Option<Arc<Layout>>,
+    pub layout: Option<Amendment>,
     pub fences: Option<Arc<Fences>>,
     /// Only the partitions with news.
     pub news: BTreeMap<PartitionId, News>,
@@ -140,7 +140,8 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     Ok(Page {
         through,
         catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
-        layout: is_new(state.layout.version).then(|| state.layout.clone()),
+        layout: is_new(state.layout.version)
+            .then(|| Amendment::since(follow.seen, &state.layout, &state.stamps)),
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         news: all_news,
     })

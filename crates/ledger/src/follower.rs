@@ -211,9 +211,9 @@ impl Follower {
         let Page { through, catalog, layout, fences, mut news } = page;
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
-        if let Some(layout) = layout {
-            self.0.cluster.learn(&layout);
-            known.layout = layout;
+        if let Some(amendment) = layout {
+            amendment.apply(Arc::make_mut(&mut known.layout));
+            self.0.cluster.learn(&known.layout);
         }
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());

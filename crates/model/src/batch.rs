@@ -87,11 +87,28 @@ impl Extent {
 
 /// The times from `first` to `last`, both included, in microseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StartAndLength", into = "StartAndLength")]
 pub struct TimeSpan {
     /// The earliest.
     pub first: i64,
     /// The latest.
     pub last: i64,
+}
+
+/// A span is in every commit and every entry, and its length is far shorter to write than its end.
+#[derive(Serialize, Deserialize)]
+struct StartAndLength(i64, i64);
+
+impl From<TimeSpan> for StartAndLength {
+    fn from(TimeSpan { first, last }: TimeSpan) -> Self {
+        Self(first, last.wrapping_sub(first))
+    }
+}
+
+impl From<StartAndLength> for TimeSpan {
+    fn from(StartAndLength(first, length): StartAndLength) -> Self {
+        Self { first, last: first.wrapping_add(length) }
+    }
 }
 
 impl TimeSpan {

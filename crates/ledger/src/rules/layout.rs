@@ -34,9 +34,17 @@ impl State {
         }
     }
 
+    pub(super) fn found(&mut self, at: Snapshot, layout: Layout) {
+        layout
+            .members
+            .into_iter()
+            .for_each(|(id, member)| drop(self.set_member(at, id, Some(member))));
+        layout.partitions.into_iter().for_each(|(id, it)| self.set_partition(at, id, it));
+    }
+
     pub(super) fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {
         if !self.has_member(&member)? {
-            self.layout_mut(at).members.insert(member.id, member);
+            self.set_member(at, member.id, Some(member));
         }
         Ok(())
     }
@@ -46,7 +54,7 @@ impl State {
         let member = member
             .ok_or_else(|| Error::new(Code::BadRequest, format!("{node} is not a member")))?;
         self.keep_a_replica(node)?;
-        self.layout_mut(at).members.insert(node, Member { retiring: true, ..member });
+        self.set_member(at, node, Some(Member { retiring: true, ..member }));
         Ok(())
     }
 
@@ -56,7 +64,7 @@ impl State {
             return Err(conflict(format!("{node} still holds partition {id}")));
         }
         self.keep_a_replica(node)?;
-        if self.layout_mut(at).members.remove(&node).is_some_and(|member| member.retiring) {
+        if self.set_member(at, node, None).is_some_and(|member| member.retiring) {
             Arc::make_mut(&mut self.retired).insert(node);
         }
         Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
@@ -120,7 +128,7 @@ impl State {
                 "the replicas of partition {id} must be distinct workers"
             )));
         }
-        self.layout_mut(at).partitions.insert(id, partition);
+        self.set_partition(at, id, partition);
         Ok(())
     }
 
@@ -133,6 +141,21 @@ impl State {
             Code::BadRequest,
             format!("without {without} no node would keep the ledger"),
         ))
+    }
+
+    /// Gives what the member was before.
+    fn set_member(&mut self, at: Snapshot, id: NodeId, member: Option<Member>) -> Option<Member> {
+        Arc::make_mut(&mut self.stamps).members.insert(id, at);
+        let members = &mut self.layout_mut(at).members;
+        match member {
+            Some(member) => members.insert(id, member),
+            None => members.remove(&id),
+        }
+    }
+
+    fn set_partition(&mut self, at: Snapshot, id: PartitionId, partition: Partition) {
+        Arc::make_mut(&mut self.stamps).partitions.insert(id, at);
+        self.layout_mut(at).partitions.insert(id, partition);
     }
 
     fn layout_mut(&mut self, at: Snapshot) -> &mut Layout {

@@ -5,6 +5,7 @@
 //! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
+mod amendment;
 mod batches;
 mod catalog;
 mod expiry;
@@ -28,6 +29,7 @@ use tallyfold_model::{
     TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
+pub(crate) use amendment::{Amendment, Stamps};
 pub use batches::{Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub use expiry::too_old;
@@ -95,6 +97,7 @@ pub(crate) enum Done {
 pub(crate) struct State {
     pub catalog: Arc<Catalog>,
     pub layout: Arc<Layout>,
+    pub stamps: Arc<Stamps>,
     pub fences: Arc<Fences>,
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
@@ -141,9 +144,7 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
-            Command::Found(layout) => {
-                self.layout = Arc::new(Layout { version: at, ..Arc::unwrap_or_clone(layout) });
-            }
+            Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
         Ok(Ok(Done::Changed(at)))
     }

@@ -82,3 +82,22 @@ async fn a_shard_s_status_can_be_read_at_any_snapshot_until_its_table_is_dropped
     let dropped = ledger.drop_table("t", false).await.unwrap();
     assert_eq!(ledger.shards(table, dropped).unwrap_err().code, Code::UnknownTable);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_is_sent_only_what_has_changed_in_the_layout() {
+    let cluster = Cluster::new(4, 60, 3, |_| {}).await;
+    let (follower, mut cursor) = (&cluster.nodes[&59].follower, Cursor::new());
+    let (ledger, id) = (cluster.ledger(0), PartitionId(0));
+    let sent_bytes = || cluster.network.traffic().bytes_for(tallyfold_net::Purpose::Feed);
+    step(follower, &mut cursor).await;
+    let whole_bytes = sent_bytes();
+
+    let Partition { epoch, replicas, .. } = ledger.layout().partitions[&id].clone();
+    let gone = *replicas.iter().find(|node| (3..59).contains(&node.0)).unwrap();
+    let epoch = ledger.replace_replica(id, epoch, Some(gone), None).await.unwrap();
+    ledger.release(id, epoch, gone).await.unwrap();
+    let last = ledger.remove(gone).await.unwrap();
+    while step(follower, &mut cursor).await.through < last {}
+    assert_eq!(follower.layout(), ledger.layout());
+    assert!(sent_bytes() - whole_bytes < whole_bytes / 8, "{whole_bytes} {}", sent_bytes());
+}

@@ -1,0 +1,49 @@
+//! The part of the layout that a worker has yet to hear of.
+//!
+//! Every worker hears of every change. Were it sent the whole layout, one change would cost bytes in
+//! the square of the cluster's size, and a failure makes many changes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
+
+/// When each member and each partition last changed. A member that was removed stays listed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stamps {
+    pub members: BTreeMap<NodeId, Snapshot>,
+    pub partitions: BTreeMap<PartitionId, Snapshot>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Amendment {
+    version: Snapshot,
+    /// None for one that was removed.
+    members: Vec<(NodeId, Option<Member>)>,
+    partitions: Vec<(PartitionId, Partition)>,
+}
+
+impl Amendment {
+    /// What turns the layout as of `seen`, or an empty one, into `layout`.
+    pub fn since(seen: Option<Snapshot>, layout: &Layout, stamps: &Stamps) -> Self {
+        let members = stamps.members.iter().filter(|&(_, &at)| Some(at) > seen);
+        let is_new = |id| stamps.partitions.get(id).copied() > seen;
+        let partitions = layout.partitions.iter().filter(|(id, _)| is_new(*id));
+        Self {
+            version: layout.version,
+            members: members.map(|(&id, _)| (id, layout.members.get(&id).cloned())).collect(),
+            partitions: partitions.map(|(&id, partition)| (id, partition.clone())).collect(),
+        }
+    }
+
+    pub fn apply(self, layout: &mut Layout) {
+        layout.version = self.version;
+        layout.partitions.extend(self.partitions);
+        for (id, member) in self.members {
+            match member {
+                Some(member) => layout.members.insert(id, member),
+                None => layout.members.remove(&id),
+            };
+        }
+    }
+}
