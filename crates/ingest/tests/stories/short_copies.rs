@@ -1,11 +1,12 @@
 //! Copies travel coded against earlier ones, and nothing depends on that.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use arrow::{array::AsArray, datatypes::Int64Type};
+use futures::future::join_all;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::{Placement, TableSpec};
-use tallyfold_net::Purpose;
+use tallyfold_net::{Purpose, Weather};
 
 use crate::cluster::{Cluster, batch, held, seconds, table_of};
 
@@ -31,13 +32,16 @@ fn rows(seq: u64) -> Vec<(i64, i64)> {
     (0..METERS).filter_map(row).collect()
 }
 
+fn csv(seq: u64) -> String {
+    let lines = rows(seq).into_iter().map(|(reading, meter)| format!("{reading},{meter}\n"));
+    format!("reading,meter\n{}", lines.collect::<String>())
+}
+
 /// Saves batches through the gateways in turn, and gives the bytes that a copy of a row took.
 async fn save(cluster: &Cluster, seqs: Range<u64>) -> f64 {
     let before = cluster.sent_bytes(Purpose::Copy);
     for seq in seqs.clone() {
-        let lines = rows(seq).into_iter().map(|(reading, meter)| format!("{reading},{meter}\n"));
-        let csv = format!("reading,meter\n{}", lines.collect::<String>());
-        cluster.save_csv(seq as u32 % 3, seq, &csv).await.unwrap();
+        cluster.save_csv(seq as u32 % 3, seq, &csv(seq)).await.unwrap();
         seconds(1).await;
     }
     (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (3 * METERS * seqs.count() as u64) as f64
@@ -89,4 +93,34 @@ async fn replicas_that_can_remember_nothing_still_get_every_copy() {
     save(&cluster, 0..18).await;
     assert_eq!(cluster.sent_bytes(Purpose::Repair), 0);
     assert_all_are_held(&cluster, 18).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_batch_comes_back_right_after_lost_doubled_and_overtaken_copies_and_crashes() {
+    let mut cluster = cluster().await;
+    save(&cluster, 0..12).await;
+    let delay = Duration::from_millis(1)..=Duration::from_millis(60);
+    cluster.wires.set_weather(Weather {
+        delay,
+        loss: 0.02,
+        duplication: 0.1,
+        stragglers: 0.05,
+        straggle: Duration::from_secs(1),
+    });
+    for round in 0..24 {
+        let victim = 3 + round as u32 / 4 % 3;
+        let dead = (round % 4 == 3).then(|| cluster.kill(victim));
+        let insist = async |seq: u64| {
+            while cluster.save_csv(seq as u32 % 3, seq, &csv(seq)).await.is_err() {}
+        };
+        join_all((12 + 5 * round..12 + 5 * round + 5).map(insist)).await;
+        if let Some(machine) = dead {
+            cluster.start(victim, machine).await;
+        }
+    }
+    cluster.wires.set_weather(Weather::default());
+    cluster.heal().await;
+    save(&cluster, 132..144).await;
+    assert!(save(&cluster, 144..150).await < 1.2);
+    assert_all_are_held(&cluster, 150).await;
 }
