@@ -95,3 +95,11 @@ bytes, and a slow machine drowns well within both limits: offered 86 requests a 
 carried 29, it failed 97 and stalled other clients for 26 s. Batches and scans are now also refused
 while 16 of those in hand are over 3 s old. With the same seed it shed 486 of 1,515 requests and
 failed none, and the stall was 6 s.
+
+**A distinct count was one too high after an expiry** (simulation, seed 109). Two replicas disagreed on
+whether a value was new, since only one had seen the expired batch that first held it: see [retention](retention.md).
+
+**After a storm, one question timed out for ever at one gateway** (simulation, 10 seeds of 400). A cached answer is brought up to
+date by a wave that outlives its asker. One whose call had been lost waited without a deadline, and every later asking waited for
+it. A wave now outlives its asker by two seconds, and others wait no longer than that for it. That mended two of
+the seeds. In the other eight it was the background census of a key directory that waited so, and it now has a deadline too.

@@ -3,19 +3,24 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::RecordBatch,
-    compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch},
+    array::{AsArray, Int64Array, RecordBatch, UInt32Array},
+    compute::{
+        SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
+    },
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use tallyfold_model::{Result, Table};
+use datafusion::logical_expr::Expr;
+use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
+use tallyfold_store::Condition;
 use tallyfold_summary::States;
 
 use crate::{
     error::OrModelError,
     fold::{CellTypes, Grouping, RowLimit, Selection, batch_of},
     region::Region,
+    rounds::Method,
     sieve::Sieve,
 };
 
@@ -29,9 +34,13 @@ pub struct Plan {
     pub region: Region,
     /// From a table's rows to the input of `target`.
     pub selection: Arc<Selection>,
+    /// The parts of its filter, for the store to try on the columns that the selection reads.
+    pub conditions: Vec<Condition>,
     pub target: Target,
     /// The shape of the fragment's result.
     pub output: SchemaRef,
+    /// See [`Plan::counting`].
+    pub counts_last_key: bool,
 }
 
 /// What rows are folded into.
@@ -43,10 +52,14 @@ pub enum Target {
 pub struct GroupPlan {
     pub grouping: Grouping,
     pub types: CellTypes,
+    /// The plan's own, for rows that come in the place of states.
+    pub selection: Arc<Selection>,
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
     pub sieve: Option<Sieve>,
+    /// How they could be had for less than a merge of them all.
+    pub rounds: Option<Method>,
 }
 
 impl GroupPlan {
@@ -57,12 +70,20 @@ impl GroupPlan {
     }
 }
 
+fn condition(planner: &Planner, read: &Schema, conjunct: &Expr) -> Result<Condition> {
+    let truth = Selection::compile(planner, read, &[], std::slice::from_ref(conjunct))?;
+    let columns = truth.reads.clone();
+    let test = move |rows: &_| truth.apply(rows).ok()?.columns[0].as_boolean_opt().cloned();
+    Ok(Condition { columns, test: Arc::new(test) })
+}
+
 impl Plan {
     pub fn compile(planner: &Planner, table: Arc<Table>, fragment: Fragment) -> Result<Self> {
         let schema = table.spec.arrow_schema();
         let output = fragment.output_schema(&table)?;
-        let select =
-            |outputs: &[_]| Selection::compile(planner, &schema, &fragment.filter, outputs);
+        let select = |outputs: &[_]| {
+            Selection::compile(planner, &schema, &fragment.filter, outputs).map(Arc::new)
+        };
         let (selection, target) = match &fragment.shape {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
@@ -75,7 +96,15 @@ impl Plan {
                 let finished = Arc::new(Schema::new(fields));
                 let sieve = (!fragment.sieve.is_open())
                     .then(|| Sieve::compile(planner, &fragment.sieve, &finished, keys.len()));
-                let groups = GroupPlan { sieve: sieve.transpose()?, grouping, types, finished };
+                let mut groups = GroupPlan {
+                    sieve: sieve.transpose()?,
+                    rounds: None,
+                    grouping,
+                    types,
+                    selection: selection.clone(),
+                    finished,
+                };
+                groups.rounds = Method::of(&fragment, &groups);
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
@@ -84,6 +113,9 @@ impl Plan {
                 (select(columns)?, Target::Rows(wanted))
             }
         };
+        let read = schema.project(&selection.reads).or_model()?;
+        let conditions = fragment.filter.iter().map(|part| condition(planner, &read, part));
+        let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);
         Ok(Self {
@@ -91,10 +123,24 @@ impl Plan {
             encoded,
             fragment,
             region,
-            selection: Arc::new(selection),
+            selection,
+            conditions,
             target,
             output,
+            counts_last_key: false,
         })
+    }
+
+    /// The same groups, presented without their last key: a row for each value of the other keys,
+    /// which says how many values the last has with it, apart from NULL.
+    pub fn counting(self) -> Result<Self> {
+        let keys = self.groups().map_or(0, |groups| groups.types.keys.len());
+        if keys < 2 {
+            return Err(Error::corrupt("a fragment has no key to count"));
+        }
+        let count = Arc::new(Field::new("count", DataType::Int64, false));
+        let output = Arc::new(Schema::new([&self.output.fields()[..keys - 1], &[count]].concat()));
+        Ok(Self { output, counts_last_key: true, ..self })
     }
 
     pub fn groups(&self) -> Option<&Arc<GroupPlan>> {
@@ -119,7 +165,9 @@ impl Plan {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =
                 keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();
-            return take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model();
+            let sorted =
+                take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model()?;
+            return if self.counts_last_key { self.count_runs(&sorted) } else { Ok(sorted) };
         }
         if rows.num_rows() > 0 {
             return batch_of(&self.output, rows.columns()[1..].to_vec(), rows.num_rows());
@@ -132,5 +180,16 @@ impl Plan {
             nothing.finish(statistic, &[0])
         });
         batch_of(&self.output, of_nothing.collect::<Result<_>>()?, 1)
+    }
+
+    fn count_runs(&self, sorted: &RecordBatch) -> Result<RecordBatch> {
+        let (keys, values) = sorted.columns().split_at(self.output.fields().len() - 1);
+        let runs = partition(keys).or_model()?.ranges();
+        let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
+        let counts =
+            runs.iter().map(|run| run.len() - values[0].slice(run.start, run.len()).null_count());
+        let mut columns = take_arrays(keys, &heads, None).or_model()?;
+        columns.push(Arc::new(Int64Array::from_iter_values(counts.map(|count| count as i64))));
+        batch_of(&self.output, columns, runs.len())
     }
 }

@@ -4,13 +4,17 @@
 //! - `same_bits::*` gives every setup the same random batches in another order, and demands the
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
+//! - `shedding` gives a rollup too little memory.
+//! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
 mod random;
+mod rounds;
 mod script;
+mod shedding;
 mod shortcuts;
 
 use std::ops::Range;
@@ -30,6 +34,10 @@ fn main() {
     }
     for &(name, story) in shortcuts::STORIES {
         trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
+    }
+    trials.push(trial("shedding".into(), shedding::run));
+    for &(name, story) in rounds::STORIES {
+        trials.push(trial(format!("rounds::{name}"), async move || story().await));
     }
     for seed in seeds(0..4) {
         let test = async move || random::run(seed, None).await;

@@ -3,8 +3,10 @@
 mod cache;
 mod directory;
 mod explain;
+mod floors;
 mod gathering;
 mod question;
+mod rounds;
 mod run;
 mod session;
 mod shuffle;
@@ -135,7 +137,7 @@ impl Shared {
         snapshot: Snapshot,
         fragment: &Fragment,
     ) -> Result<Fragment> {
-        let shards = self.ledger.shards(table.id, snapshot)?;
+        let shards = self.shards(table, snapshot)?;
         let latest_row = shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max();
         Ok(Fragment {
             filter: open_ended(&fragment.filter, &table.spec, latest_row),
@@ -245,15 +247,16 @@ impl Shared {
             tables: BTreeSet::new(),
             waiting_for: None,
         };
-        let rows = timeout_at(deadline, run.query(query)).await;
-        let rows =
-            rows.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
-        let snapshot = run.snapshot;
         // A look back is held to nothing that the session has seen, and adds nothing to it.
-        let (missing, session) = if question.as_of.is_some() || run.tables.is_empty() {
-            (run.missing(&Session::default())?, session)
-        } else {
-            (run.missing(&session)?, session.after(snapshot, run.left_out.iter().copied()))
+        let is_look_back = question.as_of.is_some();
+        let seen = if is_look_back { Session::default() } else { session.clone() };
+        let outcome = timeout_at(deadline, run.under_one_floor(query, &seen, is_look_back)).await;
+        let (rows, missing) =
+            outcome.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
+        let snapshot = run.snapshot;
+        let session = match is_look_back || run.tables.is_empty() {
+            true => session,
+            false => session.after(snapshot, run.left_out.iter().copied()),
         };
         Ok(Answer {
             columns: query.columns.clone(),

@@ -73,15 +73,23 @@ impl Run<'_> {
 
     async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
         let mut plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+        self.gateway.check_retained(&plan, self.snapshot)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
-        let held = self.cached(fragment, &plan, is_first).await.transpose();
+        let held = match self.in_rounds(&plan).await.transpose() {
+            None => self.cached(fragment, &plan, is_first).await.transpose(),
+            held => held,
+        };
         if held.as_ref().is_none_or(Result::is_err) {
             plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         }
         let held = match held {
             Some(held) => held,
             None => self.gathered(&plan).await,
+        };
+        let held = match held {
+            Err(error) if error.code == Code::TooLarge => self.by_value(&plan).await?.ok_or(error),
+            held => held,
         };
         self.note_covered(&plan)?;
         let schema = plan.output.clone();
@@ -132,7 +140,7 @@ impl Run<'_> {
         Ok(Some(rows))
     }
 
-    async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {
+    pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {
         let mut gathering = Gathering::new(self.gateway, plan.clone(), None)?;
         loop {
             let wanted = |partition| !self.left_out.contains(&partition);
@@ -162,6 +170,7 @@ impl Run<'_> {
     }
 
     pub async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {
+        self.rule_out_expiry().await?;
         let (partition, why) = &unreached[0];
         let error = Error::unavailable(format!("partition {partition} is out of reach ({why})"));
         match self.on_unreachable {
@@ -180,7 +189,8 @@ impl Run<'_> {
         let ledger = &self.gateway.ledger;
         let mut missing = Vec::new();
         for table in self.tables.iter().filter(|_| !self.left_out.is_empty()) {
-            let shards = ledger.shards(*table, self.snapshot)?.into_iter();
+            let shards =
+                self.gateway.shards(&self.catalog.tables[table], self.snapshot)?.into_iter();
             for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
                 let partition = shard.partition;
                 let seen = Span::through(session.covered(partition));

@@ -6,9 +6,10 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample.
+//! them. Its quantiles are sent as a sample. And a group of either sort is sent as its rows
+//! if they are smaller: see `passing`.
 
-use std::sync::Arc;
+use std::{cmp::min_by_key, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::States;
 
-use super::{folder::Folder, strays::StraySet};
+use super::{Passing, folder::Folder, strays::StraySet};
 use crate::{
     fingerprint,
     fold::{Cells, Members, StateColumn},
@@ -52,6 +53,8 @@ impl Known {
     }
 }
 
+type Revise<'a> = &'a dyn Fn(&mut Outgoing) -> Result<()>;
+
 pub struct Export {
     pub folder: Folder,
     pub known: Known,
@@ -63,7 +66,20 @@ pub struct Export {
 impl Export {
     /// For an asker that has nothing yet, or to whom nothing is sent that replaces.
     pub fn all(&self, cells: &Cells) -> Result<Bytes> {
-        self.write(cells, cells.keys().len(), None)
+        self.write(cells, cells.keys().len(), None, None)
+    }
+
+    /// The same, after a last change to the open groups. None of them is sent as rows.
+    pub fn all_revised(&self, cells: &Cells, revise: Revise) -> Result<Bytes> {
+        self.write(cells, cells.keys().len(), None, Some(revise))
+    }
+
+    /// The groups that another partition may hold too.
+    pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
+        let mut groups: Vec<usize> = (0..cells.keys().len()).collect();
+        let mut is_private = self.known.are_private(&cells.keys().columns(&groups)?).into_iter();
+        groups.retain(|_| is_private.next() == Some(false));
+        Ok(groups)
     }
 
     /// For an asker that has all of `whole` but `news`.
@@ -83,11 +99,17 @@ impl Export {
                 }
             }
         }
-        self.write(&news, with_rows, Some(whole))
+        self.write(&news, with_rows, Some(whole), None)
     }
 
     /// The groups of `news` from `with_rows` on have no new rows, only new strays.
-    fn write(&self, news: &Cells, with_rows: usize, whole: Option<&Cells>) -> Result<Bytes> {
+    fn write(
+        &self,
+        news: &Cells,
+        with_rows: usize,
+        whole: Option<&Cells>,
+        revise: Option<Revise>,
+    ) -> Result<Bytes> {
         let groups = news.keys().sorted();
         let keys = news.keys().columns(&groups)?;
         let is_private = self.known.are_private(&keys);
@@ -118,17 +140,62 @@ impl Export {
             }
         }
         self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
-        let mut outgoing =
-            Outgoing { keys: news.keys().columns(&open)?, states: Vec::new(), tallies: Vec::new() };
+        let most_rows = match revise {
+            None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
+            Some(_) => 0,
+        };
+        let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
+        let mut bytes = self.encode((news, whole), open, done, most_rows, revise)?;
+        // The trial was only a sample.
+        let is_passed = |&group: &usize| news.is_small(group, most_rows);
+        if self.folder.passing == Passing::Measured
+            && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
+        {
+            bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
+        }
+        self.allowance.check_encoded(bytes.len()).map(|()| bytes)
+    }
+
+    /// What some groups would take, if those of no more than `most_rows` went as rows.
+    pub(super) fn trial_bytes(
+        &self,
+        cells: &Cells,
+        groups: &[usize],
+        most_rows: u32,
+    ) -> Result<usize> {
+        let mut is_private = self.known.are_private(&cells.keys().columns(groups)?).into_iter();
+        let (done, open): (Vec<_>, Vec<_>) =
+            groups.iter().partition(|_| is_private.next() == Some(true));
+        let done = Some(&done[..]).filter(|done| !done.is_empty());
+        Ok(self.encode((cells, cells), (&open, &open), done, most_rows, None)?.len())
+    }
+
+    /// Open groups are given by their numbers in `news` and in `whole`, and finished ones in `whole`.
+    fn encode(
+        &self,
+        (news, whole): (&Cells, &Cells),
+        (open, in_whole): (&[usize], &[usize]),
+        done: Option<&[usize]>,
+        most_rows: u32,
+        revise: Option<Revise>,
+    ) -> Result<Bytes> {
+        // A value that came in a row would be counted again by the tally that a later wave sends.
+        let most_open_rows = if self.known.counts.is_empty() { most_rows } else { 0 };
+        let (passed, folded): (Vec<_>, Vec<_>) =
+            (0..open.len()).partition(|&at| news.is_small(open[at], most_open_rows));
+        let rows = news.rows_of(&picked(open, &passed))?;
+        let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
+        let keys = news.keys().columns(&open)?;
+        let mut outgoing = Outgoing { keys, states: Vec::new(), tallies: Vec::new(), rows };
         for state in 0..news.states().len() {
-            let (states, tallies) =
-                self.open_states(state, (news, &open), (whole, &open_in_whole))?;
+            let (states, tallies) = self.open_states(state, (news, &open), (whole, &in_whole))?;
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
-        let done = has_private.then(|| finished::write(plan, whole, &done, self.partition));
-        let bytes = encode_groups(&outgoing, done.transpose()?.as_slice())?;
-        self.allowance.check_encoded(bytes.len()).map(|()| bytes)
+        revise.map_or(Ok(()), |revise| revise(&mut outgoing))?;
+        let done = done
+            .map(|done| finished::write(&self.folder.plan, whole, done, most_rows, self.partition));
+        encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 
     fn open_states(

@@ -5,9 +5,11 @@
 //! standing question at any point.
 
 mod export;
+mod focus;
 mod folder;
 mod lexicon;
 mod parked;
+mod passing;
 mod piece;
 mod recent;
 mod rollup;
@@ -26,6 +28,7 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub use self::passing::Passing;
 pub(crate) use self::rollup::RollupPlan;
 use self::{
     lexicon::Lexicons,
@@ -188,10 +191,13 @@ impl Worker {
             if fragment.table != task.table {
                 return Err(Error::corrupt("a task and its fragment name different tables"));
             }
-            Plan::compile(&self.planner, table.clone(), fragment).map(Arc::new)
+            Plan::compile(&self.planner, table.clone(), fragment)
         };
         let number = match &task.fragment {
-            Wording::Spelled(encoded) => return compile(encoded),
+            Wording::Spelled(encoded) | Wording::Focused(encoded, _) => {
+                return compile(encoded).map(Arc::new);
+            }
+            Wording::Counted(encoded) => return compile(encoded)?.counting().map(Arc::new),
             Wording::Numbered(number) => *number,
         };
         if let Some(plan) = self.standing.get(&(task.origin, number)).filter(|it| it.table == table)
@@ -199,7 +205,8 @@ impl Worker {
             return Ok(plan);
         }
         let recall = Recall(task.origin, number);
-        let plan = compile(&self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?)?;
+        let encoded = self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?;
+        let plan = Arc::new(compile(&encoded)?);
         self.standing.put((task.origin, number), plan.clone(), 1);
         Ok(plan)
     }
@@ -247,7 +254,13 @@ impl Worker {
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
-        let lexicon = self.lexicons.get(&*self.table(shard.table)?, shard, column, &reader).await?;
-        Ok(self.tree.host.compute(move || lexicon?.census(span.after)).await)
+        let table = self.table(shard.table)?;
+        let lexicon = self.lexicons.get(&table, shard, column, &reader).await?;
+        let mut values = self.tree.host.compute(move || lexicon?.census(span.after)).await;
+        // Only within the span is it proven that the asker's batches have not expired here.
+        if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
+            values.through = span.through;
+        }
+        reader.check_floor().map(|()| values)
     }
 }

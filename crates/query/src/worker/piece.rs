@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 
 use super::{
     Worker,
     export::{Export, Known},
+    focus,
     folder::{Folder, rows_for},
     lexicon::Lexicon,
     parked::Room,
@@ -18,17 +19,18 @@ use super::{
 use crate::{
     fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
     memory::Allowance,
-    messages::{Folded, Piece, Privacy, Task},
+    messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
 };
 
 /// All that a standing question has folded of a shard, kept so that the next wave need only read
-/// the new batches. This is what makes a repeated question cheap where no rollup fits it.
+/// the new batches. This is what makes a repeated question cheap where no rollup fits it, and
+/// what spares each of several rounds a scan of its own.
 pub struct Memo {
-    plan: Arc<Plan>,
     folder: Folder,
     through: Snapshot,
+    floor: Floor,
     cells: Cells,
 }
 
@@ -88,39 +90,64 @@ impl Folding<'_> {
         let allowance = Allowance::among(partitions, &self.worker.tree.config);
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
+        if let Wording::Focused(_, focus) = &task.fragment {
+            let whole = self.caught_up(self.recall(&folder), &export).await?;
+            let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
+            let reply = move || (focus::reply(&export, &whole, &focus, &config), whole);
+            let (states, whole) = host.compute(reply).await;
+            self.remember(folder, whole);
+            return states;
+        }
         if span.after == Snapshot::EMPTY {
-            let whole = self.whole(&folder).await?;
+            // Rounds that were given up have left their fold behind.
+            let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
+            let whole = self.caught_up(memo, &export).await?;
             return host.compute(move || export.all(&whole)).await;
         }
-        let news = self.scan(&folder, folder.empty()?, span, None).await?;
+        let news = self.scan(&export, folder.empty()?, span, None).await?;
         if !export.known.needs_whole() {
             return host.compute(move || export.all(&news)).await;
         }
 
-        let key = (self.shard, self.plan.encoded.clone());
-        let memo = self.worker.memos.take(&key).filter(|memo| {
-            memo.through <= span.through
-                && memo.plan.table == self.plan.table
-                && memo.folder.numbers_like(&folder)
-        });
-        let (mut whole, lacks_news) = match memo {
+        let (mut whole, lacks_news) = match self.recall(&folder) {
             Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
-            Some(Memo { through: after, cells, .. }) => {
-                (self.scan(&folder, cells, Span { after, ..span }, None).await?, false)
-            }
-            None => (self.whole(&folder).await?, false),
+            memo => (self.caught_up(memo, &export).await?, false),
         };
         let update = move || -> Result<_> {
+            // A memo that rounds have left may still have rows, which a wave never sends.
+            whole.limit_tail(0)?;
             if lacks_news {
                 whole.merge(&news)?;
             }
             Ok((export.changes(news, &whole)?, whole))
         };
-        let (states, cells) = host.compute(update).await?;
-        let weight = cells.heap_bytes();
-        let memo = Memo { plan: self.plan.clone(), folder, through: span.through, cells };
-        self.worker.memos.put(key, memo, weight);
+        let (states, whole) = host.compute(update).await?;
+        self.remember(folder, whole);
         Ok(states)
+    }
+
+    /// Takes out the memo, if it can be brought to the piece's end.
+    fn recall(&self, folder: &Folder) -> Option<Memo> {
+        self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
+            memo.through <= self.piece.span.through
+                && memo.floor == self.reader.floor()
+                && memo.folder.numbers_like(folder)
+        })
+    }
+
+    fn remember(&self, folder: Folder, cells: Cells) {
+        let (key, weight) = ((self.shard, self.plan.encoded.clone()), cells.heap_bytes());
+        let memo =
+            Memo { floor: self.reader.floor(), folder, through: self.piece.span.through, cells };
+        self.worker.memos.put(key, memo, weight);
+    }
+
+    /// The fold of every batch up to the piece's end, from a memo if there is one.
+    async fn caught_up(&mut self, memo: Option<Memo>, export: &Arc<Export>) -> Result<Cells> {
+        let Some(Memo { through: after, cells, .. }) = memo else {
+            return self.whole(export).await;
+        };
+        self.scan(export, cells, Span { after, ..self.piece.span }, None).await
     }
 
     pub async fn export(
@@ -128,10 +155,17 @@ impl Folding<'_> {
         task: &Task,
         groups: &Arc<GroupPlan>,
         allowance: Allowance,
-    ) -> Result<Export> {
+    ) -> Result<Arc<Export>> {
         let known = self.learn(task, groups).await?;
-        let (folder, salt) = (self.folder(groups, &known).await?, self.worker.tree.host.random());
-        Ok(Export { folder, known, partition: self.shard.partition, salt, allowance })
+        let (mut folder, salt) =
+            (self.folder(groups, &known).await?, self.worker.tree.host.random());
+        // Others grow the lexicons too, and under a higher floor they hold other values.
+        self.reader.check_floor()?;
+        // A later wave may send what replaces, and nobody has the rows that that was made of.
+        if self.piece.span.after == Snapshot::EMPTY {
+            folder.passing = self.worker.tree.config.passing;
+        }
+        Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
     }
 
     /// Fetches the lists of strays, and checks that the directories have seen all that is here.
@@ -175,7 +209,7 @@ impl Folding<'_> {
                 _ => None,
             });
         }
-        Ok(Folder::new(&self.plan, groups, chosen))
+        Ok(Folder::new(groups, chosen))
     }
 
     /// `Conflict` tells the gateway to do without the directory.
@@ -186,23 +220,26 @@ impl Folding<'_> {
     }
 
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
-    pub async fn whole(&mut self, folder: &Folder) -> Result<Cells> {
-        let (worker, through) = (self.worker, self.piece.span.through);
-        let Some(taken) = worker.rollups.take(&self.plan, folder, self.shard, through).await?
+    pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
+        let (worker, folder, through) = (self.worker, &export.folder, self.piece.span.through);
+        let Some(taken) = worker
+            .rollups
+            .take(&self.plan, folder, self.shard, (through, self.reader.floor()))
+            .await?
         else {
             let _admitted = worker.admit_scan()?;
-            return self.scan(folder, folder.empty()?, Span::through(through), None).await;
+            return self.scan(export, folder.empty()?, Span::through(through), None).await;
         };
         let Taken { mut cells, through: after, edges } = taken;
         for edge in edges {
-            cells = self.scan(folder, cells, Span::through(after), Some(edge)).await?;
+            cells = self.scan(export, cells, Span::through(after), Some(edge)).await?;
         }
-        self.scan(folder, cells, Span { after, through }, None).await
+        self.scan(export, cells, Span { after, through }, None).await
     }
 
     async fn scan(
         &mut self,
-        folder: &Folder,
+        export: &Arc<Export>,
         cells: Cells,
         span: Span,
         edge: Option<TimeSpan>,
@@ -210,10 +247,11 @@ impl Folding<'_> {
         if span.is_empty() {
             return Ok(cells);
         }
-        let (folder, room) = (folder.clone(), self.room.clone());
+        let (export, room) = (export.clone(), self.room.clone());
         let add = move |cells: &mut Cells, batch| {
-            folder.add(cells, &batch)?;
-            room.fit(cells, &folder).map(|()| Appetite::More)
+            export.folder.add(cells, &batch)?;
+            export.review(cells)?;
+            room.fit(cells, &export.folder).map(|()| Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
         let (cells, rows) = self.worker.scanner.fold(cells, rows, add).await?;
