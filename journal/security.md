@@ -11,7 +11,8 @@ Separate switches would give eight combinations, seven of which look safe and ar
 
 An open node tells browsers from other clients by what browsers cannot help sending: `Sec-Fetch-Site`,
 `Origin`, and a `Host` that is a DNS name. The usual defence, to demand `application/json`, would
-break `curl -d`, and does nothing against a name that has been pointed at 127.0.0.1.
+break `curl -d`, and does nothing against a name that has been pointed at 127.0.0.1. Both attacks
+were also tried with Chromium, and refused.
 
 ## Where tokens live
 
