@@ -22,9 +22,9 @@ dropping a table is deleting a folder, and a shard that waits for repair pins no
 **`put` always writes.** Answering "I have that already" is wrong after a restart: the copy may have been read back from
 the page cache, where a failed fsync left it. Repeats are rare, so the special case would buy nothing.
 
-**A segment's index stays on disk, twice.** In memory an entry takes 96 B; a settled batch takes 8 B, its snapshot, which
-is enough to count batches and to skip segments. The price is reading an index for each segment scanned. The second copy
-means that one flipped bit costs at most one batch. Records that describe themselves would do that too, but not once
+**A segment's index stays on disk, twice.** In memory an entry takes 96 B; a settled batch takes 16 B, its snapshot and
+last time, which is enough to count batches and to skip segments. The price is reading an index for each segment scanned. The second copy
+means that one flipped bit costs at most one part of a [segment](segments.md). Records that describe themselves would do that too, but not once
 batches are coded against each other.
 
 **One path for all damage.** A bad batch in a segment becomes "committed, and not here", like one whose copy never came.
@@ -36,7 +36,7 @@ thresholds are judgement; the research found pco larger than delta varints at 24
 
 ## Figures
 
-`cargo run --release -p tallyfold-store --example speed -- 200 20000`, and `2000 4000`: six columns of meter readings,
+From when a segment held each batch as it came; [segments.md](segments.md) has today's. Six columns of meter readings,
 one thread, files in the page cache. The median of three runs on a busy machine (load about 30 on 32 cores), whose runs
 differ by up to a factor of two, and by six for saving.
 
