@@ -12,6 +12,8 @@
 //!    of its groups are needed.
 //! 7. `session` runs the rest on the fragments' results, when [`Query::finish`] is called.
 //!
+//! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
+//!
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
 //! behind our back. This crate must not know about disks, the network, partitions or snapshots.
 
@@ -24,12 +26,16 @@ mod error;
 mod expand;
 mod fragment;
 mod names;
+mod parameters;
 mod planner;
 mod query;
 mod scalar;
+mod series;
 mod session;
 mod sieve;
 mod syntax;
+mod system;
+mod text;
 mod types;
 mod typing;
 mod wire;
@@ -44,4 +50,7 @@ pub use query::{OutputColumn, Query};
 pub use scalar::date_bin;
 pub use sieve::Sieve;
 pub use tallyfold_summary::Statistic;
-pub use types::type_name;
+pub use scalar::as_text;
+pub use system::{Fact, Subject, System};
+pub use text::{bind, locate, parameter_count, quoted, statements, words};
+pub use types::{PostgresType, postgres_type, type_name};

@@ -9,9 +9,10 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::{array::RecordBatch, datatypes::{DataType, Field, FieldRef, Schema, SchemaRef}};
 use datafusion::{
     common::{DFSchema, TableReference, config::ConfigOptions},
+    datasource::{MemTable, provider_as_source},
     error::Result,
     execution::SessionStateDefaults,
     functions_aggregate::{array_agg, grouping, string_agg},
@@ -30,7 +31,7 @@ use tallyfold_model::{Catalog, Code, Error, Table};
 use crate::{
     aggregate,
     error::{carry, suggestion, unsupported},
-    scalar, syntax, types,
+    scalar, series::series, syntax, system::{self, System}, types, typing::Typer,
 };
 
 /// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
@@ -105,38 +106,67 @@ pub fn table_of(scan: &TableScan) -> Option<&Arc<Table>> {
     Some(&scan.source.downcast_ref::<Stored>()?.table)
 }
 
-/// DataFusion's plan for a query, not yet typed by our rules.
-pub(crate) fn plan(mut query: Box<ast::Query>, catalog: &Catalog) -> Result<LogicalPlan> {
-    syntax::spell_out(&mut query)?;
-    let options = ParserOptions::new()
-        .with_parse_float_as_decimal(true)
-        .with_map_string_types_to_utf8view(false);
-    SqlToRel::new_with_options(&Names(catalog), options)
-        .sql_statement_to_plan(ast::Statement::Query(query))
+/// What a query's names may stand for.
+#[derive(Clone, Copy)]
+pub(crate) struct Names<'a> {
+    pub(crate) catalog: &'a Catalog,
+    /// Given only to a query about the system.
+    pub(crate) system: Option<&'a System>,
+    pub(crate) now_micros: Option<i64>,
 }
 
-struct Names<'a>(&'a Catalog);
+impl Names<'_> {
+    /// DataFusion's plan for a query, not yet typed by our rules.
+    pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+        if let Some(system) = self.system {
+            system::rewrite(&mut query, self.catalog, system)?;
+        }
+        syntax::spell_out(&mut query)?;
+        let options = ParserOptions::new()
+            .with_parse_float_as_decimal(true)
+            .with_map_string_types_to_utf8view(false);
+        SqlToRel::new_with_options(self, options).sql_statement_to_plan(ast::Statement::Query(query))
+    }
+
+    pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
+        Ok(Arc::new(Expanded(self.plan(syntax::parse_query(select)?)?)))
+    }
+}
+
+/// Rows that the gateway has at hand.
+pub(crate) fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
+    Ok(provider_as_source(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)))
+}
 
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        if let Some(system) = self.system
+            && let Some(source) = system::source(&name, self, system)?
+        {
+            return Ok(source);
+        }
         let is_ours = name.schema().is_none_or(|schema| schema == "public");
-        if let (true, Ok(table)) = (is_ours, self.0.table(name.table())) {
+        if let (true, Ok(table)) = (is_ours, self.catalog.table(name.table())) {
             // Every column may hold NULL, so that a plan never rests on there being none.
             let nullable =
                 |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
             let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
             return Ok(Arc::new(Stored { table: table.clone(), schema: Arc::new(schema) }));
         }
-        if let (true, Some(view)) = (is_ours, self.0.view(name.table())) {
-            return Ok(Arc::new(Expanded(plan(syntax::parse_query(&view.select)?, self.0)?)));
+        if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
+            return self.view(&view.select);
         }
-        let tables = self.0.tables.values().map(|table| table.spec.name.as_str());
-        let known = tables.chain(self.0.views.values().map(|view| view.name.as_str()));
+        let tables = self.catalog.tables.values().map(|table| table.spec.name.as_str());
+        let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
         let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));
         Err(carry(Error::new(Code::UnknownTable, message)))
     }
 
-    fn get_table_function_source(&self, name: &str, _: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+    fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        if name == "generate_series" {
+            let typer = Typer { schema: &DFSchema::empty(), now_micros: self.now_micros };
+            return in_memory(series(arguments, &typer)?);
+        }
         Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))
     }
 

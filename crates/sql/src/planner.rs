@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::{
     common::DFSchema,
     execution::SessionState,
@@ -17,7 +17,7 @@ use datafusion::{
 use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 
 use crate::{
-    Fragment, Query, ddl, error::unsupported, error_of, names, session, syntax, typing, wire,
+    Fragment, Query, Subject, System, ddl, error::unsupported, error_of, names::Names, parameter_count, parameters, session, syntax, typing, wire,
 };
 
 /// What some SQL asks for.
@@ -96,6 +96,38 @@ impl Planner {
         guarded(sql, || self.statement(syntax::parse(sql)?, catalog, now_micros))
     }
 
+    /// Whether a statement is for [`Self::plan`] or for [`Self::plan_system`].
+    pub fn subject(&self, sql: &str) -> Result<Subject> {
+        guarded(sql, || Subject::of(sql))
+    }
+
+    /// Plans a query about the system. It has no fragments.
+    pub fn plan_system(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        system: &System,
+        now_micros: i64,
+    ) -> Result<Query> {
+        let names = Names { catalog, system: Some(system), now_micros: Some(now_micros) };
+        guarded(sql, || {
+            let plan = names.plan(syntax::parse_query(sql)?)?;
+            let query = self.query(typing::typed(plan, names.now_micros)?)?;
+            match query.fragments.is_empty() {
+                true => Ok(query),
+                false => Err(unsupported("a query cannot read both a table and the system")),
+            }
+        })
+    }
+
+    /// The type of each `$n`, where its place in a query shows one.
+    pub fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Vec<Option<DataType>>> {
+        let mut types = vec![None; parameter_count(sql)?];
+        // Whatever is wrong with the statement will be said when it is planned with values.
+        guarded(sql, || parameters::infer(syntax::parse_query(sql)?, catalog, &mut types)).ok();
+        Ok(types)
+    }
+
     /// A query as one plan over whole tables, typed but not cut, for an independent check to run.
     /// [`crate::table_of`] and [`crate::statistic_of`] say what its scans and aggregates stand for.
     pub fn whole_plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<LogicalPlan> {
@@ -123,6 +155,13 @@ impl Planner {
             .map_err(error_of)
     }
 
+    fn query(&self, typed: LogicalPlan) -> datafusion::error::Result<Query> {
+        let start = || {
+            session::start(self.memory_bytes, self.spill_dir.clone()).map(Arc::new).map_err(error_of)
+        };
+        Query::new(typed, self.session.get_or_init(start).clone().map_err(crate::error::carry)?)
+    }
+
     fn statement(
         &self,
         statement: ast::Statement,
@@ -130,15 +169,7 @@ impl Planner {
         now_micros: i64,
     ) -> datafusion::error::Result<Statement> {
         use ast::ObjectType::{MaterializedView, Table, View};
-        let query = |query| {
-            let start = || {
-                session::start(self.memory_bytes, self.spill_dir.clone())
-                    .map(Arc::new)
-                    .map_err(error_of)
-            };
-            let session = self.session.get_or_init(start).clone().map_err(crate::error::carry)?;
-            Query::new(typed(query, catalog, Some(now_micros))?, session)
-        };
+        let query = |query| self.query(typed(query, catalog, Some(now_micros))?);
         Ok(match statement {
             ast::Statement::Query(select) => Statement::Query(query(select)?),
             ast::Statement::Explain { analyze, statement, options, .. } => {
@@ -216,7 +247,7 @@ fn typed(
     catalog: &Catalog,
     now_micros: Option<i64>,
 ) -> datafusion::error::Result<LogicalPlan> {
-    typing::typed(names::plan(query, catalog)?, now_micros)
+    typing::typed(Names { catalog, system: None, now_micros }.plan(query)?, now_micros)
 }
 
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where

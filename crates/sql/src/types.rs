@@ -34,6 +34,44 @@ pub fn type_name(data_type: &DataType) -> String {
     }
 }
 
+/// A type as PostgreSQL's catalog and protocol describe it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PostgresType {
+    /// Its number.
+    pub oid: u32,
+    /// The size of a value, or -1 if that varies.
+    pub bytes: i16,
+    /// A decimal's precision and scale, or -1.
+    pub modifier: i32,
+}
+
+/// PostgreSQL's type for one that a query can return.
+pub fn postgres_type(data_type: &DataType) -> PostgresType {
+    use DataType::*;
+    let numbers = |data_type: &DataType| match data_type {
+        Boolean => (16, 1000, 1),
+        Binary => (17, 1001, -1),
+        Int64 => (20, 1016, 8),
+        Int32 => (23, 1007, 4),
+        Float64 => (701, 1022, 8),
+        Date32 => (1082, 1182, 4),
+        Time64(_) => (1083, 1183, 8),
+        Timestamp(..) => (1114, 1115, 8),
+        Interval(_) => (1186, 1187, 16),
+        Decimal128(..) => (1700, 1231, -1),
+        Struct(_) => (2249, 2287, -1),
+        _ => (25, 1009, -1),
+    };
+    let (oid, _, bytes) = numbers(data_type);
+    match *data_type {
+        List(ref item) => PostgresType { oid: numbers(item.data_type()).1, bytes, modifier: -1 },
+        Decimal128(precision, scale) => {
+            PostgresType { oid, bytes, modifier: (i32::from(precision) << 16) + i32::from(scale) + 4 }
+        }
+        _ => PostgresType { oid, bytes, modifier: -1 },
+    }
+}
+
 /// The type that a name in a `CAST` or a column definition stands for.
 pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
     use ast::{DataType::*, ExactNumberInfo::*};

@@ -122,7 +122,7 @@ fn localised(
     side: Side,
 ) -> fusion::Result<Transformed<LogicalPlan>> {
     let keys = match &step {
-        LogicalPlan::TableScan(scan) => {
+        LogicalPlan::TableScan(scan) if table_of(scan).is_some() => {
             let schema = scan.source.schema();
             let batches =
                 table_of(scan).and_then(|table| rows.get(&table.spec.name)).into_iter().flatten();

@@ -31,7 +31,8 @@ pub(super) const BUILTINS: &[Builtin] = &[
     Builtin { name: "row_key", types: |given, _| Some((given.to_vec(), Utf8)), kernel: row_key },
 ];
 
-pub(super) fn as_text(values: &ArrayRef) -> Evaluated {
+/// The values as `CAST(… AS TEXT)` gives them.
+pub fn as_text(values: &ArrayRef) -> Evaluated {
     match values.data_type() {
         DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(plain(x)))),
         from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, |micros| {

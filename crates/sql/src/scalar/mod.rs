@@ -33,6 +33,7 @@ use datafusion::{
     },
 };
 pub(crate) use decimal::{power_of_ten, rescale};
+pub use format::as_text;
 
 use crate::{
     error::{bad_sql, bad_value},

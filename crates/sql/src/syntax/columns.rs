@@ -21,7 +21,7 @@ fn is_star(item: &SelectItem) -> bool {
     matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
 }
 
-pub(super) fn name_columns(items: &mut [SelectItem]) {
+pub(crate) fn name_columns(items: &mut [SelectItem]) {
     let has_star = items.iter().any(is_star);
     let mut taken = BTreeSet::new();
     for (at, item) in items.iter_mut().enumerate() {

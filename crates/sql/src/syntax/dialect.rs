@@ -17,7 +17,7 @@ use super::{
     name_of, parts_of,
 };
 use crate::{
-    error::{bad_sql, suggestion, unsupported},
+    error::{bad_sql, carry, suggestion, unsupported},
     names::FUNCTIONS,
     types::MOST_DIGITS,
 };
@@ -69,6 +69,12 @@ impl VisitorMut for Dialect {
         if let TableFactor::Table { sample: Some(_), .. } = from {
             return ControlFlow::Break(unsupported("\"TABLESAMPLE\" is not supported"));
         }
+        // The one column of a function is called what the function is.
+        if let TableFactor::Table { args: Some(_), alias: Some(alias), .. } = from
+            && alias.columns.is_empty()
+        {
+            alias.columns.push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+        }
         ControlFlow::Continue(())
     }
 
@@ -115,6 +121,12 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
 
 fn respell(expr: Expr) -> Result<Expr> {
     Ok(match expr {
+        // As in `= ANY('{1,2}'::int[])`, where the elements take the type that they meet.
+        Expr::Cast { expr, data_type: ast::DataType::Array(_), .. }
+            if matches!(*expr, Expr::Value(_)) =>
+        {
+            *expr
+        }
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
             cast(*expr, data_type)
         }
@@ -161,18 +173,21 @@ fn respell(expr: Expr) -> Result<Expr> {
         Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(function) => Expr::Function(checked(function)?),
-        Expr::Value(value) if matches!(value.value, Value::Placeholder(_)) => {
-            return Err(bad_sql(format!("the parameter \"{value}\" has no value")));
-        }
         other => other,
     })
 }
 
 fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
+    let in_list = |expr, list: Vec<Expr>| match list.is_empty() {
+        true => Expr::value(Value::Boolean(negated)),
+        false => Expr::InList { expr, list, negated },
+    };
     match values {
-        Expr::Array(array) if !array.elem.is_empty() => {
-            Ok(Expr::InList { expr, list: array.elem, negated })
+        Expr::Array(array) => Ok(in_list(expr, array.elem)),
+        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(array), .. }) => {
+            Ok(in_list(expr, crate::text::elements(&array).map_err(carry)?))
         }
+        Expr::Nested(values) => among(expr, *values, negated),
         Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
         _ => Err(unsupported("ANY and ALL take ARRAY[...] or a subquery")),
     }
@@ -193,6 +208,8 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     } else if function.args == FunctionArguments::None {
         // The parser takes a column called `user` for a function.
         Ok(function)
+    } else if crate::Fact::ALL.iter().any(|fact| fact.1 == name) {
+        Err(unsupported(format!("\"{name}\" must be a whole column of the outermost SELECT")))
     } else if is_in(UNMERGEABLE) {
         Err(unsupported(format!("the aggregate \"{name}\" is not supported")))
     } else if is_in(UNREPEATABLE) {
@@ -230,7 +247,7 @@ fn numeral(text: &str) -> Expr {
     }
 }
 
-pub(super) fn number(digits: &str) -> Expr {
+pub(crate) fn number(digits: &str) -> Expr {
     Expr::value(Value::Number(digits.into(), false))
 }
 

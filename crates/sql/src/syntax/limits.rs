@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
-        ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor},
+        ast::{Expr, ObjectName, Query, Select, Visit, Visitor},
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
     },
@@ -44,7 +44,7 @@ pub(super) fn too_deep() -> DataFusionError {
     too_large("the statement is nested too deeply".into())
 }
 
-pub(super) fn check_text(sql: &str) -> Result<()> {
+pub(crate) fn check_text(sql: &str) -> Result<()> {
     if sql.len() > MOST_BYTES {
         return Err(too_large(format!("a statement may have {MOST_BYTES} bytes at most")));
     }
@@ -78,7 +78,7 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_tree(statement: &Statement) -> Result<()> {
+pub(crate) fn check_tree(statement: &impl Visit) -> Result<()> {
     statement.visit(&mut Size::default()).break_value().map_or(Ok(()), Err)
 }
 

@@ -5,34 +5,46 @@ mod dialect;
 mod limits;
 mod precedence;
 
-pub(crate) use columns::shown_name;
+pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
         ast,
         dialect::PostgreSqlDialect,
         parser::{Parser, ParserError},
-        tokenizer::{Location, Token, Tokenizer},
+        tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use dialect::spell_out;
+pub(crate) use dialect::{number, spell_out};
+pub(crate) use limits::{check_text, check_tree};
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};
 
+pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    check_text(sql)?;
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
+    tokens.map_err(|error| syntax_error(error.into()))
+}
+
+fn parser(sql: &str) -> Result<Parser<'static>> {
+    let tokens = tokenize(sql)?;
+    limits::check_tokens(&tokens)?;
+    Ok(Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens))
+}
+
+pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
+    parser(sql)?.parse_expr().map_err(syntax_error)
+}
+
 /// The one statement in `sql`.
 pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
-    limits::check_text(sql)?;
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
-    let tokens = tokens.map_err(|error| syntax_error(error.into()))?;
-    limits::check_tokens(&tokens)?;
-    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
-    let mut statements = parser.parse_statements().map_err(syntax_error)?;
+    let mut statements = parser(sql)?.parse_statements().map_err(syntax_error)?;
     let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
     if !statements.is_empty() {
         return Err(unsupported("send one statement at a time"));
     }
-    limits::check_tree(&statement)?;
+    check_tree(&statement)?;
     Ok(statement)
 }
 

@@ -42,8 +42,8 @@ const MOST_REPEATS: i32 = 1000;
 
 /// Types the expressions that read one schema.
 pub(crate) struct Typer<'a> {
-    pub(super) schema: &'a DFSchema,
-    pub(super) now_micros: Option<i64>,
+    pub(crate) schema: &'a DFSchema,
+    pub(crate) now_micros: Option<i64>,
 }
 
 pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
@@ -183,7 +183,7 @@ impl<'a> Typer<'a> {
         values.into_iter().map(|value| self.convert(value, &shared)).collect()
     }
 
-    pub(super) fn typed(&self, expr: Expr) -> Result<Expr> {
+    pub(crate) fn typed(&self, expr: Expr) -> Result<Expr> {
         let typed =
             expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()?;
         check_size(&typed)?;
@@ -214,6 +214,9 @@ impl<'a> Typer<'a> {
                 Ok(lit(ScalarValue::Decimal128(Some(value.into()), 20, 0)))
             }
             Expr::Column(_) | Expr::Literal(..) | Expr::ScalarSubquery(_) => self.canonical(expr),
+            Expr::Placeholder(parameter) => {
+                Err(bad_sql(format!("the parameter \"{}\" has no value", parameter.id)))
+            }
             Expr::Alias(alias) => Ok(*alias.expr),
             Expr::Cast(cast) => self.convert(*cast.expr, cast.field.data_type()),
             Expr::Negative(value) => self.call(scalar::call("*", vec![*value, lit(-1)])),

@@ -1,0 +1,78 @@
+//! `generate_series`, to which a query can join its groups so that an empty hour still has a row.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Int64Array, RecordBatch},
+    compute::cast,
+    datatypes::DataType,
+};
+use chrono::{DateTime, Months, TimeDelta};
+use datafusion::{common::ScalarValue, error::Result, logical_expr::Expr};
+
+use crate::{
+    error::{bad_sql, unsupported},
+    types::{INTERVAL, TIMESTAMP},
+    typing::Typer,
+};
+
+/// A series is made when its query is planned. This is half a year of minutes.
+const MOST_VALUES: usize = 1 << 18;
+
+/// The rows of `generate_series(first, last [, step])`, of integers or of timestamps.
+pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch> {
+    use ScalarValue::{Int64, IntervalMonthDayNano, TimestampMicrosecond};
+    let typed = arguments.into_iter().map(|argument| typer.typed(argument));
+    let arguments = typed.collect::<Result<Vec<_>>>()?;
+    let types = arguments.iter().map(|argument| typer.type_of(argument));
+    let types = types.collect::<Result<Vec<_>>>()?;
+    let (of, by) = match &types[..] {
+        _ if types.iter().any(DataType::is_temporal) => (TIMESTAMP, INTERVAL),
+        _ if types.iter().any(|given| given.is_numeric() && !given.is_integer()) => {
+            return Err(bad_sql("\"generate_series\" takes integers or timestamps"));
+        }
+        _ => (DataType::Int64, DataType::Int64),
+    };
+    let mut constants = Vec::new();
+    for (at, argument) in arguments.into_iter().enumerate() {
+        let converted = typer.convert(argument, if at < 2 { &of } else { &by })?;
+        constants.push(converted.as_literal().cloned().unwrap_or(ScalarValue::Null));
+    }
+    let values = match constants[..] {
+        [Int64(Some(first)), Int64(Some(last))] => steps(first, last, |n| n.checked_add(1)),
+        [Int64(Some(first)), Int64(Some(last)), Int64(Some(step))] => {
+            steps(first, last, |n| n.checked_add(step))
+        }
+        [
+            TimestampMicrosecond(Some(first), _),
+            TimestampMicrosecond(Some(last), _),
+            IntervalMonthDayNano(Some(step)),
+        ] => steps(first, last, |micros| {
+            let time = DateTime::from_timestamp_micros(micros)?;
+            let months = Months::new(step.months.unsigned_abs());
+            let time = match step.months {
+                0.. => time.checked_add_months(months)?,
+                _ => time.checked_sub_months(months)?,
+            };
+            let rest = TimeDelta::days(step.days.into()) + TimeDelta::nanoseconds(step.nanoseconds);
+            Some(time.checked_add_signed(rest)?.timestamp_micros())
+        }),
+        _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
+    };
+    let values: ArrayRef = Arc::new(Int64Array::from(values?));
+    Ok(RecordBatch::try_from_iter([("generate_series", cast(&values, &of)?)])?)
+}
+
+fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec<i64>> {
+    if next(first) == Some(first) {
+        return Err(bad_sql("the step of \"generate_series\" must not be zero"));
+    }
+    let rises = next(first).is_none_or(|second| second > first);
+    let is_within = |&value: &i64| if rises { value <= last } else { value >= last };
+    let values = std::iter::successors(Some(first), |&value| next(value)).take_while(is_within);
+    let values: Vec<_> = values.take(MOST_VALUES + 1).collect();
+    if values.len() > MOST_VALUES {
+        return Err(unsupported(format!("\"generate_series\" gives {MOST_VALUES} values at most")));
+    }
+    Ok(values)
+}

@@ -1,0 +1,127 @@
+-- As much of PostgreSQL 14's catalog as tools read, over the three tables of tables.rs.
+-- In a function, $n stands for its nth argument.
+
+CREATE VIEW pg_namespace AS
+SELECT oid, nspname, 10 AS nspowner, NULL::TEXT AS nspacl
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (9000, 'system'), (13000, 'information_schema'))
+  AS listed (oid, nspname);
+
+CREATE VIEW pg_class AS
+SELECT id AS oid, name AS relname, namespace AS relnamespace, kind AS relkind, 10 AS relowner,
+  0 AS reltype, 0 AS reloftype, 0 AS relam, 0 AS reltablespace, 0 AS reltoastrelid, 0 AS relchecks,
+  0 AS relpages, -1::FLOAT8 AS reltuples, 'p' AS relpersistence, 'd' AS relreplident,
+  false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
+  false AS relisshared, true AS relispopulated,
+  NULL::TEXT AS relacl, NULL::TEXT AS reloptions, NULL::TEXT AS relpartbound
+FROM pg_catalog.relations;
+
+CREATE VIEW pg_attribute AS
+SELECT relation AS attrelid, number AS attnum, name AS attname, type_id AS atttypid, size AS attlen,
+  modifier AS atttypmod, not_null AS attnotnull, 0 AS attndims, 0 AS attcollation,
+  0 AS attinhcount, -1 AS attstattarget, 'p' AS attstorage, '' AS attcompression,
+  '' AS attidentity, '' AS attgenerated, false AS atthasdef, false AS attisdropped,
+  true AS attislocal, NULL::TEXT AS attacl, NULL::TEXT AS attoptions, NULL::TEXT AS attfdwoptions
+FROM pg_catalog.attributes;
+
+CREATE VIEW pg_type AS
+WITH plain (oid, name, size, category, array_oid) AS (VALUES
+  (16, 'bool', 1, 'B', 1000), (17, 'bytea', -1, 'U', 1001), (19, 'name', 64, 'S', 1003),
+  (20, 'int8', 8, 'N', 1016), (21, 'int2', 2, 'N', 1005), (23, 'int4', 4, 'N', 1007),
+  (25, 'text', -1, 'S', 1009), (701, 'float8', 8, 'N', 1022), (1043, 'varchar', -1, 'S', 1015),
+  (1082, 'date', 4, 'D', 1182), (1083, 'time', 8, 'D', 1183), (1114, 'timestamp', 8, 'D', 1115),
+  (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231), (2249, 'record', -1, 'P', 2287))
+SELECT oid, typname, typlen, typcategory, typarray, typelem, typinput, 11 AS typnamespace,
+  10 AS typowner, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid, 0 AS typbasetype, 0 AS typndims,
+  0 AS typcollation, -1 AS typtypmod, false AS typnotnull, true AS typisdefined,
+  NULL::TEXT AS typdefault
+FROM (SELECT oid, name, size, category, array_oid, 0 AS element, name || 'in' FROM plain
+      UNION ALL SELECT array_oid, '_' || name, -1, 'A', 0, oid, 'array_in' FROM plain)
+  AS listed (oid, typname, typlen, typcategory, typarray, typelem, typinput);
+
+CREATE VIEW pg_database AS
+SELECT 1 AS oid, 'tallyfold' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
+  'C' AS datctype, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
+  0 AS dattablespace, NULL::TEXT AS datacl;
+
+CREATE VIEW pg_roles AS
+SELECT 10 AS oid, 'tallyfold' AS rolname, false AS rolsuper, true AS rolinherit,
+  false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
+  false AS rolbypassrls, -1 AS rolconnlimit, NULL::TIMESTAMP AS rolvaliduntil;
+
+CREATE VIEW pg_settings AS SELECT name, setting FROM pg_catalog.settings;
+
+CREATE VIEW pg_tables AS
+SELECT 'public' AS schemaname, name AS tablename, 'tallyfold' AS tableowner
+FROM pg_catalog.relations WHERE kind = 'r';
+
+CREATE VIEW pg_matviews AS
+SELECT 'public' AS schemaname, name AS matviewname, 'tallyfold' AS matviewowner,
+  true AS ispopulated, definition
+FROM pg_catalog.relations WHERE kind = 'm';
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'tallyfold' AS catalog_name, nspname AS schema_name, 'tallyfold' AS schema_owner
+FROM pg_namespace;
+
+-- PostgreSQL leaves materialized views out of the next two, and so tools would never offer them.
+CREATE VIEW information_schema.tables AS
+SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, name AS table_name,
+  CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type, 'NO' AS is_insertable_into
+FROM pg_catalog.relations JOIN pg_namespace ON oid = namespace;
+
+CREATE VIEW information_schema.columns AS
+SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, r.name AS table_name,
+  a.name AS column_name, number AS ordinal_position, NULL::TEXT AS column_default,
+  CASE WHEN not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
+  format_type(type_id, -1) AS data_type, NULL::INT AS character_maximum_length,
+  CASE WHEN modifier > 0 THEN (modifier - 4) / 65536 END AS numeric_precision,
+  CASE WHEN modifier > 0 THEN (modifier - 4) % 65536 END AS numeric_scale, typname AS udt_name
+FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
+  JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id;
+
+CREATE FUNCTION format_type AS CASE $1
+  WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 20 THEN 'bigint' WHEN 23 THEN 'integer'
+  WHEN 25 THEN 'text' WHEN 701 THEN 'double precision' WHEN 1082 THEN 'date'
+  WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
+  WHEN 1186 THEN 'interval' WHEN 1009 THEN 'text[]' WHEN 2287 THEN 'record[]'
+  WHEN 1700 THEN CASE WHEN $2 > 0
+    THEN concat('numeric(', ($2 - 4) / 65536, ',', ($2 - 4) % 65536, ')') ELSE 'numeric' END
+  ELSE '???' END;
+CREATE FUNCTION quote_ident AS
+  CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
+CREATE FUNCTION parse_ident AS string_to_array(replace($1, '"', ''), '.');
+CREATE FUNCTION to_regtype AS (SELECT max(known.oid) FROM pg_type known WHERE typname = $1);
+CREATE FUNCTION to_regclass AS
+  (SELECT max(id) FROM pg_catalog.relations WHERE $1 IN (name, 'public.' || name));
+CREATE FUNCTION pg_get_viewdef AS
+  (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::INT);
+CREATE FUNCTION pg_table_is_visible AS $1 >= 16384;
+
+CREATE FUNCTION current_database AS 'tallyfold';
+CREATE FUNCTION current_catalog AS 'tallyfold';
+CREATE FUNCTION current_schema AS 'public';
+CREATE FUNCTION current_schemas AS
+  CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION current_user AS current_setting('session_authorization');
+CREATE FUNCTION session_user AS current_setting('session_authorization');
+CREATE FUNCTION user AS current_setting('session_authorization');
+CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;
+CREATE FUNCTION pg_get_userbyid AS 'tallyfold';
+CREATE FUNCTION pg_encoding_to_char AS 'UTF8';
+CREATE FUNCTION pg_is_in_recovery AS false;
+CREATE FUNCTION pg_type_is_visible AS true;
+CREATE FUNCTION pg_collation_is_visible AS true;
+CREATE FUNCTION has_table_privilege AS true;
+CREATE FUNCTION has_schema_privilege AS true;
+CREATE FUNCTION has_database_privilege AS true;
+
+CREATE FUNCTION obj_description AS NULL::TEXT;
+CREATE FUNCTION col_description AS NULL::TEXT;
+CREATE FUNCTION shobj_description AS NULL::TEXT;
+CREATE FUNCTION pg_get_expr AS NULL::TEXT;
+CREATE FUNCTION pg_get_partkeydef AS NULL::TEXT;
+CREATE FUNCTION pg_size_pretty AS NULL::TEXT;
+CREATE FUNCTION pg_table_size AS NULL::BIGINT;
+CREATE FUNCTION pg_relation_size AS NULL::BIGINT;
+CREATE FUNCTION pg_total_relation_size AS NULL::BIGINT;

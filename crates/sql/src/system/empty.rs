@@ -1,0 +1,208 @@
+//! Takes out of a query whatever reads a catalog table that is always empty.
+//!
+//! Most of what tools ask is about things that do not exist here: indexes, defaults, triggers,
+//! policies. That is also where their SQL is at its most exotic. But a `SELECT` from no rows gives
+//! none, whatever it would have computed, so only the names of its columns need to be understood.
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor,
+    Value, VisitMut, VisitorMut,
+};
+
+use crate::syntax::{name_columns, name_of, number, parts_of};
+
+const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation \
+    pg_constraint pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
+    pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords pg_index pg_indexes \
+    pg_inherits pg_language pg_locks pg_opclass pg_operator pg_partitioned_table pg_policy pg_proc \
+    pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite pg_sequence \
+    pg_sequences pg_shdescription pg_statistic_ext pg_tablespace pg_trigger pg_views \
+    information_schema.check_constraints information_schema.constraint_column_usage \
+    information_schema.key_column_usage information_schema.referential_constraints \
+    information_schema.routines information_schema.sequences information_schema.table_constraints \
+    information_schema.triggers information_schema.views";
+
+const AGGREGATES: &str = "count sum min max avg bool_and bool_or array_agg string_agg json_agg";
+
+pub(super) fn is_listed(name: &str) -> bool {
+    EMPTY.split(' ').any(|listed| listed == name.trim_start_matches("pg_catalog."))
+}
+
+pub(super) fn prune(query: &mut Query) {
+    let _ = query.visit(&mut Pruner);
+}
+
+fn null() -> Expr {
+    Expr::value(Value::Null)
+}
+
+fn truth(value: bool) -> Expr {
+    Expr::value(Value::Boolean(value))
+}
+
+/// Whether it has been found to give no rows.
+fn is_pruned(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Select(select) => select.from.is_empty() && select.selection == Some(truth(false)),
+        SetExpr::Query(query) => is_pruned(&query.body),
+        _ => false,
+    }
+}
+
+fn is_empty(from: &TableFactor) -> bool {
+    match from {
+        TableFactor::Table { name, .. } => is_listed(&parts_of(name).join(".")),
+        TableFactor::Derived { subquery, .. } => is_pruned(&subquery.body),
+        _ => false,
+    }
+}
+
+fn has_no_rows(from: &ast::TableWithJoins) -> bool {
+    use JoinOperator::*;
+    from.joins.iter().fold(is_empty(&from.relation), |so_far, join| match join.join_operator {
+        Join(_) | Inner(_) | CrossJoin(_) => so_far || is_empty(&join.relation),
+        Left(_) | LeftOuter(_) => so_far,
+        _ => false,
+    })
+}
+
+fn name_in_query(from: &TableFactor) -> Option<String> {
+    match from {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. } => Some(name_of(&alias.name)),
+        TableFactor::Table { name, .. } => parts_of(name).pop(),
+        _ => None,
+    }
+}
+
+/// Gives each aggregate its value over no rows, and says whether there was one.
+fn aggregate_nothing(items: &mut Vec<SelectItem>) -> bool {
+    let mut found = false;
+    let _ = ast::visit_expressions_mut(items, |expr| {
+        if let Expr::Function(call) = expr
+            && let (Some(name), None) = (parts_of(&call.name).pop(), &call.over)
+            && AGGREGATES.split(' ').any(|listed| listed == name)
+        {
+            (found, *expr) = (true, if name == "count" { number("0") } else { null() });
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    found
+}
+
+fn select_from_nothing(select: &mut Select) {
+    let no_keys = GroupByExpr::Expressions(Vec::new(), Vec::new());
+    let has_a_row = select.group_by == no_keys && aggregate_nothing(&mut select.projection);
+    (select.from, select.group_by, select.distinct) = (Vec::new(), no_keys, None);
+    let having = select.having.take();
+    select.selection = Some(truth(has_a_row && having.is_none()));
+    if !has_a_row {
+        for (at, item) in select.projection.iter_mut().enumerate() {
+            let alias = match item {
+                SelectItem::ExprWithAlias { alias, .. } => alias.clone(),
+                _ => Ident::new(format!("column{}", at + 1)),
+            };
+            *item = SelectItem::ExprWithAlias { expr: null(), alias };
+        }
+    }
+}
+
+/// A left join to no rows adds only NULLs.
+fn drop_empty_joins(select: &mut Select) -> BTreeSet<String> {
+    let mut dropped = BTreeSet::new();
+    for from in &mut select.from {
+        from.joins.retain(|join| {
+            let is_left = matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
+            let goes = is_left && is_empty(&join.relation);
+            dropped.extend(name_in_query(&join.relation).filter(|_| goes));
+            !goes
+        });
+    }
+    dropped
+}
+
+fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl VisitMut) {
+    let _ = ast::visit_expressions_mut(within, |expr| {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let [.., table, _] = &parts[..]
+            && tables.contains(&name_of(table))
+        {
+            *expr = null();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// Names a column now, while what it is named after is still there.
+fn name_every_column(items: &mut [SelectItem]) {
+    name_columns(items);
+    for item in items {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && let Some(alias) = match &*expr {
+                Expr::Identifier(name) => Some(name),
+                Expr::CompoundIdentifier(parts) => parts.last(),
+                _ => None,
+            }
+        {
+            *item = SelectItem::ExprWithAlias { alias: alias.clone(), expr: expr.clone() };
+        }
+    }
+}
+
+fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
+    match body {
+        SetExpr::Select(select) if select.from.iter().any(has_no_rows) => {
+            select_from_nothing(select);
+            *order = None;
+        }
+        SetExpr::Select(select) => {
+            let dropped = drop_empty_joins(select);
+            null_columns_of(&dropped, select);
+            null_columns_of(&dropped, order);
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            prune_body(left, &mut None);
+            prune_body(right, &mut None);
+            if is_pruned(left) && is_pruned(right) {
+                (*body, *order) = ((**left).clone(), None);
+            }
+        }
+        _ => {}
+    }
+}
+
+struct Pruner;
+
+impl VisitorMut for Pruner {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        name_every_column(&mut select.projection);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        prune_body(&mut query.body, &mut query.order_by);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        *expr = match &*expr {
+            Expr::Subquery(query) if is_pruned(&query.body) => null(),
+            Expr::Function(ast::Function { args: ast::FunctionArguments::Subquery(query), .. })
+                if is_pruned(&query.body) =>
+            {
+                null()
+            }
+            Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
+                if is_pruned(&subquery.body) =>
+            {
+                truth(*negated)
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        ControlFlow::Continue(())
+    }
+}

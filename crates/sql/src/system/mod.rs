@@ -1,0 +1,179 @@
+//! Queries about the system itself: PostgreSQL's catalog, the session, and the `system` tables.
+//!
+//! Tools find tables by asking PostgreSQL's catalog, in SQL that only PostgreSQL runs as it stands.
+//! We rewrite it into ours and give it to the planner that takes every other query, so it has the
+//! same limits, and no function with which to reach a file:
+//!
+//! 1. `empty` takes out whatever reads a list of things that we never have, such as indexes.
+//! 2. `respell` writes out the catalog's own functions, casts and operators.
+//! 3. `tables` gives the rest their rows, through the views of `catalog.sql`.
+
+mod empty;
+mod respell;
+mod tables;
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use arrow::array::RecordBatch;
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visit, Visitor},
+};
+pub(crate) use tables::source;
+
+use crate::syntax::{self, name_of, parts_of};
+
+/// What a gateway knows, beside its catalog, that a query may ask about.
+#[derive(Clone, Debug, Default)]
+pub struct System {
+    /// The tables of the schema `system`.
+    pub tables: Vec<(&'static str, RecordBatch)>,
+    /// The session's settings, by name.
+    pub settings: Vec<(String, String)>,
+}
+
+/// What a statement is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// Tables and views.
+    Data {
+        /// The statement, with NULL for each fact.
+        sql: String,
+        /// The output columns, by name, that ask for a fact about the answer that they stand in.
+        facts: Vec<(String, Fact)>,
+    },
+    /// The system, and no table or view. It names these relations, each with its schema.
+    System(BTreeSet<String>),
+}
+
+/// Something that is known of an answer once it is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fact {
+    /// Its snapshot.
+    Snapshot,
+    /// Whether it is complete.
+    Complete,
+    /// What it lacks.
+    Missing,
+    /// What its columns promise.
+    Bounds,
+}
+
+impl Fact {
+    /// Each, with the function that gives it and that function's type.
+    pub const ALL: [(Self, &str, &str); 4] = [
+        (Self::Snapshot, "tallyfold_snapshot", "BIGINT"),
+        (Self::Complete, "tallyfold_complete", "BOOLEAN"),
+        (Self::Missing, "tallyfold_missing", "TEXT"),
+        (Self::Bounds, "tallyfold_bounds", "TEXT"),
+    ];
+}
+
+impl Subject {
+    /// False for nearly every statement about data, at far less cost than parsing it.
+    pub fn may_be_system(sql: &str) -> bool {
+        sql.split(|c: char| !c.is_alphanumeric() && c != '_').any(|word| {
+            let word = word.to_ascii_lowercase();
+            word == "system" || is_catalog_name(&word) || respell::is_function(&word)
+        })
+    }
+
+    pub(crate) fn of(sql: &str) -> Result<Self> {
+        let ast::Statement::Query(mut query) = syntax::parse(sql)? else {
+            return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
+        };
+        let mut named = Named::default();
+        let _ = query.visit(&mut named);
+        if named.others.is_subset(&named.with_queries) {
+            return Ok(Self::System(named.of_system));
+        }
+        let facts = take_facts(&mut query)?;
+        let sql = if facts.is_empty() { sql.into() } else { query.to_string() };
+        Ok(Self::Data { sql, facts })
+    }
+}
+
+fn is_catalog_name(name: &str) -> bool {
+    name.starts_with("pg_") || name == "information_schema"
+}
+
+/// A relation's name with its schema, if it is not one of the users'.
+fn qualified(parts: &[String]) -> Option<String> {
+    match parts {
+        [name] if tables::exists(name) || empty::is_listed(name) => {
+            Some(format!("pg_catalog.{name}"))
+        }
+        [.., schema, name] if is_catalog_name(schema) || schema == "system" => {
+            Some(format!("{schema}.{name}"))
+        }
+        _ => None,
+    }
+}
+
+#[derive(Default)]
+struct Named {
+    of_system: BTreeSet<String>,
+    others: BTreeSet<String>,
+    with_queries: BTreeSet<String>,
+}
+
+impl Visitor for Named {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let named = query.with.iter().flat_map(|with| &with.cte_tables);
+        // In `WITH t AS (SELECT … FROM t)`, the second is a table.
+        let reads_namesake = |named: &&ast::Cte| {
+            let found = |name: &ast::ObjectName| match parts_of(name) {
+                parts if parts == [name_of(&named.alias.name)] => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            };
+            ast::visit_relations(&named.query, found).is_break()
+        };
+        let named = named.filter(|named| !reads_namesake(named));
+        self.with_queries.extend(named.map(|named| name_of(&named.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, from: &ast::TableFactor) -> ControlFlow<()> {
+        if let ast::TableFactor::Table { name, args: None, .. } = from {
+            match qualified(&parts_of(name)) {
+                Some(name) => self.of_system.insert(name),
+                None => self.others.insert(parts_of(name).join(".")),
+            };
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Puts NULL in the place of each output column that is a fact, and lists those.
+fn take_facts(query: &mut ast::Query) -> Result<Vec<(String, Fact)>> {
+    let SetExpr::Select(select) = &mut *query.body else { return Ok(Vec::new()) };
+    let mut facts = Vec::new();
+    for item in &mut select.projection {
+        let (call, alias) = match item {
+            SelectItem::UnnamedExpr(Expr::Function(call)) => (call, None),
+            SelectItem::ExprWithAlias { expr: Expr::Function(call), alias } => (call, Some(alias)),
+            _ => continue,
+        };
+        let called = parts_of(&call.name);
+        if let Some((fact, name, of_type)) = Fact::ALL.into_iter().find(|it| called == [it.1]) {
+            let name = alias.map_or(name.into(), |alias| name_of(alias));
+            let expr = syntax::parse_expr(&format!("NULL::{of_type}"))?;
+            *item = SelectItem::ExprWithAlias { expr, alias: ast::Ident::with_quote('"', &name) };
+            facts.push((name, fact));
+        }
+    }
+    Ok(facts)
+}
+
+/// A query about the system, in the SQL that the rest of this crate takes.
+pub(crate) fn rewrite(
+    query: &mut ast::Query,
+    catalog: &tallyfold_model::Catalog,
+    system: &System,
+) -> Result<()> {
+    empty::prune(query);
+    respell::respell(query, catalog, system)?;
+    syntax::check_tree(query)
+}

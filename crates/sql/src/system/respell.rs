@@ -1,0 +1,139 @@
+//! Writes out the functions, casts and operators that only catalog queries use.
+
+use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
+
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::ast::{
+        self, BinaryOperator, DataType, Expr, FunctionArguments, Query, Value, VisitMut, VisitorMut,
+    },
+};
+use tallyfold_model::{Catalog, Code, Error};
+
+use super::{Fact, System, tables};
+use crate::{
+    bind,
+    error::carry,
+    quoted,
+    syntax::{self, name_of, number, parts_of},
+};
+
+/// A function may repeat its argument, so calls inside calls could make a short text huge.
+const MOST_WRITTEN_BYTES: usize = 64 << 10;
+
+/// What each function stands for.
+static FUNCTIONS: LazyLock<BTreeMap<&str, String>> = LazyLock::new(|| {
+    let definitions = tables::definitions("CREATE FUNCTION ").map(|(name, is)| (name, is.into()));
+    let version = format!("'PostgreSQL 14.0 (Tallyfold {})'", env!("CARGO_PKG_VERSION"));
+    let facts = Fact::ALL.map(|(_, name, to)| (name, format!("current_setting('{name}')::{to}")));
+    definitions.chain(facts).chain([("version", version)]).collect()
+});
+
+pub(super) fn is_function(name: &str) -> bool {
+    name == "current_setting" || FUNCTIONS.contains_key(name)
+}
+
+pub(super) fn respell(query: &mut Query, catalog: &Catalog, system: &System) -> Result<()> {
+    let mut respeller = Respeller { catalog, system, written_bytes: 0 };
+    query.visit(&mut respeller).break_value().map_or(Ok(()), Err)
+}
+
+struct Respeller<'a> {
+    catalog: &'a Catalog,
+    system: &'a System,
+    written_bytes: usize,
+}
+
+impl VisitorMut for Respeller<'_> {
+    type Break = DataFusionError;
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        let respelt = self.expr(std::mem::replace(expr, Expr::value(Value::Null)));
+        respelt.map(|new| *expr = new).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+}
+
+fn text_of(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => text_of(inner),
+        _ => None,
+    }
+}
+
+impl Respeller<'_> {
+    fn expr(&mut self, expr: Expr) -> Result<Expr> {
+        Ok(match expr {
+            Expr::Function(ref call) => {
+                let arguments = match &call.args {
+                    FunctionArguments::List(list) => list.args.as_slice(),
+                    _ => &[],
+                };
+                self.call(&parts_of(&call.name).pop().unwrap_or_default(), arguments)?.unwrap_or(expr)
+            }
+            Expr::Identifier(ref name) if name_of(name).starts_with("current_") => {
+                self.call(&name_of(name), &[])?.unwrap_or(expr)
+            }
+            Expr::Collate { expr, .. } => *expr,
+            Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
+                let op = match name.last().map(String::as_str) {
+                    Some("~") => BinaryOperator::PGRegexMatch,
+                    Some("!~") => BinaryOperator::PGRegexNotMatch,
+                    Some("=") => BinaryOperator::Eq,
+                    _ => BinaryOperator::PGCustomBinaryOperator(name),
+                };
+                Expr::BinaryOp { left, op, right }
+            }
+            Expr::Cast { expr, data_type: DataType::Array(_), .. } => *expr,
+            Expr::Cast { expr, data_type: DataType::Regclass, .. } => self.cast(*expr, "regclass")?,
+            Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => {
+                self.cast(*expr, &parts_of(&name).pop().unwrap_or_default())?
+            }
+            // Tools take the search path apart with arrays, and it only ever holds `public`.
+            Expr::InSubquery { expr, subquery, negated }
+                if subquery.to_string().contains("string_to_array('public', ',')") =>
+            {
+                Expr::InList { expr, list: vec![syntax::parse_expr("'public'")?], negated }
+            }
+            other => other,
+        })
+    }
+
+    fn call(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Expr>> {
+        if let ("current_setting", [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(name)), ..]) =
+            (name, arguments)
+            && let Some(name) = text_of(name)
+        {
+            let found = self.system.settings.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));
+            let value = found.map_or("NULL::TEXT".into(), |(_, value)| quoted(value));
+            return self.written(&value, &[]).map(Some);
+        }
+        let arguments: Vec<_> = arguments.iter().map(|argument| format!("({argument})")).collect();
+        FUNCTIONS.get(name).map(|body| self.written(&format!("({body})"), &arguments)).transpose()
+    }
+
+    fn written(&mut self, template: &str, arguments: &[String]) -> Result<Expr> {
+        let text = bind(template, arguments).map_err(carry)?;
+        self.written_bytes += text.len();
+        if self.written_bytes > MOST_WRITTEN_BYTES {
+            return Err(carry(Error::new(Code::TooLarge, "the query of the catalog is too large")));
+        }
+        let mut expr = syntax::parse_expr(&text)?;
+        expr.visit(self).break_value().map_or(Ok(expr), Err)
+    }
+
+    /// An object's id is a plain number here, whichever of PostgreSQL's types it is said to have.
+    fn cast(&mut self, value: Expr, to: &str) -> Result<Expr> {
+        let template = match (to, text_of(&value)) {
+            ("regclass", Some(name)) if name.parse::<u32>().is_err() => {
+                return Ok(number(&tables::oid_of(name, self.catalog)?.to_string()));
+            }
+            ("regtype", Some(_)) => "to_regtype($1)".into(),
+            ("name" | "char" | "bpchar", _) => "$1::TEXT".into(),
+            _ if to == "oid" || to.starts_with("reg") => "$1::BIGINT".into(),
+            ("text" | "varchar" | "bool" | "int2" | "int4" | "int8", _) => format!("$1::{to}"),
+            _ => return Err(crate::error::unsupported(format!("there is no type \"{to}\""))),
+        };
+        self.written(&template, &[format!("({value})")])
+    }
+}

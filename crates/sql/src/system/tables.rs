@@ -1,0 +1,134 @@
+//! The rows behind the catalog: three plain tables, and the views of `catalog.sql` over them.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray},
+    datatypes::{DataType, Field},
+};
+use datafusion::{common::TableReference, error::Result, logical_expr::TableSource};
+use tallyfold_model::{Catalog, Code, Error, Table, View};
+
+use super::{System, qualified};
+use crate::{
+    error::carry,
+    names::{Names, in_memory},
+    syntax::{self, shown_name},
+    types::{self, postgres_type},
+    typing, words,
+};
+
+/// PostgreSQL numbers users' objects from here. `catalog.sql` has the same three numbers.
+const FIRST_OID: u32 = 16384;
+const PUBLIC: i32 = 2200;
+const SYSTEM: i32 = 9000;
+
+/// The name and the body of each definition in `catalog.sql` that begins so.
+pub(super) fn definitions(begins: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let all = include_str!("catalog.sql").split(";\n");
+    all.filter_map(move |definition| definition.split_once(begins)?.1.split_once(" AS"))
+}
+
+fn view(name: &str) -> Option<&'static str> {
+    let name = name.trim_start_matches("pg_catalog.");
+    definitions("CREATE VIEW ").find(|(listed, _)| *listed == name).map(|(_, select)| select)
+}
+
+pub(super) fn exists(name: &str) -> bool {
+    view(name).is_some()
+}
+
+// An id is the same at every gateway, and for as long as its table or view exists.
+fn table_oid(table: &Table) -> i32 {
+    table.id.0.wrapping_mul(2).wrapping_add(FIRST_OID) as i32
+}
+
+fn view_oid(view: &View) -> i32 {
+    view.id.0.wrapping_mul(2).wrapping_add(FIRST_OID + 1) as i32
+}
+
+/// The id of the relation that a text names. The catalog does not list itself, so its own get 0.
+pub(super) fn oid_of(text: &str, catalog: &Catalog) -> Result<i32> {
+    let name = words(text).map_err(carry)?.pop().unwrap_or_default();
+    let of_table = catalog.table(&name).ok().map(|table| table_oid(table));
+    let found = of_table.or(catalog.view(&name).map(|view| view_oid(view)));
+    let unknown = || carry(Error::new(Code::UnknownTable, format!("there is no table \"{text}\"")));
+    found.or(qualified(&[name]).map(|_| 0)).ok_or_else(unknown)
+}
+
+/// What a name stands for in a query about the system, if it is one of the system's.
+pub(crate) fn source(
+    name: &TableReference,
+    names: &Names,
+    system: &System,
+) -> Result<Option<Arc<dyn TableSource>>> {
+    let Some(name) = qualified(&name.to_vec()) else { return Ok(None) };
+    let of_system = |(listed, _): &&(&str, _)| name.strip_prefix("system.") == Some(listed);
+    let rows = match (name.as_str(), view(&name), system.tables.iter().find(of_system)) {
+        (_, Some(select), _) => return names.view(select).map(Some),
+        (_, _, Some((_, rows))) => rows.clone(),
+        ("pg_catalog.relations", ..) => relations(names.catalog, system)?,
+        ("pg_catalog.attributes", ..) => attributes(names, system)?,
+        ("pg_catalog.settings", ..) => RecordBatch::try_from_iter([
+            ("name", texts(system.settings.iter().map(|(name, _)| name))),
+            ("setting", texts(system.settings.iter().map(|(_, value)| value))),
+        ])?,
+        _ => return Ok(None),
+    };
+    in_memory(rows).map(Some)
+}
+
+fn texts(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
+    Arc::new(values.map(Some).collect::<StringArray>())
+}
+
+fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(values))
+}
+
+fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
+    let tables = catalog.tables.values().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
+    let views = catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
+    let ours = (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, *name, "v", ""));
+    let all: Vec<_> = tables.chain(views).chain(ours).collect();
+    Ok(RecordBatch::try_from_iter([
+        ("id", numbers(all.iter().map(|it| it.0))),
+        ("namespace", numbers(all.iter().map(|it| it.1))),
+        ("name", texts(all.iter().map(|it| it.2))),
+        ("kind", texts(all.iter().map(|it| it.3))),
+        ("definition", texts(all.iter().map(|it| it.4))),
+    ])?)
+}
+
+fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
+    let mut all: Vec<(i32, i32, Field)> = Vec::new();
+    let mut add = |relation, fields: Vec<Field>| {
+        all.extend((1..).zip(fields).map(|(number, field)| (relation, number, field)));
+    };
+    for table in names.catalog.tables.values() {
+        let columns = table.spec.columns.iter();
+        let fields = columns.map(|it| Field::new(&it.name, it.column_type.arrow(), it.nullable));
+        add(table_oid(table), fields.collect());
+    }
+    let shown = |field: &Arc<Field>| {
+        Field::new(shown_name(field.name()), types::canonical(field.data_type()), true)
+    };
+    for view in names.catalog.views.values() {
+        let plan = Names { system: None, ..*names }.plan(syntax::parse_query(&view.select)?)?;
+        add(view_oid(view), typing::typed(plan, None)?.schema().fields().iter().map(shown).collect());
+    }
+    for (id, (_, rows)) in (SYSTEM + 1..).zip(&system.tables) {
+        add(id, rows.schema().fields().iter().map(shown).collect());
+    }
+    let types = || all.iter().map(|it| it.2.data_type()).map(|it: &DataType| postgres_type(it));
+    let not_null: BooleanArray = all.iter().map(|it| Some(!it.2.is_nullable())).collect();
+    Ok(RecordBatch::try_from_iter([
+        ("relation", numbers(all.iter().map(|it| it.0))),
+        ("number", numbers(all.iter().map(|it| it.1))),
+        ("name", texts(all.iter().map(|it| it.2.name()))),
+        ("type_id", numbers(types().map(|it| it.oid as i32))),
+        ("size", numbers(types().map(|it| it.bytes.into()))),
+        ("modifier", numbers(types().map(|it| it.modifier))),
+        ("not_null", Arc::new(not_null)),
+    ])?)
+}

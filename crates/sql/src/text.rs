@@ -1,0 +1,155 @@
+//! SQL as text: cut into statements and words, and with values in the places of its parameters.
+//!
+//! A parameter becomes a constant before the statement is planned. So it may stand wherever a
+//! constant may, a rollup is found for it as for any other question, and no worker hears of it.
+
+use std::ops::Range;
+
+use datafusion::sql::sqlparser::{
+    ast,
+    tokenizer::{Location, Token},
+};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::{error_of, syntax};
+
+/// The tokens other than spaces and comments, and the bytes that each is made of.
+fn tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>> {
+    let (mut rest, mut reached, mut end) = (sql.chars(), Location::new(1, 1), 0);
+    let mut placed = Vec::new();
+    for token in syntax::tokenize(sql).map_err(error_of)? {
+        let start = end;
+        while reached < token.span.end
+            && let Some(next) = rest.next()
+        {
+            end += next.len_utf8();
+            reached = match next {
+                '\n' => Location::new(reached.line + 1, 1),
+                _ => Location::new(reached.line, reached.column + 1),
+            };
+        }
+        if !matches!(token.token, Token::Whitespace(_)) {
+            placed.push((token.token, start..end));
+        }
+    }
+    Ok(placed)
+}
+
+/// Where the statements are that semicolons separate. None is empty.
+pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
+    let span = |tokens: &[(Token, Range<usize>)]| Some(tokens.first()?.1.start..tokens.last()?.1.end);
+    Ok(tokens(sql)?.split(|(token, _)| *token == Token::SemiColon).filter_map(span).collect())
+}
+
+/// The words, signs and constants: without their quotes, or in lower case if they have none.
+pub fn words(sql: &str) -> Result<Vec<String>> {
+    let word = |(token, _)| match token {
+        Token::Word(word) if word.quote_style.is_some() => word.value,
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
+        other => other.to_string().to_lowercase(),
+    };
+    Ok(tokens(sql)?.into_iter().map(word).collect())
+}
+
+/// A text as a constant. It has no type until it meets one.
+pub fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Which parameter `$n` is, counted from 0.
+pub(crate) fn parameter_at(name: &str) -> Option<usize> {
+    Some(usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1)?))
+}
+
+/// The highest n of any `$n`.
+pub fn parameter_count(sql: &str) -> Result<usize> {
+    let numbers = tokens(sql)?.into_iter().filter_map(|(token, _)| match token {
+        Token::Placeholder(name) => parameter_at(&name),
+        _ => None,
+    });
+    Ok(numbers.max().map_or(0, |last| last + 1))
+}
+
+/// The text with the nth of these expressions in the place of each `$n`.
+pub fn bind(sql: &str, expressions: &[String]) -> Result<String> {
+    let (mut bound, mut copied) = (String::new(), 0);
+    for (token, bytes) in tokens(sql)? {
+        if let Token::Placeholder(name) = token
+            && let Some(expression) = parameter_at(&name).and_then(|at| expressions.get(at))
+        {
+            // The spaces keep a value from joining its neighbours into one token.
+            bound.extend([&sql[copied..bytes.start], " ", expression, " "]);
+            copied = bytes.end;
+            syntax::check_text(&bound).map_err(error_of)?;
+        }
+    }
+    Ok(bound + &sql[copied..])
+}
+
+/// An error's message without its place, and how many characters of `original` lie before that
+/// place. `planned` is the text that failed, which [`bind`] may have made from `original`.
+pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usize>) {
+    let split = |error: &Error| {
+        let (line, rest) = error.message.strip_prefix("line ")?.split_once(", column ")?;
+        let (column, message) = rest.split_once(": ")?;
+        let earlier = original.split_inclusive('\n').take(line.parse::<usize>().ok()? - 1);
+        let before = earlier.flat_map(str::chars).count() + column.parse::<usize>().ok()? - 1;
+        Some((Error::new(error.code, message), Some(before)))
+    };
+    match split(&error) {
+        Some((bare, _)) if planned != original => {
+            split(&syntax::place(bare.clone(), original)).unwrap_or((bare, None))
+        }
+        found => found.unwrap_or((error, None)),
+    }
+}
+
+/// The elements of an array that is written as PostgreSQL writes it: `{a,"b c",NULL}`.
+pub(crate) fn elements(array: &str) -> Result<Vec<ast::Expr>> {
+    let malformed = || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
+    let inner = array.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let mut rest = inner.ok_or_else(malformed)?.trim().chars().peekable();
+    let mut elements = Vec::new();
+    while rest.peek().is_some() {
+        let (mut text, mut in_quotes, mut was_quoted) = (String::new(), false, false);
+        while let Some(next) = rest.next() {
+            match next {
+                '\\' => text.extend(rest.next()),
+                '"' => (in_quotes, was_quoted) = (!in_quotes, true),
+                _ if in_quotes => text.push(next),
+                ',' => break,
+                '{' | '}' => return Err(malformed()),
+                ' ' if was_quoted || text.is_empty() => {}
+                _ => text.push(next),
+            }
+        }
+        elements.push(ast::Expr::value(match text.trim_end() {
+            _ if in_quotes => return Err(malformed()),
+            _ if was_quoted => ast::Value::SingleQuotedString(text),
+            bare if bare.eq_ignore_ascii_case("null") => ast::Value::Null,
+            bare => ast::Value::SingleQuotedString(bare.into()),
+        }));
+    }
+    Ok(elements)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_and_comments_hide_semicolons_and_parameters() {
+        let sql = "SELECT 'é;$1', $2 -- ;$3\n;; /* ; */ SELECT $$;$4$$,\r\n\"$5;\", $1;";
+        let found: Vec<_> = statements(sql).unwrap().into_iter().map(|at| &sql[at]).collect();
+        assert_eq!(found, ["SELECT 'é;$1', $2", "SELECT $$;$4$$,\r\n\"$5;\", $1"]);
+        assert_eq!(parameter_count(sql).unwrap(), 2);
+        let bound = bind(found[0], &["1".into(), quoted("it's $1")]).unwrap();
+        assert_eq!(bound, "SELECT 'é;$1',  'it''s $1' ");
+    }
+
+    #[test]
+    fn a_value_cannot_grow_a_statement_without_bound() {
+        let error = bind(&"$1,".repeat(10_000), &["x".repeat(500_000)]).unwrap_err();
+        assert_eq!(error.code, Code::TooLarge);
+    }
+}
