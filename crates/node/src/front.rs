@@ -11,6 +11,10 @@ use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_query::Gateway;
+use tallyfold_sql::Planner;
+use tokio::sync::Semaphore;
+
+use crate::system::Running;
 
 /// Batches that a listing reads from the ledger at once.
 const PAGE: usize = 2048;
@@ -20,12 +24,15 @@ const PAGE: usize = 2048;
 pub struct Front {
     /// Saves batches, and fetches them again.
     pub intake: Intake,
-    /// Answers questions.
+    /// Answers questions about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
     pub steward: Steward,
     pub(crate) ledger: Ledger,
     pub(crate) host: Host,
+    pub(crate) planner: Arc<Planner>,
+    pub(crate) running: Running,
+    pub(crate) system_places: Arc<Semaphore>,
 }
 
 /// One batch of a snapshot.

@@ -9,8 +9,12 @@
 //! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
 //! node that production does.
 
+mod ask;
+mod facts;
 mod front;
 pub mod json;
+mod system;
+pub mod tabular;
 
 use std::sync::Arc;
 
@@ -22,7 +26,10 @@ use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
+use tokio::sync::Semaphore;
 
+pub use ask::{Caller, in_pieces};
+pub use facts::Facts;
 pub use front::{Front, Listed};
 
 /// All that a node needs to be told.
@@ -81,13 +88,16 @@ impl Node {
                         host.clone(),
                         net,
                         ledger.clone(),
-                        planner,
+                        planner.clone(),
                         query,
                         memory.clone(),
                     ),
                     steward,
                     ledger: ledger.clone(),
                     host: host.clone(),
+                    planner,
+                    running: Default::default(),
+                    system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });
             node.ledger = Some(ledger);

@@ -9,7 +9,10 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use arrow::{array::RecordBatch, datatypes::{DataType, Field, FieldRef, Schema, SchemaRef}};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{DataType, Field, FieldRef, Schema, SchemaRef},
+};
 use datafusion::{
     common::{DFSchema, TableReference, config::ConfigOptions},
     datasource::{MemTable, provider_as_source},
@@ -31,7 +34,12 @@ use tallyfold_model::{Catalog, Code, Error, Table};
 use crate::{
     aggregate,
     error::{carry, suggestion, unsupported},
-    scalar, series::series, syntax, system::{self, System}, types, typing::Typer,
+    scalar,
+    series::series,
+    syntax,
+    system::{self, System},
+    types,
+    typing::Typer,
 };
 
 /// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
@@ -125,7 +133,8 @@ impl Names<'_> {
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
             .with_map_string_types_to_utf8view(false);
-        SqlToRel::new_with_options(self, options).sql_statement_to_plan(ast::Statement::Query(query))
+        SqlToRel::new_with_options(self, options)
+            .sql_statement_to_plan(ast::Statement::Query(query))
     }
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
@@ -162,7 +171,11 @@ impl ContextProvider for Names<'_> {
         Err(carry(Error::new(Code::UnknownTable, message)))
     }
 
-    fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+    fn get_table_function_source(
+        &self,
+        name: &str,
+        arguments: Vec<Expr>,
+    ) -> Result<Arc<dyn TableSource>> {
         if name == "generate_series" {
             let typer = Typer { schema: &DFSchema::empty(), now_micros: self.now_micros };
             return in_memory(series(arguments, &typer)?);

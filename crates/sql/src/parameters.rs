@@ -27,7 +27,10 @@ pub(crate) fn infer(
         {
             use ast::{DataType::*, ExactNumberInfo};
             let any_digits = matches!(data_type, Numeric(ExactNumberInfo::None));
-            learn(name, any_digits.then(|| types::decimal(22, 16)).or(types::named(data_type).ok()));
+            learn(
+                name,
+                any_digits.then(|| types::decimal(22, 16)).or(types::named(data_type).ok()),
+            );
         }
         ControlFlow::<()>::Continue(())
     });

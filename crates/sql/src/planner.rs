@@ -17,7 +17,8 @@ use datafusion::{
 use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 
 use crate::{
-    Fragment, Query, Subject, System, ddl, error::unsupported, error_of, names::Names, parameter_count, parameters, session, syntax, typing, wire,
+    Fragment, Query, Subject, System, ddl, error::unsupported, error_of, names::Names,
+    parameter_count, parameters, session, syntax, typing, wire,
 };
 
 /// What some SQL asks for.
@@ -157,7 +158,9 @@ impl Planner {
 
     fn query(&self, typed: LogicalPlan) -> datafusion::error::Result<Query> {
         let start = || {
-            session::start(self.memory_bytes, self.spill_dir.clone()).map(Arc::new).map_err(error_of)
+            session::start(self.memory_bytes, self.spill_dir.clone())
+                .map(Arc::new)
+                .map_err(error_of)
         };
         Query::new(typed, self.session.get_or_init(start).clone().map_err(crate::error::carry)?)
     }

@@ -47,6 +47,11 @@ pub struct OutputColumn {
 }
 
 impl OutputColumn {
+    /// A column of a statement that explains or shows something.
+    pub fn of_text(name: &str) -> Self {
+        Self { name: name.into(), data_type: DataType::Utf8, bound: Accuracy::Exact }
+    }
+
     /// What SQL calls its type.
     pub fn type_name(&self) -> String {
         type_name(&self.data_type)

@@ -26,7 +26,10 @@ use datafusion::{
 };
 use parking_lot::Mutex;
 
-use crate::error::{bad_sql, unsupported};
+use crate::{
+    error::{bad_sql, unsupported},
+    pace::paced,
+};
 
 pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<SessionState> {
     let spills =
@@ -105,7 +108,7 @@ pub(crate) async fn run(
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     });
-    execute_stream(session.create_physical_plan(&filled.data()?).await?, session.task_ctx())
+    execute_stream(paced(session.create_physical_plan(&filled.data()?).await?)?, session.task_ctx())
 }
 
 /// A fragment's result, which can be read once.

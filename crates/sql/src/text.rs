@@ -37,7 +37,8 @@ fn tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>> {
 
 /// Where the statements are that semicolons separate. None is empty.
 pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
-    let span = |tokens: &[(Token, Range<usize>)]| Some(tokens.first()?.1.start..tokens.last()?.1.end);
+    let span =
+        |tokens: &[(Token, Range<usize>)]| Some(tokens.first()?.1.start..tokens.last()?.1.end);
     Ok(tokens(sql)?.split(|(token, _)| *token == Token::SemiColon).filter_map(span).collect())
 }
 
@@ -106,7 +107,8 @@ pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usi
 
 /// The elements of an array that is written as PostgreSQL writes it: `{a,"b c",NULL}`.
 pub(crate) fn elements(array: &str) -> Result<Vec<ast::Expr>> {
-    let malformed = || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
+    let malformed =
+        || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
     let inner = array.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
     let mut rest = inner.ok_or_else(malformed)?.trim().chars().peekable();
     let mut elements = Vec::new();

@@ -65,9 +65,11 @@ pub fn postgres_type(data_type: &DataType) -> PostgresType {
     let (oid, _, bytes) = numbers(data_type);
     match *data_type {
         List(ref item) => PostgresType { oid: numbers(item.data_type()).1, bytes, modifier: -1 },
-        Decimal128(precision, scale) => {
-            PostgresType { oid, bytes, modifier: (i32::from(precision) << 16) + i32::from(scale) + 4 }
-        }
+        Decimal128(precision, scale) => PostgresType {
+            oid,
+            bytes,
+            modifier: (i32::from(precision) << 16) + i32::from(scale) + 4,
+        },
         _ => PostgresType { oid, bytes, modifier: -1 },
     }
 }

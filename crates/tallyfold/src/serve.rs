@@ -2,23 +2,27 @@
 
 use std::{
     fs::{File, TryLockError},
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::{FutureExt, OptionFuture, join};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
-use tallyfold_node::{Config, Node};
+use tallyfold_node::{Config, Front, Node};
+use tallyfold_postgres::Door;
 use tallyfold_sql::Planner;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     http,
     security::{Guard, certs},
-    settings::{Args, Settings},
+    settings::{Args, Role, Settings},
 };
 
 const OWNER_FOLDER: &str = "owner";
@@ -64,6 +68,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let _ = host.remove(SORTS_FOLDER);
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
+    let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;
     let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
 
     let node = Node::start(config(settings, me.clone()), host.clone(), net.clone()).await?;
@@ -80,6 +85,13 @@ async fn serve(settings: &Settings) -> Result<()> {
     let router = http::router(settings, node.clone(), net, guard.clone());
     let server = http::Server::start(clients, guard.tls(b"http/1.1"), router);
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
+    let closing = CancellationToken::new();
+    let mut pg_server = None;
+    if let Some(listener) = pg_clients {
+        tracing::info!("{} serves PostgreSQL's clients at {}", me.id, listener.local_addr()?);
+        let door = door(node.front()?.clone(), guard);
+        pg_server = Some(tokio::spawn(tallyfold_postgres::serve(listener, door, closing.clone())));
+    }
 
     tokio::select! {
         () = told_to_stop => tracing::info!("told to stop"),
@@ -91,7 +103,9 @@ async fn serve(settings: &Settings) -> Result<()> {
         // At worst the others hold an election, as after a crash.
         let _ = tokio::time::timeout(GRACE, ledger.step_down()).await;
     }
-    if tokio::time::timeout(GRACE, server.finish()).await.is_err() {
+    closing.cancel();
+    let finishing = join(server.finish(), OptionFuture::from(pg_server));
+    if tokio::time::timeout(GRACE, finishing).await.is_err() {
         tracing::warn!("some requests were still running after {GRACE:?}");
     }
     Ok(())
@@ -143,6 +157,31 @@ async fn listen(settings: &Settings, address: &str) -> Result<tokio::net::TcpLis
         "other machines can reach {address}: give --certs (see `tallyfold certs`), or --insecure"
     );
     Ok(listener)
+}
+
+/// A gateway that was given no address does without this door if the usual one is taken.
+async fn listen_for_pg(
+    settings: &Settings,
+    http: SocketAddr,
+) -> Result<Option<tokio::net::TcpListener>> {
+    if !settings.roles.contains(&Role::Gateway) {
+        return Ok(None);
+    }
+    if let Some(address) = &settings.pg {
+        return listen(settings, address).await.map(Some);
+    }
+    let usual = SocketAddr::new(http.ip(), http.port().wrapping_add(1));
+    let listener = listen(settings, &usual.to_string()).await;
+    Ok(listener.inspect_err(|why| tracing::warn!("no port for PostgreSQL: {why:#}; see --pg")).ok())
+}
+
+fn door(front: Front, guard: Guard) -> Door {
+    let tls = guard.tls(b"postgresql");
+    let rights = move |token: Option<String>| {
+        let guard = guard.clone();
+        async move { guard.rights(token.as_deref()).await }.boxed()
+    };
+    Door { front, tls, rights: Box::new(rights) }
 }
 
 /// Tries for a moment, since a process that was just killed may not have let go yet.

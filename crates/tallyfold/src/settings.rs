@@ -38,6 +38,9 @@ pub struct Args {
     /// Where it listens for clients [default: 127.0.0.1:7001]
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
+    /// Where a gateway listens for PostgreSQL's clients [default: the port after that of --http]
+    #[arg(long, value_name = "HOST:PORT")]
+    pg: Option<String>,
     /// The peer addresses of the ledger's voters; give them to every node, the voters too
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Option<Vec<String>>,
@@ -98,6 +101,7 @@ pub struct Settings {
     pub peer: String,
     pub advertise: Option<String>,
     pub http: String,
+    pub pg: Option<String>,
     pub seeds: Vec<String>,
     pub certs: Option<PathBuf>,
     pub insecure: bool,
@@ -143,6 +147,7 @@ impl Default for Settings {
             peer: "127.0.0.1:7000".into(),
             advertise: None,
             http: "127.0.0.1:7001".into(),
+            pg: None,
             seeds: Vec::new(),
             certs: None,
             insecure: false,

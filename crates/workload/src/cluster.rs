@@ -47,6 +47,8 @@ pub struct Node {
     pub peer: SocketAddr,
     /// Where clients reach it.
     pub http: SocketAddr,
+    /// Where PostgreSQL's clients reach it, if it is a gateway.
+    pub pg: SocketAddr,
     #[serde(skip)]
     credentials: Credentials,
 }

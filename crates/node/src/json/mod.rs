@@ -3,10 +3,9 @@
 //! The rows come before the closing fields, and those are written only once the rows have ended
 //! well. An answer that breaks off is therefore never valid JSON.
 
-mod value;
+pub(crate) mod value;
 
-use arrow::array::RecordBatch;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use serde_json::{Value, json};
 use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result};
 use tallyfold_query::{Answer, Edge, Missing, Stats};
@@ -14,8 +13,7 @@ use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
 use tokio::time::Instant;
 
-/// Few enough that writing one piece does not hold up other tasks.
-const ROWS_A_PIECE: usize = 1024;
+use crate::in_pieces;
 
 /// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
 pub fn answer(
@@ -26,17 +24,16 @@ pub fn answer(
     let Answer { columns, rows, snapshot, missing, session, stats } = answer;
     let columns = Value::from_iter(columns.iter().map(column));
     let opening = format!(r#"{{"columns":{columns},"rows":["#);
-    let pieces = rows.map_ok(|batch| stream::iter(slices(batch).map(Ok))).try_flatten();
+    let pieces = in_pieces(rows);
     let rows = pieces.enumerate().map(|(nth, rows): (_, Result<_>)| value::rows(&rows?, nth == 0));
     let closing = async move {
-        let elapsed_ms = asked.elapsed().as_micros() as f64 / 1000.0;
         let rest = json!({
             "snapshot": snapshot,
             "complete": missing.is_empty(),
             "missing": Value::from_iter(missing.iter().map(gap)),
             "session": session,
             "query_id": stats.query().to_string(),
-            "stats": costs(&stats, elapsed_ms, trace),
+            "stats": costs(&stats, asked, trace),
         });
         Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())
     };
@@ -47,10 +44,11 @@ pub fn answer(
     })
 }
 
-fn costs(stats: &Stats, elapsed_ms: f64, trace: bool) -> Value {
+/// What an answer has cost since it was `asked`.
+pub fn costs(stats: &Stats, asked: Instant, trace: bool) -> Value {
     let mut costs = json!({
         "bytes_moved": stats.bytes_moved(),
-        "elapsed_ms": elapsed_ms,
+        "elapsed_ms": asked.elapsed().as_micros() as f64 / 1000.0,
         "rows_scanned": stats.rows_scanned(),
         "rows_covered": stats.rows_covered(),
         "row_bytes": stats.row_bytes(),
@@ -62,12 +60,7 @@ fn costs(stats: &Stats, elapsed_ms: f64, trace: bool) -> Value {
     costs
 }
 
-fn slices(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    let starts = (0..batch.num_rows()).step_by(ROWS_A_PIECE);
-    starts.map(move |start| batch.slice(start, ROWS_A_PIECE.min(batch.num_rows() - start)))
-}
-
-fn column(column: &OutputColumn) -> Value {
+pub(crate) fn column(column: &OutputColumn) -> Value {
     let mut described = json!({"name": column.name, "type": column.type_name(), "exact": false});
     match column.bound {
         Accuracy::Exact => described["exact"] = true.into(),
@@ -86,7 +79,7 @@ fn column(column: &OutputColumn) -> Value {
 }
 
 /// `cluster_by` is null if the values are too many to list, and `times` if there are none.
-fn gap(missing: &Missing) -> Value {
+pub(crate) fn gap(missing: &Missing) -> Value {
     let spec = &missing.table.spec;
     let keys = match (&missing.extent.keys, spec.cluster_by) {
         (KeySet::Only(keys), Some(at)) => {

@@ -35,11 +35,11 @@ pub fn rows(batch: &RecordBatch, are_first: bool) -> Result<Vec<u8>> {
     Ok(out)
 }
 
-fn unwritable(error: impl std::fmt::Display) -> Error {
+pub fn unwritable(error: impl std::fmt::Display) -> Error {
     Error::new(Code::Overflow, format!("a value of the result cannot be written: {error}"))
 }
 
-fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
+pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     let each = |value: &dyn Fn(usize) -> Result<Value, ArrowError>| {
         let or_null = |row| if column.is_null(row) { Ok(Value::Null) } else { value(row) };
         (0..column.len()).map(or_null).collect()

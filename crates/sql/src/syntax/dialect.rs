@@ -73,7 +73,9 @@ impl VisitorMut for Dialect {
         if let TableFactor::Table { args: Some(_), alias: Some(alias), .. } = from
             && alias.columns.is_empty()
         {
-            alias.columns.push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+            alias
+                .columns
+                .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
         }
         ControlFlow::Continue(())
     }
@@ -251,7 +253,7 @@ pub(crate) fn number(digits: &str) -> Expr {
     Expr::value(Value::Number(digits.into(), false))
 }
 
-fn call(name: &str, arguments: Vec<Expr>) -> Expr {
+pub(crate) fn call(name: &str, arguments: Vec<Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|value| FunctionArg::Unnamed(FunctionArgExpr::Expr(value)));
     let args = ast::FunctionArgumentList {

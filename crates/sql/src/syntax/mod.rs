@@ -15,7 +15,7 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use dialect::{number, spell_out};
+pub(crate) use dialect::{call, number, spell_out};
 pub(crate) use limits::{check_text, check_tree};
 use tallyfold_model::Error;
 

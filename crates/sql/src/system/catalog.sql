@@ -2,7 +2,7 @@
 -- In a function, $n stands for its nth argument.
 
 CREATE VIEW pg_namespace AS
-SELECT oid, nspname, 10 AS nspowner, NULL::TEXT AS nspacl
+SELECT oid, nspname, 10 AS nspowner
 FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (9000, 'system'), (13000, 'information_schema'))
   AS listed (oid, nspname);
 
@@ -13,7 +13,7 @@ SELECT id AS oid, name AS relname, namespace AS relnamespace, kind AS relkind, 1
   false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
   false AS relisshared, true AS relispopulated,
-  NULL::TEXT AS relacl, NULL::TEXT AS reloptions, NULL::TEXT AS relpartbound
+  NULL::TEXT AS relpartbound
 FROM pg_catalog.relations;
 
 CREATE VIEW pg_attribute AS
@@ -21,7 +21,7 @@ SELECT relation AS attrelid, number AS attnum, name AS attname, type_id AS attty
   modifier AS atttypmod, not_null AS attnotnull, 0 AS attndims, 0 AS attcollation,
   0 AS attinhcount, -1 AS attstattarget, 'p' AS attstorage, '' AS attcompression,
   '' AS attidentity, '' AS attgenerated, false AS atthasdef, false AS attisdropped,
-  true AS attislocal, NULL::TEXT AS attacl, NULL::TEXT AS attoptions, NULL::TEXT AS attfdwoptions
+  true AS attislocal
 FROM pg_catalog.attributes;
 
 CREATE VIEW pg_type AS
@@ -42,7 +42,7 @@ FROM (SELECT oid, name, size, category, array_oid, 0 AS element, name || 'in' FR
 CREATE VIEW pg_database AS
 SELECT 1 AS oid, 'tallyfold' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
   'C' AS datctype, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
-  0 AS dattablespace, NULL::TEXT AS datacl;
+  0 AS dattablespace;
 
 CREATE VIEW pg_roles AS
 SELECT 10 AS oid, 'tallyfold' AS rolname, false AS rolsuper, true AS rolinherit,
@@ -78,7 +78,8 @@ SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, r.name AS table_na
   CASE WHEN modifier > 0 THEN (modifier - 4) / 65536 END AS numeric_precision,
   CASE WHEN modifier > 0 THEN (modifier - 4) % 65536 END AS numeric_scale, typname AS udt_name
 FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
-  JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id;
+  JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id
+ORDER BY relation, number;
 
 CREATE FUNCTION format_type AS CASE $1
   WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 20 THEN 'bigint' WHEN 23 THEN 'integer'
@@ -116,6 +117,7 @@ CREATE FUNCTION has_table_privilege AS true;
 CREATE FUNCTION has_schema_privilege AS true;
 CREATE FUNCTION has_database_privilege AS true;
 
+CREATE FUNCTION pg_advisory_unlock_all AS NULL::TEXT;
 CREATE FUNCTION obj_description AS NULL::TEXT;
 CREATE FUNCTION col_description AS NULL::TEXT;
 CREATE FUNCTION shobj_description AS NULL::TEXT;

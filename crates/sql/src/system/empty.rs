@@ -7,8 +7,8 @@
 use std::{collections::BTreeSet, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor,
-    Value, VisitMut, VisitorMut,
+    self, Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem,
+    SetExpr, TableFactor, Value, VisitMut, VisitorMut,
 };
 
 use crate::syntax::{name_columns, name_of, number, parts_of};
@@ -23,6 +23,9 @@ const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_co
     information_schema.key_column_usage information_schema.referential_constraints \
     information_schema.routines information_schema.sequences information_schema.table_constraints \
     information_schema.triggers information_schema.views";
+
+/// Columns that list options or privileges, of which there are none either.
+const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions";
 
 const AGGREGATES: &str = "count sum min max avg bool_and bool_or array_agg string_agg json_agg";
 
@@ -42,6 +45,20 @@ fn truth(value: bool) -> Expr {
     Expr::value(Value::Boolean(value))
 }
 
+fn is_null_column(name: &Ident) -> bool {
+    NULL_COLUMNS.split(' ').any(|listed| listed == name_of(name))
+}
+
+fn is_null(argument: &ast::FunctionArg) -> bool {
+    *argument == ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(null()))
+}
+
+fn is_of_null_array(call: &ast::Function) -> bool {
+    let FunctionArguments::List(list) = &call.args else { return false };
+    let name = parts_of(&call.name).pop().unwrap_or_default();
+    ["array_to_string", "array_length"].contains(&&*name) && list.args.first().is_some_and(is_null)
+}
+
 /// Whether it has been found to give no rows.
 fn is_pruned(body: &SetExpr) -> bool {
     match body {
@@ -53,8 +70,10 @@ fn is_pruned(body: &SetExpr) -> bool {
 
 fn is_empty(from: &TableFactor) -> bool {
     match from {
+        TableFactor::Table { args: Some(call), .. } if call.args.iter().any(is_null) => true,
         TableFactor::Table { name, .. } => is_listed(&parts_of(name).join(".")),
         TableFactor::Derived { subquery, .. } => is_pruned(&subquery.body),
+        TableFactor::UNNEST { array_exprs, .. } => array_exprs == &[null()],
         _ => false,
     }
 }
@@ -78,7 +97,7 @@ fn name_in_query(from: &TableFactor) -> Option<String> {
 }
 
 /// Gives each aggregate its value over no rows, and says whether there was one.
-fn aggregate_nothing(items: &mut Vec<SelectItem>) -> bool {
+pub(super) fn aggregate_nothing(items: &mut Vec<SelectItem>) -> bool {
     let mut found = false;
     let _ = ast::visit_expressions_mut(items, |expr| {
         if let Expr::Function(call) = expr
@@ -114,7 +133,8 @@ fn drop_empty_joins(select: &mut Select) -> BTreeSet<String> {
     let mut dropped = BTreeSet::new();
     for from in &mut select.from {
         from.joins.retain(|join| {
-            let is_left = matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
+            let is_left =
+                matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
             let goes = is_left && is_empty(&join.relation);
             dropped.extend(name_in_query(&join.relation).filter(|_| goes));
             !goes
@@ -190,8 +210,12 @@ impl VisitorMut for Pruner {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         *expr = match &*expr {
+            Expr::Identifier(name) if is_null_column(name) => null(),
+            Expr::CompoundIdentifier(parts) if parts.last().is_some_and(is_null_column) => null(),
+            Expr::Function(call) if is_of_null_array(call) => null(),
+            Expr::BinaryOp { left, right, .. } if **left == null() && **right == null() => null(),
             Expr::Subquery(query) if is_pruned(&query.body) => null(),
-            Expr::Function(ast::Function { args: ast::FunctionArguments::Subquery(query), .. })
+            Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. })
                 if is_pruned(&query.body) =>
             {
                 null()

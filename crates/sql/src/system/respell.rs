@@ -10,7 +10,7 @@ use datafusion::{
 };
 use tallyfold_model::{Catalog, Code, Error};
 
-use super::{Fact, System, tables};
+use super::{Fact, System, empty, tables};
 use crate::{
     bind,
     error::carry,
@@ -55,9 +55,27 @@ impl VisitorMut for Respeller<'_> {
 
 fn text_of(expr: &Expr) -> Option<&str> {
     match expr {
-        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text),
+        Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+            Some(text)
+        }
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => text_of(inner),
         _ => None,
+    }
+}
+
+/// DataFusion runs a subquery for each row only if it is an aggregate. One that looks a value up in
+/// the catalog finds one row at most, and so `max` changes nothing.
+fn aggregate_lookup(lookup: &mut Query) {
+    let (ast::SetExpr::Select(select), None) = (&mut *lookup.body, &lookup.order_by) else {
+        return;
+    };
+    let reads_catalog = select.from.iter().any(|from| from.relation.to_string().starts_with("pg_"));
+    if reads_catalog
+        && select.selection.is_some()
+        && !empty::aggregate_nothing(&mut select.projection.clone())
+        && let [ast::SelectItem::ExprWithAlias { expr, .. }] = &mut select.projection[..]
+    {
+        *expr = syntax::call("max", vec![expr.clone()]);
     }
 }
 
@@ -69,10 +87,15 @@ impl Respeller<'_> {
                     FunctionArguments::List(list) => list.args.as_slice(),
                     _ => &[],
                 };
-                self.call(&parts_of(&call.name).pop().unwrap_or_default(), arguments)?.unwrap_or(expr)
+                self.call(&parts_of(&call.name).pop().unwrap_or_default(), arguments)?
+                    .unwrap_or(expr)
             }
             Expr::Identifier(ref name) if name_of(name).starts_with("current_") => {
                 self.call(&name_of(name), &[])?.unwrap_or(expr)
+            }
+            Expr::Subquery(mut lookup) => {
+                aggregate_lookup(&mut lookup);
+                Expr::Subquery(lookup)
             }
             Expr::Collate { expr, .. } => *expr,
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
@@ -85,7 +108,9 @@ impl Respeller<'_> {
                 Expr::BinaryOp { left, op, right }
             }
             Expr::Cast { expr, data_type: DataType::Array(_), .. } => *expr,
-            Expr::Cast { expr, data_type: DataType::Regclass, .. } => self.cast(*expr, "regclass")?,
+            Expr::Cast { expr, data_type: DataType::Regclass, .. } => {
+                self.cast(*expr, "regclass")?
+            }
             Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => {
                 self.cast(*expr, &parts_of(&name).pop().unwrap_or_default())?
             }
@@ -100,8 +125,10 @@ impl Respeller<'_> {
     }
 
     fn call(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Expr>> {
-        if let ("current_setting", [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(name)), ..]) =
-            (name, arguments)
+        if let (
+            "current_setting",
+            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(name)), ..],
+        ) = (name, arguments)
             && let Some(name) = text_of(name)
         {
             let found = self.system.settings.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));

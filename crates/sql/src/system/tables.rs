@@ -88,8 +88,10 @@ fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
 
 fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
     let tables = catalog.tables.values().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
-    let views = catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
-    let ours = (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, *name, "v", ""));
+    let views =
+        catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
+    let ours =
+        (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, *name, "v", ""));
     let all: Vec<_> = tables.chain(views).chain(ours).collect();
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.0))),
@@ -115,7 +117,10 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     };
     for view in names.catalog.views.values() {
         let plan = Names { system: None, ..*names }.plan(syntax::parse_query(&view.select)?)?;
-        add(view_oid(view), typing::typed(plan, None)?.schema().fields().iter().map(shown).collect());
+        add(
+            view_oid(view),
+            typing::typed(plan, None)?.schema().fields().iter().map(shown).collect(),
+        );
     }
     for (id, (_, rows)) in (SYSTEM + 1..).zip(&system.tables) {
         add(id, rows.schema().fields().iter().map(shown).collect());

@@ -223,7 +223,7 @@ impl Plan {
     pub fn settings_of(&self, node: &Planned) -> Result<toml::Table> {
         let seeds: Vec<_> = self.with_role(Role::Ledger).map(|voter| &voter.advertise).collect();
         let mut settings = toml::Table::try_from(node)?;
-        settings.retain(|name, _| !matches!(name, "pid" | "pg"));
+        settings.retain(|name, _| name != "pid");
         settings.insert("cluster".into(), self.name.as_str().into());
         settings.insert("seeds".into(), toml::Value::try_from(seeds)?);
         if let Some(dir) = self.certs() {

@@ -6,6 +6,7 @@ mod body;
 mod cluster;
 mod console;
 mod failure;
+mod forms;
 mod metrics;
 mod query;
 mod server;

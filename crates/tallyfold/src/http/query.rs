@@ -9,10 +9,11 @@ use axum::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyfold_model::{Catalog, Column, Rights, Snapshot, Table};
+use tallyfold_node::Caller;
 use tallyfold_query::{OnUnreachable, Question};
 use tokio::time::Instant;
 
-use super::{Reply, Shared, TIMEOUT, body, within};
+use super::{Reply, Shared, TIMEOUT, forms::Form, within};
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
 #[derive(Deserialize)]
@@ -36,6 +37,7 @@ pub async fn ask(
     Extension(rights): Extension<Rights>,
     request: Request,
 ) -> Reply {
+    let form = Form::wanted_by(&request);
     let asked: Asked = app.uploads.json(request).await?;
     let arrived = Instant::now();
     let question = Question {
@@ -47,12 +49,9 @@ pub async fn ask(
         rights,
         ..Question::new(asked.sql)
     };
-    let answer = app.node.front()?.gateway.ask(question).await?;
-    Ok(body::respond(
-        "application/json",
-        tallyfold_node::json::answer(answer, arrived, asked.trace),
-    )
-    .await?)
+    let caller = Caller { protocol: "http", settings: Vec::new() };
+    let (answer, _) = app.node.front()?.ask(question, caller).await?;
+    Ok(form.respond(answer, arrived, asked.trace).await?)
 }
 
 pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {

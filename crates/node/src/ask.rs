@@ -1,0 +1,166 @@
+//! A statement's way from any protocol to its answer: by the gateway, or from what this node knows.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use arrow::{array::RecordBatch, datatypes::DataType};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tallyfold_model::{Code, Error, Result};
+use tallyfold_query::{Answer, Question, Stats};
+use tallyfold_sql::{OutputColumn, Query, Statement, Subject, System, error_of};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Facts, Front, system};
+
+/// As long as the gateway will wait for anything.
+const LONGEST: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+
+/// Queries about the system that may run at once.
+pub(crate) const MOST_OF_SYSTEM: usize = 256;
+/// Few enough that writing one piece does not hold up other tasks.
+const ROWS_A_PIECE: usize = 1024;
+
+/// The same rows, in batches that are quick to write out.
+pub fn in_pieces(
+    rows: impl Stream<Item = Result<RecordBatch>> + Send,
+) -> impl Stream<Item = Result<RecordBatch>> + Send {
+    let pieces = |batch: RecordBatch| {
+        let starts = stream::iter((0..batch.num_rows()).step_by(ROWS_A_PIECE));
+        starts.map(move |start| Ok(batch.slice(start, ROWS_A_PIECE.min(batch.num_rows() - start))))
+    };
+    rows.map_ok(pieces).try_flatten()
+}
+
+/// Who asks.
+pub struct Caller {
+    /// By what means.
+    pub protocol: &'static str,
+    /// What `current_setting` gives.
+    pub settings: Vec<(String, String)>,
+}
+
+fn deadline(question: &Question) -> Instant {
+    Instant::now() + question.timeout.min(LONGEST)
+}
+
+async fn before<T>(deadline: Instant, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| Error::new(Code::Timeout, "no answer in the time allowed");
+    timeout_at(deadline, work).await.map_err(late)?
+}
+
+impl Front {
+    /// Runs one statement, which is listed in `system.queries` until its rows end or are dropped.
+    /// An answer about the system rests on no batches, and so comes without facts.
+    pub async fn ask(&self, question: Question, caller: Caller) -> Result<(Answer, Option<Facts>)> {
+        let listed =
+            self.running.list(&question.sql, caller.protocol, self.host.wall_clock_micros());
+        let deadline = deadline(&question);
+        let (mut answer, facts) = match before(deadline, self.subject(&question.sql)).await? {
+            Subject::Data { sql, facts: wanted } => {
+                let mut answer = self.gateway.ask(Question { sql, ..question }).await?;
+                let facts = Facts::of(&answer);
+                facts.fill_in(&mut answer, &wanted)?;
+                (answer, Some(facts))
+            }
+            Subject::System(named) => {
+                let answering = self.of_system(question, caller, named, deadline);
+                (before(deadline, answering).await?, None)
+            }
+        };
+        answer.rows = answer
+            .rows
+            .inspect(move |_| {
+                let _until_the_rows_are_dropped = &listed;
+            })
+            .boxed();
+        Ok((answer, facts))
+    }
+
+    /// The columns that a question's answer would have.
+    pub async fn columns(&self, question: Question, caller: Caller) -> Result<Vec<OutputColumn>> {
+        let planning = async {
+            let sql = match self.subject(&question.sql).await? {
+                Subject::Data { sql, .. } => sql,
+                Subject::System(named) => {
+                    return Ok(self
+                        .plan_system(question.sql.clone(), caller, named)
+                        .await?
+                        .columns);
+                }
+            };
+            let (planner, catalog) = (self.planner.clone(), self.catalog().await?);
+            let now_micros = self.host.wall_clock_micros();
+            Ok(match self.host.compute(move || planner.plan(&sql, &catalog, now_micros)).await? {
+                Statement::Query(query) => query.columns,
+                Statement::Explain { .. } => vec![OutputColumn::of_text("QUERY PLAN")],
+                _ => Vec::new(),
+            })
+        };
+        before(deadline(&question), planning).await
+    }
+
+    /// The type of each `$n`, where its place in the question shows one.
+    pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
+        let (planner, deadline) = (self.planner.clone(), deadline(&question));
+        let catalog = before(deadline, self.catalog()).await?;
+        before(
+            deadline,
+            self.host.compute(move || planner.parameter_types(&question.sql, &catalog)),
+        )
+        .await
+    }
+
+    async fn subject(&self, sql: &str) -> Result<Subject> {
+        let (planner, sql) = (self.planner.clone(), sql.to_owned());
+        if !Subject::may_be_system(&sql) {
+            return Ok(Subject::Data { sql, facts: Vec::new() });
+        }
+        self.host.compute(move || planner.subject(&sql)).await
+    }
+
+    async fn of_system(
+        &self,
+        question: Question,
+        caller: Caller,
+        named: BTreeSet<String>,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let full = |_| Error::new(Code::Overloaded, "too many queries about the system at once");
+        let place = Arc::clone(&self.system_places).try_acquire_owned().map_err(full)?;
+        let query = self.plan_system(question.sql, caller, named).await?;
+        let rows = query.finish(Vec::new()).await?.map_err(error_of);
+        let rows = stream::try_unfold((rows, place), move |(mut rows, place)| async move {
+            Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
+        });
+        Ok(Answer {
+            columns: query.columns,
+            rows: rows.boxed(),
+            snapshot: self.ledger.applied(),
+            missing: Vec::new(),
+            session: question.session.unwrap_or_default(),
+            stats: Stats::default(),
+        })
+    }
+
+    /// Waits only for what the query names, so that `system.nodes` answers when the ledger cannot.
+    async fn plan_system(
+        &self,
+        sql: String,
+        caller: Caller,
+        named: BTreeSet<String>,
+    ) -> Result<Query> {
+        let catalog = match named.iter().all(|name| name.starts_with("system.")) {
+            true => self.ledger.catalog(),
+            false => self.catalog().await?,
+        };
+        let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
+        let status = if needs_survey { Some(self.steward.status().await) } else { None };
+        let (planner, now_micros) = (self.planner.clone(), self.host.wall_clock_micros());
+        let running = self.running.all();
+        let planning = move || {
+            let tables = system::tables(status.as_ref(), &running, now_micros)?;
+            let system = System { tables, settings: caller.settings };
+            planner.plan_system(&sql, &catalog, &system, now_micros)
+        };
+        self.host.compute(planning).await
+    }
+}

@@ -1,0 +1,105 @@
+//! What an answer says of itself, for the forms of it that have room only for rows.
+
+use arrow::{
+    array::{RecordBatch, StringArray},
+    compute::cast,
+    error::ArrowError,
+};
+use futures::StreamExt;
+use serde_json::Value;
+use tallyfold_model::{Code, Error, Result, Snapshot};
+use tallyfold_query::{Answer, Missing};
+use tallyfold_sql::{Accuracy, Fact, OutputColumn};
+use tallyfold_summary::Bound;
+
+use crate::json;
+
+/// An answer's snapshot, bounds and coverage.
+#[derive(Clone)]
+pub struct Facts {
+    /// To be sent with the client's next question.
+    pub session: String,
+    snapshot: Snapshot,
+    missing: Vec<Missing>,
+    columns: Vec<OutputColumn>,
+}
+
+impl Facts {
+    /// Those of this answer.
+    pub fn of(answer: &Answer) -> Self {
+        let Answer { session, snapshot, missing, columns, .. } = answer;
+        Self {
+            session: session.clone(),
+            snapshot: *snapshot,
+            missing: missing.clone(),
+            columns: columns.clone(),
+        }
+    }
+
+    /// One of them, as its function in SQL gives it.
+    pub fn text(&self, fact: Fact) -> String {
+        match fact {
+            Fact::Snapshot => self.snapshot.to_string(),
+            Fact::Complete => self.missing.is_empty().to_string(),
+            Fact::Missing => Value::from_iter(self.missing.iter().map(json::gap)).to_string(),
+            Fact::Bounds => match self.columns.iter().filter_map(bound).collect::<Vec<_>>() {
+                none if none.is_empty() => "exact".into(),
+                bounds => bounds.join("; "),
+            },
+        }
+    }
+
+    /// Each by the name that it has in JSON, and in the same form.
+    pub fn named(&self) -> [(&'static str, String); 5] {
+        [
+            ("snapshot", self.text(Fact::Snapshot)),
+            ("complete", self.text(Fact::Complete)),
+            ("session", self.session.clone()),
+            ("columns", Value::from_iter(self.columns.iter().map(json::column)).to_string()),
+            ("missing", self.text(Fact::Missing)),
+        ]
+    }
+
+    /// How much a partial answer lacks.
+    pub fn shortfall(&self) -> Option<String> {
+        let total = |of: fn(&Missing) -> u64| self.missing.iter().map(of).sum::<u64>();
+        let (rows, batches) = (total(|gap| gap.rows), total(|gap| gap.batches));
+        (!self.missing.is_empty()).then(|| format!("{rows} rows in {batches} batches"))
+    }
+
+    /// Writes facts into the columns with these names.
+    pub(crate) fn fill_in(&self, answer: &mut Answer, wanted: &[(String, Fact)]) -> Result<()> {
+        for (name, fact) in wanted {
+            let mut named = answer.columns.iter().enumerate().filter(|(_, it)| it.name == *name);
+            let (Some((at, _)), None) = (named.next(), named.next()) else {
+                return Err(Error::new(Code::BadSql, format!("two columns are called \"{name}\"")));
+            };
+            let text = self.text(*fact);
+            let fill = move |batch: RecordBatch| {
+                let (schema, mut columns, rows) = batch.into_parts();
+                columns[at] =
+                    cast(&StringArray::new_repeated(&text, rows), columns[at].data_type())?;
+                RecordBatch::try_new(schema, columns)
+            };
+            let failed = |error: ArrowError| Error::new(Code::Internal, error.to_string());
+            let rows = std::mem::replace(&mut answer.rows, futures::stream::empty().boxed());
+            answer.rows =
+                crate::in_pieces(rows).map(move |batch| fill(batch?).map_err(failed)).boxed();
+        }
+        Ok(())
+    }
+}
+
+fn bound(OutputColumn { name, bound, .. }: &OutputColumn) -> Option<String> {
+    let (of, epsilon, confidence) = match *bound {
+        Accuracy::Exact => return None,
+        Accuracy::Derived => return Some(format!("{name} comes from estimates and has no bound")),
+        Accuracy::Within(Bound::Relative { epsilon, confidence }) => ("", epsilon, confidence),
+        Accuracy::Within(Bound::Rank { epsilon, confidence }) => (" of rank", epsilon, confidence),
+        Accuracy::Within(Bound::Frequency { epsilon, confidence }) => {
+            (" of the rows", epsilon, confidence)
+        }
+    };
+    let percent = |share: f64| (share * 100.0) as f32;
+    Some(format!("{name} within {}%{of} at {}% confidence", percent(epsilon), percent(confidence)))
+}

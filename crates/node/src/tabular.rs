@@ -1,0 +1,68 @@
+//! An answer as CSV or as an Arrow stream, written piece by piece.
+//!
+//! A reader of either would accept one that stops between two pieces. So whatever carries them must
+//! say where they end, and must not say so after an error.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Field, Schema},
+    ipc::writer::StreamWriter,
+};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde_json::Value;
+use tallyfold_model::Result;
+use tallyfold_query::Answer;
+use tallyfold_sql::OutputColumn;
+
+use crate::{
+    Facts, in_pieces,
+    json::value::{unwritable, values},
+};
+
+/// A header row, and values as in JSON. As in a batch, an unquoted empty field is NULL.
+pub fn csv(answer: Answer) -> impl Stream<Item = Result<Vec<u8>>> + Send {
+    let names: Vec<Value> =
+        answer.columns.iter().map(|column| column.name.clone().into()).collect();
+    let header = (!names.is_empty()).then(|| Ok(line(names.iter()).into_bytes()));
+    let lines = |batch: RecordBatch| {
+        let columns: Result<Vec<_>, _> = batch.columns().iter().map(values).collect();
+        let columns = columns.map_err(unwritable)?;
+        let lines =
+            (0..batch.num_rows()).map(|row| line(columns.iter().map(|column| &column[row])));
+        Ok(lines.collect::<String>().into_bytes())
+    };
+    stream::iter(header).chain(in_pieces(answer.rows).map(move |batch| lines(batch?)))
+}
+
+fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
+    let field = |value: &Value| {
+        let text = match value {
+            Value::Null => return String::new(),
+            Value::String(text) => text.clone(),
+            other => other.to_string(),
+        };
+        let needs_quotes = text.is_empty() || text.contains([',', '"', '\n', '\r']);
+        if needs_quotes { format!("\"{}\"", text.replace('"', "\"\"")) } else { text }
+    };
+    values.map(field).collect::<Vec<_>>().join(",") + "\n"
+}
+
+/// The facts are in the schema's metadata, so that they stay with the rows if those are saved.
+pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Vec<u8>>> + Send> {
+    let field = |column: &OutputColumn| Field::new(&column.name, column.data_type.clone(), true);
+    let facts =
+        Facts::of(&answer).named().map(|(name, value)| (format!("tallyfold.{name}"), value));
+    let fields: Vec<_> = answer.columns.iter().map(field).collect();
+    let schema = Arc::new(Schema::new_with_metadata(fields, facts.into()));
+    let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(unwritable)?;
+    let batches = answer.rows.map_ok(Some).chain(stream::iter([Ok(None)]));
+    Ok(batches.map(move |batch| {
+        match batch? {
+            Some(batch) => writer.write(&batch).map_err(unwritable)?,
+            None => writer.finish().map_err(unwritable)?,
+        }
+        Ok(std::mem::take(writer.get_mut()))
+    }))
+}

@@ -1,0 +1,117 @@
+//! The order of a session's messages, and the simple protocol, in which one message does it all.
+
+use std::time::Duration;
+
+use pgwire::messages::{
+    PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
+    response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    extended::Portals,
+    link::Link,
+    report::{Report, Result, Severity},
+    rows::Formats,
+    session::Session,
+};
+
+/// A portal that is half read keeps its query's place and memory.
+const IDLE_WITH_PORTAL: Duration = Duration::from_secs(300);
+
+pub struct Connection {
+    pub link: Link,
+    pub session: Session,
+    pub portals: Portals,
+}
+
+impl Connection {
+    pub fn new(link: Link, session: Session) -> Self {
+        Self { link, session, portals: Portals::new() }
+    }
+
+    pub async fn run(mut self, closing: &CancellationToken) {
+        if let Err(why) = self.converse(closing).await {
+            self.link.close(why).await;
+        }
+    }
+
+    async fn converse(&mut self, closing: &CancellationToken) -> Result<()> {
+        self.ready().await?;
+        let (mut is_between_requests, mut skips_to_sync) = (true, false);
+        loop {
+            tokio::select! {
+                biased;
+                readable = self.link.readable() => readable?,
+                () = closing.cancelled(), if is_between_requests && self.portals.is_empty() => {
+                    return Err(Report::error("57P01", "this gateway is stopping"));
+                }
+                () = tokio::time::sleep(IDLE_WITH_PORTAL), if !self.portals.is_empty() => {
+                    return Err(Report::error("25P03", "a result was left unread for too long"));
+                }
+            }
+            let message = self.link.receive().await?;
+            is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
+            let outcome = match message {
+                Frontend::Terminate(_) => return Ok(()),
+                Frontend::Sync(_) => Ok(()),
+                // The client sent these before it heard of the error.
+                _ if skips_to_sync => continue,
+                Frontend::Query(query) => self.simple(&query.query).await,
+                Frontend::Parse(parse) => self.parse(parse).await,
+                Frontend::Bind(bind) => self.bind(bind).await,
+                Frontend::Describe(describe) => self.describe(describe).await,
+                Frontend::Execute(execute) => self.execute(execute).await,
+                Frontend::Close(close) => self.close(close).await,
+                Frontend::Flush(_) => self.link.flush().await,
+                _ => Err(Report::violation("that message has no place here")),
+            };
+            skips_to_sync = outcome.is_err() && !is_between_requests;
+            match outcome {
+                Err(report) if report.severity == Severity::Fatal => return Err(report),
+                Err(report) => {
+                    self.link.send(report.into()).await?;
+                    self.link.flush().await?;
+                }
+                Ok(()) => {}
+            }
+            if is_between_requests {
+                self.ready().await?;
+            }
+        }
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        let status = if self.session.is_in_transaction() {
+            TransactionStatus::Transaction
+        } else {
+            self.session.settings.end_transaction();
+            self.portals.clear();
+            TransactionStatus::Idle
+        };
+        self.link.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        self.link.flush().await
+    }
+
+    /// Runs statements until one fails.
+    async fn simple(&mut self, text: &str) -> Result<()> {
+        let statements = tallyfold_sql::statements(text);
+        let statements = statements.map_err(|error| Report::located(error, text, text))?;
+        if statements.is_empty() {
+            return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        for bytes in statements {
+            let sql = &text[bytes.clone()];
+            let in_text = |report: Report| {
+                let before = text[..bytes.start].chars().count();
+                Report { position: report.position.map(|within| before + within), ..report }
+            };
+            let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
+            if let Some(description) = Formats::TEXT.describe(&rows.columns)? {
+                self.link.send(description).await?;
+            }
+            rows.send(&mut self.link, &self.session.cancel, &Formats::TEXT, usize::MAX).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! The extended protocol: a text is parsed into a statement, which is bound to values to make a
+//! portal, which is executed for some rows at a time.
+//!
+//! A statement is only its text, and is planned anew for each portal. But a client that has been
+//! told its columns decodes by them ever after, so a portal whose types differ is refused.
+
+use std::collections::BTreeMap;
+
+use pgwire::messages::{
+    PgWireBackendMessage as Backend,
+    data::{NoData, ParameterDescription},
+    extendedquery::{
+        Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+        TARGET_TYPE_BYTE_STATEMENT,
+    },
+    response::EmptyQueryResponse,
+};
+use tallyfold_sql::{OutputColumn, bind, parameter_count, postgres_type, statements};
+
+use crate::{
+    connection::Connection,
+    parameter::{self, TEXT, UNTYPED},
+    report::{Report, Result},
+    rows::{Formats, Rows},
+    session::is_question,
+};
+
+const MOST_STATEMENTS: usize = 4096;
+const MOST_STATEMENT_BYTES: usize = 4 << 20;
+const MOST_PORTALS: usize = 16;
+
+/// By name. The unnamed one is replaced by the next.
+pub type Statements = BTreeMap<Option<String>, Statement>;
+pub type Portals = BTreeMap<Option<String>, Portal>;
+
+#[derive(Clone)]
+pub struct Statement {
+    sql: String,
+    parameter_types: Vec<u32>,
+    /// The types of its columns, if the client has been told them.
+    described: Option<Vec<u32>>,
+}
+
+pub struct Portal {
+    statement: Statement,
+    bound: String,
+    formats: Formats,
+    /// Once it has begun to run.
+    rows: Option<Rows>,
+}
+
+fn types_of(columns: &[OutputColumn]) -> Vec<u32> {
+    columns.iter().map(|column| postgres_type(&column.data_type).oid).collect()
+}
+
+fn shown(name: &Option<String>) -> &str {
+    name.as_deref().unwrap_or_default()
+}
+
+impl Connection {
+    fn statement(&self, name: &Option<String>) -> Result<Statement> {
+        let message = || format!("prepared statement \"{}\" does not exist", shown(name));
+        self.session.statements.get(name).cloned().ok_or_else(|| Report::error("26000", message()))
+    }
+
+    /// A portal that fails is not put back, so its rows can never be taken to have ended.
+    fn take_portal(&mut self, name: &Option<String>) -> Result<Portal> {
+        let message = || format!("portal \"{}\" does not exist", shown(name));
+        self.portals.remove(name).ok_or_else(|| Report::error("34000", message()))
+    }
+
+    pub async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let Parse { name, query: mut sql, type_oids: mut parameter_types, .. } = parse;
+        let prepared = &mut self.session.statements;
+        if name.is_none() {
+            prepared.remove(&None);
+        } else if prepared.contains_key(&name) {
+            return Err(Report::error(
+                "42P05",
+                format!("\"{}\" is prepared already", shown(&name)),
+            ));
+        }
+        match &statements(&sql).map_err(|error| Report::located(error, &sql, &sql))?[..] {
+            [] => sql.clear(),
+            [only] => sql.truncate(only.end),
+            _ => return Err(Report::error("42601", "prepare one statement at a time")),
+        }
+        parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
+        let statement = Statement { sql, parameter_types, described: None };
+        let bytes = |(name, it): (_, &Statement)| {
+            shown(name).len() + it.sql.len() + size_of_val(&it.parameter_types[..])
+        };
+        let all_bytes: usize = prepared.iter().chain([(&name, &statement)]).map(bytes).sum();
+        if prepared.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {
+            return Err(Report::error("54000", "this session has too many prepared statements"));
+        }
+        prepared.insert(name, statement);
+        self.link.send(Backend::ParseComplete(ParseComplete::new())).await
+    }
+
+    pub async fn bind(&mut self, request: Bind) -> Result<()> {
+        let statement = self.statement(&request.statement_name)?;
+        let (given, wanted) = (request.parameters.len(), statement.parameter_types.len());
+        if given != wanted {
+            return Err(Report::error("08P01", format!("{given} values for {wanted} parameters")));
+        }
+        if self.portals.remove(&request.portal_name).is_none() && self.portals.len() >= MOST_PORTALS
+        {
+            return Err(Report::error(
+                "54000",
+                format!("a session may have {MOST_PORTALS} portals"),
+            ));
+        }
+        let are_binary = Formats(request.parameter_format_codes).are_binary(given)?;
+        let constant = |at: usize| {
+            let value = request.parameters[at].as_deref();
+            parameter::constant(statement.parameter_types[at], value, are_binary[at])
+                .map_err(|error| error.at(format_args!("${}", at + 1)))
+        };
+        let bound =
+            bind(&statement.sql, &(0..given).map(constant).collect::<Result<Vec<_>, _>>()?)?;
+        let formats = Formats(request.result_column_format_codes);
+        self.portals.insert(request.portal_name, Portal { statement, bound, formats, rows: None });
+        self.link.send(Backend::BindComplete(BindComplete::new())).await
+    }
+
+    pub async fn describe(&mut self, Describe { target_type, name, .. }: Describe) -> Result<()> {
+        let description = if target_type == TARGET_TYPE_BYTE_STATEMENT {
+            Formats::TEXT.describe(&self.describe_statement(name).await?)?
+        } else {
+            // A question is run now rather than planned twice. A change must wait to be executed.
+            let mut portal = self.take_portal(&name)?;
+            if is_question(&portal.bound)? {
+                portal.rows = Some(self.rows_of(&mut portal).await?);
+            }
+            let columns = portal.rows.as_ref().map_or(&[][..], |rows| &rows.columns);
+            let description = portal.formats.describe(columns)?;
+            self.portals.insert(name, portal);
+            description
+        };
+        self.link.send(description.unwrap_or(Backend::NoData(NoData::new()))).await
+    }
+
+    async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
+        let mut statement = self.statement(&name)?;
+        let Statement { sql, parameter_types, described } = &mut statement;
+        if parameter_types.contains(&UNTYPED) {
+            let inferred = self.session.parameter_types(&mut self.link, sql).await?;
+            for (oid, inferred) in parameter_types.iter_mut().zip(inferred) {
+                if let (UNTYPED, Some(inferred)) = (*oid, inferred) {
+                    *oid = postgres_type(&inferred).oid;
+                }
+            }
+        }
+        let columns = self.columns_without_values(sql, parameter_types).await?;
+        *described = Some(types_of(&columns));
+        let told = parameter_types.iter().map(|&oid| if oid == UNTYPED { TEXT } else { oid });
+        let told = Backend::ParameterDescription(ParameterDescription::new(told.collect()));
+        self.session.statements.insert(name, statement);
+        self.link.send(told).await.map(|()| columns)
+    }
+
+    async fn columns_without_values(
+        &mut self,
+        sql: &str,
+        types: &[u32],
+    ) -> Result<Vec<OutputColumn>> {
+        let mut first_fault = None;
+        for examples in parameter::examples(types) {
+            match self.session.columns(&mut self.link, &bind(sql, &examples)?, sql).await {
+                Err(fault) if matches!(&fault.state[..2], "22" | "42" | "0A") => {
+                    first_fault.get_or_insert(fault);
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(first_fault.expect("there are examples"))
+    }
+
+    async fn rows_of(&mut self, portal: &mut Portal) -> Result<Rows> {
+        if let Some(rows) = portal.rows.take() {
+            return Ok(rows);
+        }
+        let Statement { sql, described, .. } = &portal.statement;
+        let rows = self.session.run(&mut self.link, &portal.bound, sql).await?;
+        match described {
+            // Drivers know these words, and prepare the statement again.
+            Some(types) if *types != types_of(&rows.columns) => {
+                Err(Report::error("0A000", "cached plan must not change result type"))
+            }
+            _ => Ok(rows),
+        }
+    }
+
+    pub async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result<()> {
+        let mut portal = self.take_portal(&name)?;
+        if portal.bound.is_empty() {
+            return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        let was_in_transaction = self.session.is_in_transaction();
+        let mut rows = self.rows_of(&mut portal).await?;
+        let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
+        let has_more =
+            rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;
+        if was_in_transaction && !self.session.is_in_transaction() {
+            self.portals.clear();
+        } else if has_more {
+            self.portals.insert(name, Portal { rows: Some(rows), ..portal });
+        }
+        Ok(())
+    }
+
+    pub async fn close(&mut self, Close { target_type, name, .. }: Close) -> Result<()> {
+        match target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.session.statements.remove(&name)),
+            _ => drop(self.portals.remove(&name)),
+        }
+        self.link.send(Backend::CloseComplete(CloseComplete::new())).await
+    }
+}

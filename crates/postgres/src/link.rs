@@ -1,0 +1,142 @@
+//! Messages on a socket, and how large and slow they may be.
+
+use std::{io, panic::AssertUnwindSafe, time::Duration};
+
+use bytes::{Buf, BytesMut};
+use pgwire::messages::{
+    DecodeContext, PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
+    ProtocolVersion, SslNegotiationMetaMessage,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::report::{Report, Result};
+
+/// The largest statement, and room to spare so that its refusal need not end the connection.
+const MOST_BYTES: usize = 2 << 20;
+/// From a client that has not logged in.
+const MOST_GREETING_BYTES: usize = 10_000;
+/// For a message that has begun to arrive.
+const ARRIVAL: Duration = Duration::from_secs(30);
+/// A client that stops reading would otherwise keep its query's place and memory for ever.
+const DEPARTURE: Duration = Duration::from_secs(120);
+const FLUSH_BYTES: usize = 64 << 10;
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub struct Link {
+    socket: Box<dyn Socket>,
+    incoming: BytesMut,
+    outgoing: BytesMut,
+}
+
+impl Link {
+    pub fn new(socket: impl Socket + 'static) -> Self {
+        Self { socket: Box::new(socket), incoming: BytesMut::new(), outgoing: BytesMut::new() }
+    }
+
+    /// Begins TLS. Bytes that came before the handshake are dropped: anyone could have sent them.
+    pub async fn secure(self, tls: &TlsAcceptor) -> Result<Self> {
+        Ok(Self::new(tls.accept(self.socket).await?))
+    }
+
+    /// One of the messages that open a connection, which have no byte for their type.
+    pub async fn greeting(&mut self) -> Result<Frontend> {
+        let mut frame = self.frame(0, MOST_GREETING_BYTES).await?;
+        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        match decode(&mut frame, &context)? {
+            Frontend::SslNegotiation(SslNegotiationMetaMessage::None) => {
+                context.awaiting_frontend_ssl = false;
+                decode(&mut frame, &context)
+            }
+            negotiation => Ok(negotiation),
+        }
+    }
+
+    pub async fn password(&mut self) -> Result<String> {
+        match &self.frame(1, MOST_GREETING_BYTES).await?[..] {
+            [b'p', _, _, _, _, password @ .., 0] => Ok(String::from_utf8_lossy(password).into()),
+            _ => Err(Report::violation("a password was expected")),
+        }
+    }
+
+    /// Returns once a message has begun to arrive. Can be dropped without loss.
+    pub async fn readable(&mut self) -> Result<()> {
+        self.fill(1).await
+    }
+
+    pub async fn receive(&mut self) -> Result<Frontend> {
+        let slow = |_| Report::violation(format!("a message took over {ARRIVAL:?} to arrive"));
+        let mut frame = timeout(ARRIVAL, self.frame(1, MOST_BYTES)).await.map_err(slow)??;
+        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+        decode(&mut frame, &context)
+    }
+
+    /// Returns if the client goes away. What it sends meanwhile is kept, as far as there is room.
+    pub async fn hung_up(&mut self) -> Report {
+        match self.fill(FLUSH_BYTES).await {
+            Ok(()) => std::future::pending().await,
+            Err(report) => report,
+        }
+    }
+
+    async fn frame(&mut self, type_bytes: usize, most_bytes: usize) -> Result<BytesMut> {
+        self.fill(type_bytes + 4).await?;
+        let length = (&self.incoming[type_bytes..]).get_u32() as usize;
+        if !(4..=most_bytes).contains(&length) {
+            return Err(Report::violation(format!("a message may have 4 to {most_bytes} bytes")));
+        }
+        self.fill(type_bytes + length).await?;
+        Ok(self.incoming.split_to(type_bytes + length))
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<()> {
+        while self.incoming.len() < bytes {
+            self.incoming.reserve(4096);
+            if self.socket.read_buf(&mut self.incoming).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn send(&mut self, message: Backend) -> Result<()> {
+        let before = self.outgoing.len();
+        if let Err(error) = message.encode(&mut self.outgoing) {
+            self.outgoing.truncate(before);
+            return Err(Report::error("54000", error.to_string()));
+        }
+        if self.outgoing.len() > FLUSH_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        let writing = async {
+            self.socket.write_all_buf(&mut self.outgoing).await?;
+            self.socket.flush().await
+        };
+        Ok(timeout(DEPARTURE, writing).await.map_err(io::Error::from)??)
+    }
+
+    /// Says why the connection ends, if the client is still there to hear it.
+    pub async fn close(mut self, why: Report) {
+        let farewell = async {
+            self.send(why.fatal().into()).await?;
+            self.flush().await
+        };
+        timeout(Duration::from_secs(1), farewell).await.ok();
+    }
+}
+
+fn decode(frame: &mut BytesMut, context: &DecodeContext) -> Result<Frontend> {
+    // The library believes the counts inside a message, and panics if they reach past its end.
+    match std::panic::catch_unwind(AssertUnwindSafe(|| Frontend::decode(frame, context))) {
+        Ok(Ok(Some(message))) => Ok(message),
+        Ok(Err(error)) => Err(Report::violation(error.to_string())),
+        Ok(Ok(None)) | Err(_) => Err(Report::violation("a message is shorter than its contents")),
+    }
+}

@@ -1,0 +1,123 @@
+//! Errors and notices, with the SQLSTATE by which a driver picks its exception.
+
+use pgwire::messages::{
+    PgWireBackendMessage as Backend,
+    response::{ErrorResponse, NoticeResponse},
+};
+use tallyfold_model::{Code, Error};
+
+pub type Result<T, E = Report> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Severity {
+    Notice,
+    Warning,
+    /// Ends the statement.
+    Error,
+    /// Ends the connection.
+    Fatal,
+}
+
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub severity: Severity,
+    pub state: &'static str,
+    pub message: String,
+    pub detail: Option<String>,
+    /// How many characters of the client's text lie before the fault.
+    pub position: Option<usize>,
+}
+
+impl Report {
+    pub fn new(severity: Severity, state: &'static str, message: impl Into<String>) -> Self {
+        Self { severity, state, message: message.into(), detail: None, position: None }
+    }
+
+    pub fn error(state: &'static str, message: impl Into<String>) -> Self {
+        Self::new(Severity::Error, state, message)
+    }
+
+    pub fn warning(message: impl Into<String>) -> Self {
+        Self::new(Severity::Warning, "01000", message)
+    }
+
+    /// The client has broken the protocol.
+    pub fn violation(message: impl Into<String>) -> Self {
+        Self::new(Severity::Fatal, "08P01", message)
+    }
+
+    /// An error in `planned`, which was made from the client's `original`.
+    pub fn located(error: Error, planned: &str, original: &str) -> Self {
+        let (error, position) = tallyfold_sql::locate(error, planned, original);
+        Self { position, ..error.into() }
+    }
+
+    pub fn fatal(self) -> Self {
+        Self { severity: Severity::Fatal, ..self }
+    }
+}
+
+impl From<Error> for Report {
+    fn from(Error { code, message }: Error) -> Self {
+        let says = |words| message.contains(words);
+        let state = match code {
+            Code::BadSql if says("there is no column") => "42703",
+            Code::BadSql if says("there is no function") => "42883",
+            Code::BadSql if says("must be in GROUP BY") => "42803",
+            Code::BadSql => "42601",
+            Code::BadValue if says("division by zero") => "22012",
+            Code::BadValue if says("is not a valid") => "22P02",
+            Code::BadValue | Code::BadRow => "22000",
+            Code::BadRequest => "22023",
+            Code::Overflow => "22003",
+            Code::Unsupported => "0A000",
+            Code::UnknownTable => "42P01",
+            Code::UnknownBatch => "42704",
+            Code::AlreadyExists => "42P07",
+            Code::Conflict => "23505",
+            Code::Expired => "72000",
+            Code::TooLarge => "54000",
+            Code::Unauthenticated => "28P01",
+            Code::Forbidden => "42501",
+            Code::WouldGoBackwards => "40001",
+            Code::Overloaded => "53000",
+            Code::Unavailable => "58000",
+            Code::Timeout => "57014",
+            Code::Disk => "58030",
+            Code::Corrupt => "XX001",
+            Code::Internal => {
+                tracing::error!("a statement failed: {message}");
+                "XX000"
+            }
+        };
+        Self::error(state, message)
+    }
+}
+
+impl From<std::io::Error> for Report {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(Severity::Fatal, "08006", error.to_string())
+    }
+}
+
+impl From<Report> for Backend {
+    fn from(report: Report) -> Self {
+        let severity = format!("{:?}", report.severity).to_uppercase();
+        // A zero byte would end the field, and let the rest pose as others.
+        let plain = |text: String| text.replace('\0', " ");
+        let mut fields = vec![
+            (b'S', severity.clone()),
+            (b'V', severity),
+            (b'C', report.state.into()),
+            (b'M', plain(report.message)),
+        ];
+        fields.extend(report.detail.map(|detail| (b'D', plain(detail))));
+        fields.extend(report.position.map(|before| (b'P', (before + 1).to_string())));
+        match report.severity {
+            Severity::Notice | Severity::Warning => {
+                Self::NoticeResponse(NoticeResponse::new(fields))
+            }
+            Severity::Error | Severity::Fatal => Self::ErrorResponse(ErrorResponse::new(fields)),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What a statement gives back, sent all at once or some rows at a time.
+//!
+//! Only `CommandComplete` says that the rows have ended, and it is sent only if they ended well.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use pgwire::messages::{
+    PgWireBackendMessage as Backend,
+    data::{DataRow, FieldDescription, RowDescription},
+    extendedquery::PortalSuspended,
+    response::CommandComplete,
+};
+use tallyfold_sql::{OutputColumn, postgres_type};
+use tokio::sync::Notify;
+
+use crate::{
+    link::Link,
+    report::{Report, Result},
+    value,
+};
+
+/// PostgreSQL's own limit, on which clients rely.
+const MOST_COLUMNS: usize = 1664;
+
+type Batches = BoxStream<'static, tallyfold_model::Result<RecordBatch>>;
+
+/// For each value, 1 if it is binary and 0 if it is text. One code stands for all, and none for text.
+pub struct Formats(pub Vec<i16>);
+
+impl Formats {
+    pub const TEXT: Self = Self(Vec::new());
+
+    pub fn are_binary(&self, count: usize) -> Result<Vec<bool>> {
+        match self.0[..] {
+            [] | [0] => Ok(vec![false; count]),
+            [1] => Ok(vec![true; count]),
+            _ if self.0.len() == count && self.0.iter().all(|code| (0..=1).contains(code)) => {
+                Ok(self.0.iter().map(|&code| code == 1).collect())
+            }
+            _ => Err(Report::error("08P01", format!("the formats do not fit {count} values"))),
+        }
+    }
+
+    /// `None` if there are no columns.
+    pub fn describe(&self, columns: &[OutputColumn]) -> Result<Option<Backend>> {
+        if columns.len() > MOST_COLUMNS {
+            return Err(Report::error(
+                "54011",
+                format!("a result may have {MOST_COLUMNS} columns"),
+            ));
+        }
+        let field = |(column, is_binary): (&OutputColumn, bool)| {
+            let (name, of) = (column.name.clone(), postgres_type(&column.data_type));
+            FieldDescription::new(name, 0, 0, of.oid, of.bytes, of.modifier, is_binary.into())
+        };
+        let fields = columns.iter().zip(self.are_binary(columns.len())?).map(field).collect();
+        Ok((!columns.is_empty()).then(|| Backend::RowDescription(RowDescription::new(fields))))
+    }
+}
+
+pub struct Rows {
+    pub columns: Vec<OutputColumn>,
+    batches: Batches,
+    encoded: VecDeque<DataRow>,
+    /// Goes before the first row, so that a client which stops early has it too.
+    notice: Option<Report>,
+    /// What the statement is called, if it is not a query.
+    tag: Option<String>,
+}
+
+impl Rows {
+    pub fn of(columns: Vec<OutputColumn>, batches: Batches) -> Self {
+        let batches = tallyfold_node::in_pieces(batches).boxed();
+        Self { columns, batches, encoded: VecDeque::new(), notice: None, tag: None }
+    }
+
+    pub fn none(tag: &str) -> Self {
+        Self { tag: Some(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed()) }
+    }
+
+    /// The result of a `SHOW`.
+    pub fn of_text<const N: usize>(names: &[&str; N], rows: Vec<[String; N]>) -> Result<Self> {
+        let values = |at: usize| {
+            Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[at]))) as ArrayRef
+        };
+        let batch = RecordBatch::try_from_iter(names.iter().zip((0..N).map(values)));
+        let batch = batch.map_err(|error| Report::error("XX000", error.to_string()))?;
+        let rows =
+            Self::of(names.map(OutputColumn::of_text).into(), stream::iter([Ok(batch)]).boxed());
+        Ok(Self { tag: Some("SHOW".into()), ..rows })
+    }
+
+    pub fn with(self, notice: Option<Report>) -> Self {
+        Self { notice, ..self }
+    }
+
+    /// Sends up to `most` rows, and says whether the client may ask for more.
+    pub async fn send(
+        &mut self,
+        link: &mut Link,
+        cancel: &Notify,
+        formats: &Formats,
+        most: usize,
+    ) -> Result<bool> {
+        if let Some(notice) = self.notice.take() {
+            link.send(notice.into()).await?;
+        }
+        let are_binary = formats.are_binary(self.columns.len())?;
+        // Made once, so that it also hears a cancel that comes while the socket is full.
+        let mut cancelled = std::pin::pin!(cancel.notified());
+        let mut sent = 0;
+        while sent < most {
+            if let Some(row) = self.encoded.pop_front() {
+                link.send(Backend::DataRow(row)).await?;
+                sent += 1;
+            } else if let Some(batch) =
+                unless(link, &mut cancelled, self.batches.try_next()).await??
+            {
+                self.encoded = value::rows(&batch, &are_binary)?;
+            } else {
+                let tag = self.tag.clone().unwrap_or_else(|| format!("SELECT {sent}"));
+                return link
+                    .send(Backend::CommandComplete(CommandComplete::new(tag)))
+                    .await
+                    .map(|()| false);
+            }
+        }
+        link.send(Backend::PortalSuspended(PortalSuspended::new())).await.map(|()| true)
+    }
+}
+
+/// Drops the work, which stops it on every node, if the client cancels it or goes away.
+pub async fn interruptibly<T>(
+    link: &mut Link,
+    cancel: &Notify,
+    work: impl Future<Output = T>,
+) -> Result<T> {
+    unless(link, cancel.notified(), work).await
+}
+
+async fn unless<T>(
+    link: &mut Link,
+    cancelled: impl Future<Output = ()>,
+    work: impl Future<Output = T>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = cancelled => Err(Report::error("57014", "canceling statement due to user request")),
+        outcome = work => Ok(outcome),
+        why = link.hung_up() => Err(why),
+    }
+}

@@ -1,0 +1,166 @@
+//! From a new socket to a session: TLS, the password, and the key by which it can be cancelled.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use pgwire::messages::{
+    PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
+    response::{GssEncResponse, SslResponse},
+    startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Notify, Semaphore},
+    time::timeout,
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    Door,
+    connection::Connection,
+    link::Link,
+    report::{Report, Result},
+    session::Session,
+    settings::Settings,
+};
+
+const MOST_SESSIONS: usize = 1024;
+/// More than the sessions, so that a cancel gets through and one too many is told why it does not.
+const MOST_SOCKETS: usize = 4 * MOST_SESSIONS;
+const LOGIN: Duration = Duration::from_secs(10);
+/// A session may be idle for ever, so only the kernel can tell that its client is gone.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+
+/// What a client calls its process id, and the secret that goes with it.
+type Key = (i32, i32);
+
+struct Server {
+    door: Arc<Door>,
+    closing: CancellationToken,
+    sessions: Mutex<BTreeMap<Key, Arc<Notify>>>,
+}
+
+/// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
+pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
+    let server = Arc::new(Server { door: Arc::new(door), closing, sessions: Mutex::default() });
+    let (places, connections) = (Arc::new(Semaphore::new(MOST_SOCKETS)), TaskTracker::new());
+    let accepting = async {
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                // Most likely out of file descriptors.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let server = server.clone();
+            connections.spawn(async move {
+                server.attend(stream).await;
+                drop(place);
+            });
+        }
+    };
+    server.closing.run_until_cancelled(accepting).await;
+    drop(listener);
+    connections.close();
+    connections.wait().await;
+}
+
+/// A session's entry among those that can be cancelled.
+struct Seat<'a> {
+    server: &'a Server,
+    key: Key,
+    cancel: Arc<Notify>,
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        self.server.sessions.lock().remove(&self.key);
+    }
+}
+
+impl Server {
+    async fn attend(&self, stream: TcpStream) {
+        stream.set_nodelay(true).ok();
+        let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
+        socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
+        let Ok(Some((link, session, _seat))) = timeout(LOGIN, self.open(Link::new(stream))).await
+        else {
+            return;
+        };
+        Connection::new(link, session).run(&self.closing).await;
+    }
+
+    async fn open(&self, mut link: Link) -> Option<(Link, Session, Seat<'_>)> {
+        let mut wanted_tls = self.door.tls.as_ref();
+        let refusal = loop {
+            let reply = match link.greeting().await {
+                Ok(Frontend::SslNegotiation(SslNegotiationMetaMessage::PostgresGss(_))) => {
+                    Backend::GssEncResponse(GssEncResponse::Refuse)
+                }
+                Ok(Frontend::SslNegotiation(_)) => Backend::SslResponse(match wanted_tls {
+                    Some(_) => SslResponse::Accept,
+                    None => SslResponse::Refuse,
+                }),
+                // Most clients send this one in the clear, whatever their session uses.
+                Ok(Frontend::CancelRequest(request)) => {
+                    let SecretKey::I32(secret) = request.secret_key else { return None };
+                    self.sessions.lock().get(&(request.pid, secret))?.notify_waiters();
+                    return None;
+                }
+                Ok(Frontend::Startup(startup)) if wanted_tls.is_none() => {
+                    match self.log_in(&mut link, startup).await {
+                        Ok((session, seat)) => return Some((link, session, seat)),
+                        Err(refusal) => break refusal,
+                    }
+                }
+                Ok(_) => break Report::error("28000", "this cluster wants TLS: set sslmode"),
+                Err(refusal) => break refusal,
+            };
+            let begins_tls = matches!(reply, Backend::SslResponse(SslResponse::Accept));
+            link.send(reply).await.ok()?;
+            link.flush().await.ok()?;
+            if let Some(tls) = wanted_tls.take_if(|_| begins_tls) {
+                link = link.secure(tls).await.ok()?;
+            }
+        };
+        link.close(refusal).await;
+        None
+    }
+
+    async fn log_in(&self, link: &mut Link, startup: Startup) -> Result<(Session, Seat<'_>)> {
+        let (extensions, parameters): (BTreeMap<_, _>, _) =
+            startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));
+        if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+            let ours = NegotiateProtocolVersion::new(3 << 16, extensions.into_keys().collect());
+            link.send(Backend::NegotiateProtocolVersion(ours)).await?;
+        }
+        let mut token = None;
+        if self.door.tls.is_some() {
+            link.send(Backend::Authentication(Authentication::CleartextPassword)).await?;
+            link.flush().await?;
+            token = Some(link.password().await?);
+        }
+        (self.door.rights)(token.clone()).await?;
+        let seat = self.seat()?;
+        let (pid, secret) = seat.key;
+        let settings = Settings::new(parameters, pid)?;
+        link.send(Backend::Authentication(Authentication::Ok)).await?;
+        for status in settings.reported() {
+            link.send(Backend::ParameterStatus(status)).await?;
+        }
+        link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
+            .await?;
+        Ok((Session::new(self.door.clone(), token, settings, seat.cancel.clone()), seat))
+    }
+
+    fn seat(&self) -> Result<Seat<'_>> {
+        let mut sessions = self.sessions.lock();
+        if sessions.len() >= MOST_SESSIONS {
+            return Err(Report::error(
+                "53300",
+                format!("this gateway has {MOST_SESSIONS} clients"),
+            ));
+        }
+        let key = (rand::random_range(1..i32::MAX), rand::random());
+        Ok(Seat { server: self, key, cancel: sessions.entry(key).or_default().clone() })
+    }
+}

@@ -1,0 +1,195 @@
+//! A session's settings. A few change its questions; the rest exist because drivers set or read them.
+//!
+//! A name that is not listed is refused: a misspelt `as_of` would otherwise answer another question.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pgwire::messages::startup::ParameterStatus;
+use tallyfold_model::Snapshot;
+use tallyfold_query::{OnUnreachable, Question};
+
+use crate::report::{Report, Result};
+
+const MOST_VALUE_BYTES: usize = 1024;
+
+/// Those that keep what they are set to, with their defaults.
+const FREE: &[(&str, &str)] = &[
+    ("as_of", "newest"),
+    ("on_unreachable", "wait"),
+    ("statement_timeout", "30s"),
+    ("client_min_messages", "notice"),
+    ("application_name", ""),
+    ("extra_float_digits", "1"),
+    ("default_transaction_read_only", "off"),
+    ("transaction_read_only", "off"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("jit", "off"),
+];
+
+/// Those that stay as they are. The first [`REPORTED`] are told to every client as it logs in.
+const FIXED: &[(&str, &str)] = &[
+    ("server_version", concat!("14.0 (Tallyfold ", env!("CARGO_PKG_VERSION"), ")")),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("is_superuser", "off"),
+    ("server_version_num", "140000"),
+    ("search_path", "public"),
+    ("bytea_output", "hex"),
+    ("lc_collate", "C"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+    ("transaction_isolation", "read committed"),
+    ("default_transaction_isolation", "read committed"),
+];
+const REPORTED: usize = 9;
+
+type Values = BTreeMap<&'static str, String>;
+
+pub struct Settings {
+    /// As they were when the client had logged in.
+    initial: Values,
+    values: Values,
+    /// What `SET LOCAL` has hidden until the transaction ends.
+    hidden: Values,
+}
+
+impl Settings {
+    /// From the parameters of a client's greeting, in which `options` holds `-c name=value`s.
+    pub fn new(mut parameters: BTreeMap<String, String>, pid: i32) -> Result<Self> {
+        let mut values: Values =
+            FREE.iter().chain(FIXED).map(|&(name, value)| (name, value.into())).collect();
+        values.insert("session_authorization", parameters.remove("user").unwrap_or_default());
+        values.insert("backend_pid", pid.to_string());
+        parameters.remove("database");
+        for option in parameters.remove("options").unwrap_or_default().split_whitespace() {
+            let option = option.trim_start_matches("--").trim_start_matches("-c");
+            parameters
+                .extend(option.split_once('=').map(|(name, value)| (name.into(), value.into())));
+        }
+        let mut settings = Self { initial: values.clone(), values, hidden: Values::new() };
+        for (name, value) in &parameters {
+            settings.set(&[name, "=", value])?;
+        }
+        settings.initial = settings.values.clone();
+        Ok(settings)
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = ParameterStatus> + use<> {
+        FIXED[..REPORTED]
+            .iter()
+            .map(|&(name, value)| ParameterStatus::new(name.into(), value.into()))
+    }
+
+    pub fn all(&self) -> Vec<(String, String)> {
+        self.values.iter().map(|(&name, value)| (name.into(), value.clone())).collect()
+    }
+
+    pub fn wants_notices(&self) -> bool {
+        !["warning", "error"].contains(&self.values["client_min_messages"].to_lowercase().as_str())
+    }
+
+    pub fn question(&self, sql: &str) -> Result<Question> {
+        question(&self.values, sql)
+    }
+
+    /// Runs the words that follow `SET`. A setting that cannot change says so in a warning.
+    pub fn set(&mut self, words: &[&str]) -> Result<Option<Report>> {
+        let (is_local, words) = match words {
+            [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
+            _ => (false, words),
+        };
+        let (name, value) = match words {
+            ["time", "zone", value @ ..] => ("TimeZone", value),
+            [_, "=" | "to", value @ ..] if !value.is_empty() => (self.name(&words[..1])?, value),
+            _ => return Err(Report::error("42601", "write SET name = value")),
+        };
+        let value = if value == ["default"] { self.initial[name].clone() } else { value.concat() };
+        if !FREE.iter().any(|free| free.0 == name) {
+            let stays = &self.values[name];
+            let is_same = stays.to_lowercase().starts_with(&value.to_lowercase());
+            return Ok(
+                (!is_same).then(|| Report::warning(format!("{name} is always {stays} here")))
+            );
+        }
+        if value.len() > MOST_VALUE_BYTES {
+            return Err(Report::error("54000", format!("the value of {name} is too long")));
+        }
+        let mut values = self.values.clone();
+        let before = values.insert(name, value).unwrap_or_default();
+        question(&values, "")?;
+        self.values = values;
+        if is_local {
+            self.hidden.entry(name).or_insert(before);
+        } else {
+            self.hidden.remove(name);
+        }
+        Ok(None)
+    }
+
+    pub fn reset(&mut self, words: &[&str]) -> Result<()> {
+        if words == ["all"] {
+            (self.values, self.hidden) = (self.initial.clone(), Values::new());
+            return Ok(());
+        }
+        self.set(&[self.name(words)?, "=", "default"]).map(drop)
+    }
+
+    pub fn show(&self, words: &[&str]) -> Result<(&'static str, String)> {
+        self.name(words).map(|name| (name, self.values[name].clone()))
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.values.append(&mut self.hidden);
+    }
+
+    fn name(&self, words: &[&str]) -> Result<&'static str> {
+        let name = match words {
+            ["time", "zone"] => "TimeZone".into(),
+            ["transaction", "isolation", "level"] => "transaction_isolation".into(),
+            _ => words.join("_"),
+        };
+        let found = self.values.keys().find(|known| known.eq_ignore_ascii_case(&name));
+        let message = || format!("there is no setting \"{name}\"; see SHOW ALL");
+        found.copied().ok_or_else(|| Report::error("42704", message()))
+    }
+}
+
+fn question(values: &Values, sql: &str) -> Result<Question> {
+    let value = |name| values[name].to_lowercase();
+    let bad = |name, takes| {
+        Report::error("22023", format!("{name} takes {takes}, not \"{}\"", values[name]))
+    };
+    let as_of = match value("as_of").as_str() {
+        "newest" => None,
+        number => {
+            Some(Snapshot(number.parse().map_err(|_| bad("as_of", "a snapshot or 'newest'"))?))
+        }
+    };
+    let on_unreachable = match value("on_unreachable").as_str() {
+        "wait" => OnUnreachable::Wait,
+        "refuse" => OnUnreachable::Refuse,
+        "partial" => OnUnreachable::Partial,
+        _ => return Err(bad("on_unreachable", "wait, refuse or partial")),
+    };
+    let timeout = duration(&value("statement_timeout"));
+    let timeout =
+        timeout.ok_or_else(|| bad("statement_timeout", "milliseconds, or a time like '5s'"))?;
+    Ok(Question { as_of, on_unreachable, timeout, ..Question::new(sql) })
+}
+
+/// Zero means no limit.
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let units =
+        [("", 0.001), ("ms", 0.001), ("s", 1.0), ("min", 60.0), ("h", 3600.0), ("d", 86400.0)];
+    let seconds = number.trim().parse::<f64>().ok()? * units.iter().find(|it| it.0 == unit)?.1;
+    Duration::try_from_secs_f64(seconds)
+        .ok()
+        .map(|it| if it.is_zero() { Duration::MAX } else { it })
+}

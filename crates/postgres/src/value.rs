@@ -1,0 +1,198 @@
+//! Values in PostgreSQL's two forms, text and binary.
+
+use std::collections::VecDeque;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch},
+    datatypes::*,
+    error::ArrowError,
+};
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::data::DataRow;
+use tallyfold_model::{Code, Error, Result, TimeSpan};
+use tallyfold_sql::{as_text, postgres_type};
+
+/// PostgreSQL counts time from the start of 2000.
+pub const EPOCH_DAYS: i32 = 10_957;
+pub const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * TimeSpan::MICROS_PER_DAY;
+/// The sign of a negative `NUMERIC`.
+pub const NEGATIVE: u16 = 0x4000;
+
+/// A column's values. `None` is NULL.
+type Cells = Vec<Option<Vec<u8>>>;
+
+pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<VecDeque<DataRow>> {
+    let encode = |(column, &is_binary)| if is_binary { binary(column) } else { text(column) };
+    let columns: Result<Vec<_>, _> = batch.columns().iter().zip(are_binary).map(encode).collect();
+    let unwritable = |why| Error::new(Code::Overflow, format!("a value cannot be written: {why}"));
+    let columns = columns.map_err(unwritable)?;
+    let row = |at: usize| {
+        let mut data = BytesMut::new();
+        columns.iter().for_each(|cells| put(&mut data, &cells[at]));
+        DataRow::new(data, columns.len() as i16)
+    };
+    Ok((0..batch.num_rows()).map(row).collect())
+}
+
+fn put(out: &mut impl BufMut, cell: &Option<Vec<u8>>) {
+    out.put_i32(cell.as_ref().map_or(-1, |bytes| bytes.len() as i32));
+    out.put_slice(cell.as_deref().unwrap_or_default());
+}
+
+fn each(
+    column: &ArrayRef,
+    write: impl Fn(usize) -> Result<Vec<u8>, ArrowError>,
+) -> Result<Cells, ArrowError> {
+    (0..column.len()).map(|row| column.is_valid(row).then(|| write(row)).transpose()).collect()
+}
+
+fn text(column: &ArrayRef) -> Result<Cells, ArrowError> {
+    match column.data_type() {
+        DataType::Boolean => {
+            each(column, |row| Ok(vec![if column.as_boolean().value(row) { b't' } else { b'f' }]))
+        }
+        DataType::Binary => each(column, |row| {
+            let digits =
+                column.as_binary::<i32>().value(row).iter().map(|byte| format!("{byte:02x}"));
+            Ok(format!("\\x{}", digits.collect::<String>()).into())
+        }),
+        DataType::List(_) => each(column, |row| {
+            Ok(enclosed(*b"{}", text(&column.as_list::<i32>().value(row))?.iter(), b"NULL"))
+        }),
+        DataType::Struct(_) => {
+            let parts =
+                column.as_struct().columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
+            each(column, |row| Ok(enclosed(*b"()", parts.iter().map(|part| &part[row]), b"")))
+        }
+        _ => Ok(as_text(column)?.as_string::<i32>().iter().map(|it| it.map(Into::into)).collect()),
+    }
+}
+
+/// The items of an array or a record, each in quotes if it could otherwise be misread.
+fn enclosed<'a>(
+    [open, close]: [u8; 2],
+    items: impl Iterator<Item = &'a Option<Vec<u8>>>,
+    null: &[u8],
+) -> Vec<u8> {
+    let mut out = vec![open];
+    for (at, item) in items.enumerate() {
+        out.extend((at > 0).then_some(b','));
+        let is_special = |byte: &u8| {
+            [open, close, b',', b'"', b'\\'].contains(byte) || byte.is_ascii_whitespace()
+        };
+        match item {
+            None => out.extend(null),
+            Some(item)
+                if item.is_empty()
+                    || item.eq_ignore_ascii_case(null)
+                    || item.iter().any(is_special) =>
+            {
+                out.push(b'"');
+                for &byte in item {
+                    out.extend(b"\"\\".contains(&byte).then_some(b'\\').into_iter().chain([byte]));
+                }
+                out.push(b'"');
+            }
+            Some(item) => out.extend(item),
+        }
+    }
+    out.push(close);
+    out
+}
+
+fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
+    fn fixed<T: ArrowPrimitiveType, B: Into<Vec<u8>>>(
+        column: &ArrayRef,
+        write: impl Fn(T::Native) -> B,
+    ) -> Result<Cells, ArrowError> {
+        each(column, |row| Ok(write(column.as_primitive::<T>().value(row)).into()))
+    }
+    match column.data_type() {
+        DataType::Boolean => each(column, |row| Ok(vec![column.as_boolean().value(row).into()])),
+        DataType::Binary => each(column, |row| Ok(column.as_binary::<i32>().value(row).into())),
+        DataType::Int32 => fixed::<Int32Type, _>(column, i32::to_be_bytes),
+        DataType::Int64 => fixed::<Int64Type, _>(column, i64::to_be_bytes),
+        DataType::Float64 => fixed::<Float64Type, _>(column, f64::to_be_bytes),
+        &DataType::Decimal128(_, scale) => {
+            fixed::<Decimal128Type, _>(column, |it| numeric(it, scale.unsigned_abs().into()))
+        }
+        DataType::Date32 => {
+            fixed::<Date32Type, _>(column, |days| days.saturating_sub(EPOCH_DAYS).to_be_bytes())
+        }
+        DataType::Time64(_) => fixed::<Time64MicrosecondType, _>(column, i64::to_be_bytes),
+        DataType::Timestamp(..) => fixed::<TimestampMicrosecondType, _>(column, |it| {
+            it.saturating_sub(EPOCH_MICROS).to_be_bytes()
+        }),
+        DataType::Interval(_) => fixed::<IntervalMonthDayNanoType, _>(column, |it| {
+            [
+                &(it.nanoseconds / 1000).to_be_bytes()[..],
+                &it.days.to_be_bytes(),
+                &it.months.to_be_bytes(),
+            ]
+            .concat()
+        }),
+        DataType::List(item) => each(column, |row| {
+            let items = column.as_list::<i32>().value(row);
+            // An array of arrays is described as one of their texts.
+            let (oid, cells) = match item.data_type() {
+                DataType::List(_) => (crate::parameter::TEXT, text(&items)?),
+                other => (postgres_type(other).oid, binary(&items)?),
+            };
+            // Dimensions, whether any is NULL, their type, and then how many from which index.
+            let header = [
+                (!cells.is_empty()).into(),
+                cells.contains(&None).into(),
+                oid,
+                cells.len() as u32,
+                1,
+            ];
+            let header = &header[..if cells.is_empty() { 3 } else { 5 }];
+            let mut out: Vec<_> = header.iter().flat_map(|it| it.to_be_bytes()).collect();
+            cells.iter().for_each(|cell| put(&mut out, cell));
+            Ok(out)
+        }),
+        DataType::Struct(fields) => {
+            let parts =
+                column.as_struct().columns().iter().map(binary).collect::<Result<Vec<_>, _>>()?;
+            each(column, |row| {
+                let mut out = (fields.len() as u32).to_be_bytes().to_vec();
+                for (field, part) in fields.iter().zip(&parts) {
+                    out.put_u32(postgres_type(field.data_type()).oid);
+                    put(&mut out, &part[row]);
+                }
+                Ok(out)
+            })
+        }
+        _ => text(column),
+    }
+}
+
+/// A `NUMERIC` is a list of digits in base 10,000, after their count, the power of the first, the
+/// sign, and the scale.
+fn numeric(value: i128, scale: usize) -> Vec<u8> {
+    let padding = scale.next_multiple_of(4) - scale;
+    let decimal = format!("{}{}", value.unsigned_abs(), "0".repeat(padding));
+    let digit = |four: &[u8]| four.iter().fold(0, |sum, byte| sum * 10 + u16::from(byte - b'0'));
+    let mut digits: Vec<_> = decimal.as_bytes().rchunks(4).rev().map(digit).collect();
+    let power = if value == 0 { 0 } else { digits.len() as i16 - 1 - scale.div_ceil(4) as i16 };
+    while digits.pop_if(|last| *last == 0).is_some() {}
+    let header =
+        [digits.len() as u16, power as u16, if value < 0 { NEGATIVE } else { 0 }, scale as u16];
+    header.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decimal_of_any_size_and_scale_survives_the_binary_form() {
+        for value in [0, 1, -7, 10_000, 120_000_000, 10i128.pow(38) - 1, -(10i128.pow(37))] {
+            for scale in 0..=38 {
+                let written = Decimal128Type::format_decimal(value, 38, scale as i8);
+                let read = crate::parameter::constant(1700, Some(&numeric(value, scale)), true);
+                assert_eq!(read.unwrap(), format!("CAST({written} AS NUMERIC)"));
+            }
+        }
+    }
+}
