@@ -8,7 +8,7 @@ use arrow::{
 use futures::StreamExt;
 use serde_json::Value;
 use tallyfold_model::{Code, Error, Result, Snapshot};
-use tallyfold_query::{Answer, Missing};
+use tallyfold_query::{Answer, Missing, QueryId};
 use tallyfold_sql::{Accuracy, Fact, OutputColumn};
 use tallyfold_summary::Bound;
 
@@ -19,6 +19,7 @@ use crate::json;
 pub struct Facts {
     /// To be sent with the client's next question.
     pub session: String,
+    query: QueryId,
     snapshot: Snapshot,
     missing: Vec<Missing>,
     columns: Vec<OutputColumn>,
@@ -27,9 +28,10 @@ pub struct Facts {
 impl Facts {
     /// Those of this answer.
     pub fn of(answer: &Answer) -> Self {
-        let Answer { session, snapshot, missing, columns, .. } = answer;
+        let Answer { session, snapshot, missing, columns, stats, .. } = answer;
         Self {
             session: session.clone(),
+            query: stats.query(),
             snapshot: *snapshot,
             missing: missing.clone(),
             columns: columns.clone(),
@@ -50,11 +52,12 @@ impl Facts {
     }
 
     /// Each by the name that it has in JSON, and in the same form.
-    pub fn named(&self) -> [(&'static str, String); 5] {
+    pub fn named(&self) -> [(&'static str, String); 6] {
         [
             ("snapshot", self.text(Fact::Snapshot)),
             ("complete", self.text(Fact::Complete)),
             ("session", self.session.clone()),
+            ("query_id", self.query.to_string()),
             ("columns", Value::from_iter(self.columns.iter().map(json::column)).to_string()),
             ("missing", self.text(Fact::Missing)),
         ]

@@ -52,6 +52,10 @@ class Jdbc {
         expect("snapshot \\d+, complete; v within 1% of rank.*", sums.getWarnings().getMessage());
       }
 
+      var top = db.createStatement().executeQuery("SELECT approx_top_k(district, 1) AS top FROM readings");
+      expect("_record", top.getMetaData().getColumnTypeName(1));
+      expect(".*north,2.*", top, "top");
+
       db.setAutoCommit(false);
       var statement = db.createStatement();
       statement.setFetchSize(2);

@@ -50,6 +50,9 @@ impl Connection {
                     return Err(Report::error("25P03", "a result was left unread for too long"));
                 }
             }
+            if is_between_requests {
+                self.session.cancel.forget();
+            }
             let message = self.link.receive().await?;
             is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             let outcome = match message {

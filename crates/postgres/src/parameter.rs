@@ -49,10 +49,11 @@ pub fn constant(oid: u32, value: Option<&[u8]>, is_binary: bool) -> Result<Strin
 
 /// Sets of values with which a statement may plan, to learn its columns before it has real ones.
 /// NULL will not do where a constant is needed: as a limit, a quantile, or a unit of time.
-pub fn examples(oids: &[u32]) -> [Vec<String>; 4] {
-    [None, Some("1"), Some("day"), Some("{1}")].map(|text| {
+pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
+    [None, Some("1"), Some("day")].map(|text| {
         let example = |&oid: &u32| {
             let value = match our_type(oid) {
+                None if Type::from_oid(oid).is_some_and(|of| is_array(&of)) => None,
                 None => text,
                 Some("INT" | "BIGINT" | "FLOAT8" | "NUMERIC") => Some("1"),
                 Some("DATE" | "TIMESTAMP") => Some("2000-01-01"),

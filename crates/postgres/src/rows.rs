@@ -16,7 +16,7 @@ use pgwire::messages::{
     response::CommandComplete,
 };
 use tallyfold_sql::{OutputColumn, postgres_type};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 
 use crate::{
     link::Link,
@@ -103,7 +103,7 @@ impl Rows {
     pub async fn send(
         &mut self,
         link: &mut Link,
-        cancel: &Notify,
+        cancel: &Cancel,
         formats: &Formats,
         most: usize,
     ) -> Result<bool> {
@@ -111,16 +111,12 @@ impl Rows {
             link.send(notice.into()).await?;
         }
         let are_binary = formats.are_binary(self.columns.len())?;
-        // Made once, so that it also hears a cancel that comes while the socket is full.
-        let mut cancelled = std::pin::pin!(cancel.notified());
         let mut sent = 0;
         while sent < most {
             if let Some(row) = self.encoded.pop_front() {
                 link.send(Backend::DataRow(row)).await?;
                 sent += 1;
-            } else if let Some(batch) =
-                unless(link, &mut cancelled, self.batches.try_next()).await??
-            {
+            } else if let Some(batch) = cancel.or(link, self.batches.try_next()).await?? {
                 self.encoded = value::rows(&batch, &are_binary)?;
             } else {
                 let tag = self.tag.clone().unwrap_or_else(|| format!("SELECT {sent}"));
@@ -134,24 +130,30 @@ impl Rows {
     }
 }
 
-/// Drops the work, which stops it on every node, if the client cancels it or goes away.
-pub async fn interruptibly<T>(
-    link: &mut Link,
-    cancel: &Notify,
-    work: impl Future<Output = T>,
-) -> Result<T> {
-    unless(link, cancel.notified(), work).await
-}
+/// A client's wish, sent on another connection, that the request in hand should stop.
+#[derive(Clone, Default)]
+pub struct Cancel(watch::Sender<bool>);
 
-async fn unless<T>(
-    link: &mut Link,
-    cancelled: impl Future<Output = ()>,
-    work: impl Future<Output = T>,
-) -> Result<T> {
-    tokio::select! {
-        biased;
-        () = cancelled => Err(Report::error("57014", "canceling statement due to user request")),
-        outcome = work => Ok(outcome),
-        why = link.hung_up() => Err(why),
+impl Cancel {
+    pub fn request(&self) {
+        self.0.send_replace(true);
+    }
+
+    /// One that came between two requests was too late for the first, and not meant for the second.
+    pub fn forget(&self) {
+        self.0.send_replace(false);
+    }
+
+    /// Drops the work, which stops it on every node, if the client cancels it or goes away.
+    pub async fn or<T>(&self, link: &mut Link, work: impl Future<Output = T>) -> Result<T> {
+        let mut requests = self.0.subscribe();
+        tokio::select! {
+            biased;
+            _ = requests.wait_for(|&is_requested| is_requested) => {
+                Err(Report::error("57014", "canceling statement due to user request"))
+            }
+            outcome = work => Ok(outcome),
+            why = link.hung_up() => Err(why),
+        }
     }
 }

@@ -10,7 +10,7 @@ use pgwire::messages::{
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore},
+    sync::Semaphore,
     time::timeout,
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -20,6 +20,7 @@ use crate::{
     connection::Connection,
     link::Link,
     report::{Report, Result},
+    rows::Cancel,
     session::Session,
     settings::Settings,
 };
@@ -37,7 +38,7 @@ type Key = (i32, i32);
 struct Server {
     door: Arc<Door>,
     closing: CancellationToken,
-    sessions: Mutex<BTreeMap<Key, Arc<Notify>>>,
+    sessions: Mutex<BTreeMap<Key, Cancel>>,
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
@@ -68,7 +69,7 @@ pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken
 struct Seat<'a> {
     server: &'a Server,
     key: Key,
-    cancel: Arc<Notify>,
+    cancel: Cancel,
 }
 
 impl Drop for Seat<'_> {
@@ -103,7 +104,7 @@ impl Server {
                 // Most clients send this one in the clear, whatever their session uses.
                 Ok(Frontend::CancelRequest(request)) => {
                     let SecretKey::I32(secret) = request.secret_key else { return None };
-                    self.sessions.lock().get(&(request.pid, secret))?.notify_waiters();
+                    self.sessions.lock().get(&(request.pid, secret))?.request();
                     return None;
                 }
                 Ok(Frontend::Startup(startup)) if wanted_tls.is_none() => {

@@ -10,14 +10,13 @@ use tallyfold_model::{Code, Right};
 use tallyfold_node::{Caller, Facts};
 use tallyfold_query::Question;
 use tallyfold_sql::{Fact, OutputColumn, words};
-use tokio::sync::Notify;
 
 use crate::{
     Door,
     extended::Statements,
     link::Link,
     report::{Report, Result, Severity},
-    rows::{Rows, interruptibly},
+    rows::{Cancel, Rows},
     settings::Settings,
 };
 
@@ -26,8 +25,7 @@ pub struct Session {
     token: Option<String>,
     pub settings: Settings,
     pub statements: Statements,
-    /// Wakes whatever the session is waiting for when a client cancels it.
-    pub cancel: Arc<Notify>,
+    pub cancel: Cancel,
     /// The last answer about data, which the next must not go back on.
     last: Option<Facts>,
     transaction: Option<Transaction>,
@@ -46,12 +44,7 @@ pub fn is_question(sql: &str) -> Result<bool> {
 }
 
 impl Session {
-    pub fn new(
-        door: Arc<Door>,
-        token: Option<String>,
-        settings: Settings,
-        cancel: Arc<Notify>,
-    ) -> Self {
+    pub fn new(door: Arc<Door>, token: Option<String>, settings: Settings, cancel: Cancel) -> Self {
         let (statements, last, transaction) = Default::default();
         Self { door, token, settings, statements, cancel, last, transaction }
     }
@@ -68,7 +61,7 @@ impl Session {
             return Ok(rows);
         }
         let (question, caller) = (self.question(sql).await?, self.caller());
-        let asking = interruptibly(link, &self.cancel, self.door.front.ask(question, caller));
+        let asking = self.cancel.or(link, self.door.front.ask(question, caller));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
         if answer.columns.is_empty() {
@@ -96,7 +89,7 @@ impl Session {
             _ if !is_question(sql)? => Ok(Vec::new()),
             _ => {
                 let planning = self.door.front.columns(self.question(sql).await?, self.caller());
-                let columns = interruptibly(link, &self.cancel, planning).await?;
+                let columns = self.cancel.or(link, planning).await?;
                 columns.map_err(|error| Report::located(error, sql, original))
             }
         }
@@ -108,7 +101,7 @@ impl Session {
         sql: &str,
     ) -> Result<Vec<Option<DataType>>> {
         let planning = self.door.front.parameter_types(self.question(sql).await?);
-        Ok(interruptibly(link, &self.cancel, planning).await??)
+        Ok(self.cancel.or(link, planning).await??)
     }
 
     async fn question(&self, sql: &str) -> Result<Question> {

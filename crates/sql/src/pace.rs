@@ -15,6 +15,7 @@ use datafusion::{
         ExecutionPlan,
         coop::CooperativeExec,
         execute_stream,
+        execution_plan::replace_children_if_necessary,
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec},
         stream::RecordBatchStreamAdapter,
         streaming::{PartitionStream, StreamingTableExec},
@@ -39,7 +40,7 @@ pub(crate) fn paced(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPla
             let right =
                 StreamingTableExec::try_new(right.schema(), vec![trickle], None, [], false, None)?;
             let sides = vec![Arc::clone(left), Arc::new(right)];
-            step = step.with_new_children(sides)?;
+            step = replace_children_if_necessary(step, sides)?;
         }
         Ok(Transformed::yes(Arc::new(CooperativeExec::new(step)) as _))
     };

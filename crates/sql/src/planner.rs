@@ -125,7 +125,14 @@ impl Planner {
     pub fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Vec<Option<DataType>>> {
         let mut types = vec![None; parameter_count(sql)?];
         // Whatever is wrong with the statement will be said when it is planned with values.
-        guarded(sql, || parameters::infer(syntax::parse_query(sql)?, catalog, &mut types)).ok();
+        for system in [None, Some(&System::default())] {
+            let names = Names { catalog, system, now_micros: Some(0) };
+            if guarded(sql, || parameters::infer(syntax::parse_query(sql)?, names, &mut types))
+                .is_ok()
+            {
+                break;
+            }
+        }
         Ok(types)
     }
 

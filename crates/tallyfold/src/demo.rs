@@ -98,7 +98,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
     println!("{rows} readings are saved, and the meters keep reporting.");
 
     let gateway = Client::new(&plan.nodes[0].http);
-    suggest(&gateway, dir).await?;
+    suggest(&gateway, &plan.nodes[0].pg, dir).await?;
     if let Some(last) = plan.nodes.get(2..).and_then(<[_]>::last) {
         let (me, dir) = (program(), dir.display());
         println!("# Kill a node and ask again: the answers stay whole\nkill -9 {}", last.pid);
@@ -111,7 +111,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
 }
 
 /// Shows the first question with its answer, and the others ready to be pasted.
-async fn suggest(gateway: &Client, dir: &Path) -> Result<()> {
+async fn suggest(gateway: &Client, pg: &str, dir: &Path) -> Result<()> {
     let url = gateway.url();
     let option = if url == USUAL_URL { String::new() } else { format!(" --url {url}") };
     println!(
@@ -129,6 +129,7 @@ async fn suggest(gateway: &Client, dir: &Path) -> Result<()> {
     }
     let body = r#"{"sql": "SELECT count(*) FROM readings"}"#;
     println!("# The same over HTTP\ncurl {url}/v1/query -d '{body}'\n");
+    println!("# Or with any client of PostgreSQL's\npsql postgresql://{pg}\n");
     Ok(())
 }
 

@@ -189,6 +189,9 @@ fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
         Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(array), .. }) => {
             Ok(in_list(expr, crate::text::elements(&array).map_err(carry)?))
         }
+        null @ Expr::Value(ast::ValueWithSpan { value: Value::Null, .. }) => {
+            Ok(in_list(expr, vec![null]))
+        }
         Expr::Nested(values) => among(expr, *values, negated),
         Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
         _ => Err(unsupported("ANY and ALL take ARRAY[...] or a subquery")),

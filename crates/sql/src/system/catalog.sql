@@ -12,8 +12,7 @@ SELECT id AS oid, name AS relname, namespace AS relnamespace, kind AS relkind, 1
   0 AS relpages, -1::FLOAT8 AS reltuples, 'p' AS relpersistence, 'd' AS relreplident,
   false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
-  false AS relisshared, true AS relispopulated,
-  NULL::TEXT AS relpartbound
+  false AS relisshared, true AS relispopulated
 FROM pg_catalog.relations;
 
 CREATE VIEW pg_attribute AS
@@ -32,7 +31,7 @@ WITH plain (oid, name, size, category, array_oid) AS (VALUES
   (1082, 'date', 4, 'D', 1182), (1083, 'time', 8, 'D', 1183), (1114, 'timestamp', 8, 'D', 1115),
   (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231), (2249, 'record', -1, 'P', 2287))
 SELECT oid, typname, typlen, typcategory, typarray, typelem, typinput, 11 AS typnamespace,
-  10 AS typowner, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid, 0 AS typbasetype, 0 AS typndims,
+  10 AS typowner, 'b' AS typtype, ',' AS typdelim, 0::INT AS typrelid, 0 AS typbasetype, 0 AS typndims,
   0 AS typcollation, -1 AS typtypmod, false AS typnotnull, true AS typisdefined,
   NULL::TEXT AS typdefault
 FROM (SELECT oid, name, size, category, array_oid, 0 AS element, name || 'in' FROM plain
@@ -92,6 +91,7 @@ CREATE FUNCTION format_type AS CASE $1
 CREATE FUNCTION quote_ident AS
   CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
 CREATE FUNCTION parse_ident AS string_to_array(replace($1, '"', ''), '.');
+CREATE FUNCTION array_upper AS array_length($1, $2);
 CREATE FUNCTION to_regtype AS (SELECT max(known.oid) FROM pg_type known WHERE typname = $1);
 CREATE FUNCTION to_regclass AS
   (SELECT max(id) FROM pg_catalog.relations WHERE $1 IN (name, 'public.' || name));
@@ -121,7 +121,6 @@ CREATE FUNCTION pg_advisory_unlock_all AS NULL::TEXT;
 CREATE FUNCTION obj_description AS NULL::TEXT;
 CREATE FUNCTION col_description AS NULL::TEXT;
 CREATE FUNCTION shobj_description AS NULL::TEXT;
-CREATE FUNCTION pg_get_expr AS NULL::TEXT;
 CREATE FUNCTION pg_get_partkeydef AS NULL::TEXT;
 CREATE FUNCTION pg_size_pretty AS NULL::TEXT;
 CREATE FUNCTION pg_table_size AS NULL::BIGINT;

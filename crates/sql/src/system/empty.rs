@@ -25,7 +25,8 @@ const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_co
     information_schema.triggers information_schema.views";
 
 /// Columns that list options or privileges, of which there are none either.
-const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions";
+const NULL_COLUMNS: &str =
+    "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound";
 
 const AGGREGATES: &str = "count sum min max avg bool_and bool_or array_agg string_agg json_agg";
 
@@ -53,10 +54,12 @@ fn is_null(argument: &ast::FunctionArg) -> bool {
     *argument == ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(null()))
 }
 
-fn is_of_null_array(call: &ast::Function) -> bool {
+/// Whether it is one of the functions that give NULL for NULL, and is given that.
+fn is_of_null(call: &ast::Function) -> bool {
     let FunctionArguments::List(list) = &call.args else { return false };
     let name = parts_of(&call.name).pop().unwrap_or_default();
-    ["array_to_string", "array_length"].contains(&&*name) && list.args.first().is_some_and(is_null)
+    (name.starts_with("pg_") || ["array_to_string", "array_length"].contains(&&*name))
+        && list.args.first().is_some_and(is_null)
 }
 
 /// Whether it has been found to give no rows.
@@ -151,6 +154,7 @@ fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl VisitMut) {
         {
             *expr = null();
         }
+        simplify(expr);
         ControlFlow::<()>::Continue(())
     });
 }
@@ -193,6 +197,27 @@ fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
     }
 }
 
+fn simplify(expr: &mut Expr) {
+    *expr = match &*expr {
+        Expr::Identifier(name) if is_null_column(name) => null(),
+        Expr::CompoundIdentifier(parts) if parts.last().is_some_and(is_null_column) => null(),
+        Expr::Function(call) if is_of_null(call) => null(),
+        Expr::BinaryOp { left, right, .. } if **left == null() && **right == null() => null(),
+        Expr::Subquery(query) if is_pruned(&query.body) => null(),
+        Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. })
+            if is_pruned(&query.body) =>
+        {
+            null()
+        }
+        Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
+            if is_pruned(&subquery.body) =>
+        {
+            truth(*negated)
+        }
+        _ => return,
+    };
+}
+
 struct Pruner;
 
 impl VisitorMut for Pruner {
@@ -209,24 +234,7 @@ impl VisitorMut for Pruner {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        *expr = match &*expr {
-            Expr::Identifier(name) if is_null_column(name) => null(),
-            Expr::CompoundIdentifier(parts) if parts.last().is_some_and(is_null_column) => null(),
-            Expr::Function(call) if is_of_null_array(call) => null(),
-            Expr::BinaryOp { left, right, .. } if **left == null() && **right == null() => null(),
-            Expr::Subquery(query) if is_pruned(&query.body) => null(),
-            Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. })
-                if is_pruned(&query.body) =>
-            {
-                null()
-            }
-            Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
-                if is_pruned(&subquery.body) =>
-            {
-                truth(*negated)
-            }
-            _ => return ControlFlow::Continue(()),
-        };
+        simplify(expr);
         ControlFlow::Continue(())
     }
 }

@@ -155,6 +155,7 @@ impl Respeller<'_> {
             ("regclass", Some(name)) if name.parse::<u32>().is_err() => {
                 return Ok(number(&tables::oid_of(name, self.catalog)?.to_string()));
             }
+            ("regproc", Some(_)) => "replace($1, 'pg_catalog.', '')".into(),
             ("regtype", Some(_)) => "to_regtype($1)".into(),
             ("name" | "char" | "bpchar", _) => "$1::TEXT".into(),
             _ if to == "oid" || to.starts_with("reg") => "$1::BIGINT".into(),

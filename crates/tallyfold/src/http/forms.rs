@@ -54,7 +54,7 @@ impl Form {
         };
         let (mut head, rows) = body::respond(self.media_type, pieces).await?.into_parts();
         for (name, value) in facts.named() {
-            append(&mut head.headers, format!("tallyfold-{name}"), &value);
+            append(&mut head.headers, format!("tallyfold-{}", name.replace('_', "-")), &value);
         }
         let add_stats = move |headers: &mut HeaderMap| {
             append(headers, STATS.to_string(), &json::costs(&stats, asked, false).to_string());

@@ -11,6 +11,7 @@ mod harness;
 mod interruptions;
 mod load;
 mod operations;
+mod postgres;
 mod retention;
 mod security;
 mod shell;

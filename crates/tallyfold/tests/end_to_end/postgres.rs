@@ -1,0 +1,227 @@
+//! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    sync::Arc,
+};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tokio_rustls::rustls::{
+    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+
+use crate::harness::{Cluster, eventually, raw_text, signal, text};
+
+const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
+const WANTS_TLS: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
+const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 200000) a, generate_series(1, 200000) b WHERE a + b = 7";
+/// Its last row fails, after megabytes of others.
+const BREAKS: &str = "SELECT repeat('x', 100), 1 / (n - 50000) FROM generate_series(1, 50000) n";
+
+struct Client<S> {
+    socket: S,
+    key: Vec<u8>,
+}
+
+impl Client<TcpStream> {
+    fn new(cluster: &Cluster) -> Self {
+        Self { socket: TcpStream::connect(cluster.node(0).pg).unwrap(), key: Vec::new() }
+    }
+
+    fn ready(cluster: &Cluster) -> Self {
+        let mut client = Self::new(cluster);
+        client.socket.write_all(STARTUP).unwrap();
+        assert_eq!(client.hear(), "R Z");
+        client
+    }
+
+    fn secure(cluster: &Cluster, token: &str) -> (Client<impl Read + Write + use<>>, String) {
+        let (Self { mut socket, key }, mut reply) = (Self::new(cluster), [0]);
+        socket.write_all(WANTS_TLS).and_then(|()| socket.read_exact(&mut reply)).unwrap();
+        let (mut roots, ca) = (RootCertStore::empty(), cluster.local.dir().join("certs/ca.pem"));
+        roots.add(CertificateDer::from_pem_file(ca).unwrap()).unwrap();
+        let config = ClientConfig::builder_with_provider(tallyfold_net::crypto());
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+        let tls = ClientConnection::new(config, "127.0.0.1".try_into().unwrap()).unwrap();
+        let mut client = Client { socket: StreamOwned::new(tls, socket), key };
+        client.socket.write_all(STARTUP).unwrap();
+        let heard = client.say(b'p', format!("{token}\0")).hear();
+        (client, heard)
+    }
+}
+
+impl<S: Read + Write> Client<S> {
+    fn say(&mut self, kind: u8, body: impl AsRef<[u8]>) -> &mut Self {
+        let length = (body.as_ref().len() as u32 + 4).to_be_bytes();
+        self.socket.write_all(&[&[kind], &length[..], body.as_ref()].concat()).unwrap();
+        self
+    }
+
+    /// The messages up to the next "ready": rows by their first value, errors by their SQLSTATE,
+    /// and others by their letter.
+    fn hear(&mut self) -> String {
+        let (mut heard, mut head) = (Vec::new(), [0; 5]);
+        while head[0] != b'Z' && self.socket.read_exact(&mut head).is_ok() {
+            let mut body = vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
+            self.socket.read_exact(&mut body).unwrap();
+            match head[0] {
+                b'K' => self.key = body,
+                b'S' => {}
+                b'D' => heard.push(text(&body[6..])),
+                b'E' => heard.push(text(&body).split("\0C").nth(1).unwrap()[..5].into()),
+                other => heard.push(char::from(other).into()),
+            }
+        }
+        heard.join(" ")
+    }
+
+    fn ask(&mut self, sql: &str) -> String {
+        self.say(b'Q', format!("{sql}\0")).hear()
+    }
+}
+
+#[test]
+fn statements_run_in_order_until_one_fails() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    assert_eq!(client.ask("-- ping"), "I Z");
+    let script = "CREATE TABLE t (n INT); SELECT ';'; SHOW as_of; SELECT nope; DROP TABLE t";
+    assert_eq!(client.ask(script), "C T N ; C T newest C 42703 Z");
+    assert_eq!(client.ask("SELECT relname FROM pg_class WHERE relkind = 'r'"), "T t C Z");
+    assert_eq!(client.ask("SELECT count(*) FROM pg_index i WHERE any_function(i.x)"), "T 0 C Z");
+    assert_eq!(client.ask("SELECT id FROM system.nodes WHERE leader"), "T n0 C Z");
+    let gaps =
+        "SELECT coalesce(c, 0) FROM generate_series(now(), now() + '1 day'::interval, '1 day') d
+        LEFT JOIN (SELECT now() AS day, count(*) + 5 AS c FROM t) counts ON day = d ORDER BY d";
+    assert_eq!(client.ask(gaps), "T N 5 0 C Z");
+    assert!(client.ask(BREAKS).ends_with(" 22012 Z"));
+}
+
+#[test]
+fn a_portal_gives_its_rows_a_few_at_a_time() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.say(b'P', "s\0SELECT n FROM generate_series(1, $1) n\0\0\0").say(b'D', "Ss\0");
+    let (bind_three, take_two) = ("\0s\0\0\0\0\x01\0\0\0\x013\0\0", "\0\0\0\0\x02");
+    client.say(b'B', bind_three).say(b'E', take_two).say(b'E', take_two);
+    assert_eq!(client.say(b'S', "").hear(), "1 t T 2 N 1 2 s 3 C Z");
+    // After an error, all is skipped up to the next Sync.
+    client.say(b'E', take_two).say(b'B', bind_three).say(b'E', take_two);
+    assert_eq!(client.say(b'S', "").hear(), "34000 Z");
+
+    client.ask("CREATE TABLE t (n INT)");
+    client.say(b'P', "\0SELECT max(n) FROM t\0\0\0").say(b'D', "S\0").say(b'S', "").hear();
+    client.ask("DROP TABLE t; CREATE TABLE t (n TEXT)");
+    client.say(b'B', [0; 8]).say(b'E', take_two);
+    assert_eq!(client.say(b'S', "").hear(), "2 0A000 Z", "its columns are not as described");
+}
+
+#[test]
+fn a_query_stops_for_its_own_key_or_when_its_client_leaves() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut watcher) = (Client::ready(&cluster), Client::ready(&cluster));
+    let mut await_running = |count: usize| {
+        let counted = format!("T {} C Z", count + 1);
+        eventually("it runs", || watcher.ask("SELECT count(*) FROM system.queries") == counted);
+    };
+    let cancel = |key: &[u8]| {
+        let mut canceller = Client::new(&cluster);
+        canceller.socket.write_all(&[b"\0\0\0\x10\x04\xd2\x16\x2e", key].concat()).unwrap();
+        canceller.hear();
+    };
+    client.say(b'Q', format!("{ENDLESS}\0"));
+    await_running(1);
+    cancel(&[&client.key[..7], &[!client.key[7]]].concat());
+    await_running(1);
+    cancel(&client.key);
+    assert!(client.hear().ends_with("57014 Z"));
+    client.say(b'Q', format!("SET statement_timeout = 0; {ENDLESS}\0"));
+    await_running(1);
+    drop(client);
+    await_running(0);
+
+    signal(cluster.node(0).pid, Signal::SIGTERM);
+    assert_eq!(watcher.hear(), "57P01");
+}
+
+#[test]
+fn oversize_deep_and_broken_messages_cost_only_their_sender() {
+    let cluster = Cluster::start(1);
+    let mut silent = Client::new(&cluster);
+    let mut client = Client::ready(&cluster);
+    for (open, close) in [("(", ")"), ("quote_ident(", ")"), ("(SELECT ", " FROM pg_class)")] {
+        for depth in [14, 30_000] {
+            let heard = client.ask(&format!(
+                "SELECT {}'a'{} FROM pg_type",
+                open.repeat(depth),
+                close.repeat(depth)
+            ));
+            assert!(heard.ends_with('Z') && (depth < 100 || heard == "54000 Z"), "{open} {heard}");
+        }
+    }
+    for message in [&b"Q\x7f\0\0\0"[..], b"Q\0\0\0\0", b"B\0\0\0\x08\0\0\xff\xff", b"?\0\0\0\x04"] {
+        let mut hostile = Client::ready(&cluster);
+        hostile.socket.write_all(message).unwrap();
+        assert_eq!(hostile.hear(), "08P01");
+    }
+    let mut stranger = Client::new(&cluster);
+    stranger.socket.write_all(b"POST").unwrap();
+    assert_eq!((stranger.hear(), silent.hear()), ("08P01".into(), String::new()));
+    assert_eq!(client.ask("SELECT 7"), "T N 7 C Z");
+}
+
+#[test]
+fn a_secure_gateway_wants_tls_and_a_token_with_the_right() {
+    let cluster = Cluster::secure(1);
+    let mut plain = Client::new(&cluster);
+    plain.socket.write_all(STARTUP).unwrap();
+    assert_eq!(plain.hear(), "28000");
+    assert_eq!(Client::secure(&cluster, "guess").1, "R 28P01");
+    let [mut writer, mut reader, mut admin] = ["write", "read", "read,admin"].map(|rights| {
+        let token =
+            cluster.token(&format!("create {} --rights {rights}", rights.replace(',', "-")));
+        Client::secure(&cluster, &token).0
+    });
+    for sql in ["SELECT 1", "SELECT * FROM pg_class", "SELECT * FROM system.queries"] {
+        assert_eq!(writer.ask(sql), "42501 Z");
+    }
+    assert_eq!(reader.ask("CREATE TABLE t (n INT)"), "42501 Z");
+    assert_eq!(admin.ask("CREATE TABLE t (n INT)"), "C Z");
+    assert_eq!(reader.ask("SELECT count(*) FROM t"), "T N 0 C Z");
+    cluster.token("revoke read");
+    assert_eq!(reader.ask("SELECT count(*) FROM t"), "28P01");
+}
+
+#[test]
+fn csv_or_arrow_that_breaks_off_has_no_end() {
+    let cluster = Cluster::start(1);
+    let post = |version: &str, accept: &str, sql: &str| {
+        let body = json!({"sql": sql}).to_string();
+        let head = format!("accept: {accept}\r\nte: trailers\r\ncontent-length: {}", body.len());
+        format!("POST /v1/query HTTP/{version}\r\n{head}\r\n\r\n{body}")
+    };
+    let reply = |request: String| {
+        let (mut socket, mut reply) =
+            (TcpStream::connect(cluster.node(0).http).unwrap(), Vec::new());
+        socket
+            .write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())
+            .unwrap();
+        socket.read_to_end(&mut reply).ok();
+        text(&reply)
+    };
+    let few = post("1.1", "text/csv", "SELECT NULL AS a, '' AS b, 'x\",' AS c, 1.50 AS d");
+    assert_eq!(raw_text(cluster.node(0).http, &few, false).1, "a,b,c,d\n,\"\",\"x\"\",\",1.50\n");
+    let many = BREAKS.replace('-', "+");
+    for accept in ["text/csv", "application/vnd.apache.arrow.stream"] {
+        let (whole, broken) =
+            (reply(post("1.1", accept, &many)), reply(post("1.1", accept, BREAKS)));
+        assert!(whole.contains("tallyfold-complete: true\r\n"));
+        assert!(whole.contains("\r\n0\r\ntallyfold-stats: {"));
+        assert!(broken.contains("transfer-encoding: chunked") && !broken.contains("\r\n0\r\n"));
+        assert!(reply(post("1.0", accept, &many)).starts_with("HTTP/1.0 413"));
+    }
+}
