@@ -102,8 +102,7 @@ CREATE FUNCTION pg_table_is_visible AS $1 >= 16384;
 CREATE FUNCTION current_database AS 'tallyfold';
 CREATE FUNCTION current_catalog AS 'tallyfold';
 CREATE FUNCTION current_schema AS 'public';
-CREATE FUNCTION current_schemas AS
-  CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION current_schemas AS ARRAY['public'];
 CREATE FUNCTION current_user AS current_setting('session_authorization');
 CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');

@@ -136,6 +136,9 @@ impl Respeller<'_> {
             return self.written(&value, &[]).map(Some);
         }
         let arguments: Vec<_> = arguments.iter().map(|argument| format!("({argument})")).collect();
+        if name == "current_schemas" && arguments == ["(true)"] {
+            return self.written("ARRAY['pg_catalog', 'public']", &[]).map(Some);
+        }
         FUNCTIONS.get(name).map(|body| self.written(&format!("({body})"), &arguments)).transpose()
     }
 
