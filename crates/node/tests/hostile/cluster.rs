@@ -9,7 +9,7 @@ use tallyfold_ingest::Format;
 use tallyfold_ledger::Storage;
 use tallyfold_model::{BatchId, Code, Error, Member, NodeId, Result, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
-use tallyfold_node::{Config, Front, Node, json};
+use tallyfold_node::{Caller, Config, Front, Node, json};
 use tallyfold_query::Question;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -90,7 +90,8 @@ impl Cluster {
     pub async fn ask(&self, sql: &str, session: Option<String>) -> Result<Vec<u8>> {
         let question = Question { session, timeout: PATIENCE / 4, ..Question::new(sql) };
         let asking = async {
-            json::answer(self.front().gateway.ask(question).await?, Instant::now(), false)
+            let caller = Caller { protocol: "test", settings: Vec::new() };
+            json::answer(self.front().ask(question, caller).await?.0, Instant::now(), false)
                 .try_concat()
                 .await
         };

@@ -28,6 +28,28 @@ fn mutated_sql_is_answered_or_refused() {
 }
 
 #[test]
+fn a_mutated_query_of_the_catalog_is_answered_or_refused() {
+    let runtime = runtime();
+    let cluster = runtime.block_on(Cluster::filled());
+    let statements = [
+        "SELECT attname, format_type(atttypid, atttypmod), d.description FROM pg_attribute a \
+         LEFT JOIN pg_description d ON d.objoid = a.attrelid WHERE attrelid = 't'::regclass ORDER BY 1",
+        "SELECT quote_ident(relname), (SELECT nspname FROM pg_namespace n WHERE n.oid = relnamespace) \
+         FROM pg_class WHERE relkind = ANY('{r,m}') UNION SELECT max(conname), version() FROM pg_constraint",
+        "SELECT s, count(*), tallyfold_missing() FROM generate_series(now(), now() + '1 day'::interval, '1 hour') s, \
+         generate_series(9, 1, -2) g, (SELECT max(n) AS n FROM t) m WHERE n < g GROUP BY 1",
+    ];
+    for sql in statements {
+        runtime.block_on(cluster.ask(sql, None)).expect(sql);
+    }
+    let words: Vec<_> = WORDS.split(' ').collect();
+    for_cases(200, MOST_BYTES, |mut mutator| {
+        let valid = *mutator.pick(&statements);
+        runtime.block_on(cluster.ask(&mutator.text(valid, &words), None)).ok();
+    });
+}
+
+#[test]
 fn a_mutated_session_is_honoured_or_refused() {
     let runtime = runtime();
     let cluster = runtime.block_on(Cluster::filled());
