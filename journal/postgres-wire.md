@@ -40,7 +40,9 @@ table they describe the answer that they stand in, and are filled in after it is
 - The first test of cancelling hung for five minutes. A join of two series that matches almost nothing compares billions of pairs without
   pausing, so it could be neither cancelled nor timed out, and it held one of the node's few threads for sockets. We had assumed that
   DataFusion's cooperative scheduling covered this; it pauses only at a plan's leaves. A join of two large aggregates could do the
-  same before there was a series. `sql/src/pace.rs` now feeds such joins 32 rows at a time.
+  same before there was a series. `sql/src/pace.rs` now has every join pause as it gives rows, and feeds one that filters 32 rows at a time.
+- After that, a client that hung up on such a query went unnoticed: the join used up the task's turn each time, so tokio never read the socket.
+  The test had passed by hanging up during planning, and failed only on a loaded machine. It now waits for rows first.
 - A cancel was at first a wake-up for whoever was waiting, and could be lost between two steps of one request. It is now a flag.
 - An Arrow reader takes the end of its input for the end of the stream, and so does any reader of CSV. Only HTTP/1.1's last chunk can say
   that an answer is whole, so a large one is refused over HTTP/1.0.

@@ -153,7 +153,8 @@ impl Cancel {
                 Err(Report::error("57014", "canceling statement due to user request"))
             }
             outcome = work => Ok(outcome),
-            why = link.hung_up() => Err(why),
+            // Busy work uses up the task's turn, after which tokio would not look at the socket.
+            why = tokio::task::unconstrained(link.hung_up()) => Err(why),
         }
     }
 }

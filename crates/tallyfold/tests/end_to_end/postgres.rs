@@ -139,10 +139,17 @@ fn a_query_stops_for_its_own_key_or_when_its_client_leaves() {
     await_running(1);
     cancel(&client.key);
     assert!(client.hear().ends_with("57014 Z"));
-    client.say(b'Q', format!("SET statement_timeout = 0; {ENDLESS}\0"));
-    await_running(1);
-    drop(client);
-    await_running(0);
+    for sql in [ENDLESS, &ENDLESS.replace("a,", "a JOIN").replace("WHERE", "ON")] {
+        assert!(client.ask(&format!("SET statement_timeout = 300; {sql}")).ends_with("57014 Z"));
+        let mut leaver = Client::ready(&cluster);
+        // The first rows are sent once the query is under way.
+        let sql = format!("SELECT * FROM generate_series(1, 20000) UNION ALL {sql}");
+        leaver.say(b'Q', format!("SET statement_timeout = 0; {sql}\0"));
+        leaver.socket.read_exact(&mut [0; 256 << 10]).unwrap();
+        await_running(1);
+        drop(leaver);
+        await_running(0);
+    }
 
     signal(cluster.node(0).pid, Signal::SIGTERM);
     assert_eq!(watcher.hear(), "57P01");
