@@ -60,6 +60,7 @@ struct Cutter {
 }
 
 /// What a step of the plan has become.
+#[expect(clippy::large_enum_variant, reason = "each is returned once, and never stored")]
 enum Part {
     /// Still a table's rows, one for one.
     Rows(Rows),

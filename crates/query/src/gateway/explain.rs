@@ -2,16 +2,52 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use arrow::{
+    array::{RecordBatch, StringArray},
+    datatypes::DataType,
+};
+use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Result, Snapshot};
-use tallyfold_sql::{Fragment, Query};
+use tallyfold_sql::{Accuracy, Fragment, OutputColumn, Query};
+use tokio::time::timeout_at;
 
-use super::{Shared, Stats, gathering::Scope};
+use super::{Answer, Question, Shared, Stats, gathering::Scope, run::Run, session::Session};
 use crate::{
-    fold::identifying_column, plan::Plan, rounds::Method, tree::levels, worker::RollupPlan,
+    error::OrModelError, fold::identifying_column, plan::Plan, rounds::Method, tree::levels,
+    worker::RollupPlan,
 };
 
+impl Run<'_> {
+    /// One column of text: the plan, and with `analyze` what running it cost.
+    pub async fn explain(
+        self,
+        query: &Query,
+        analyze: bool,
+        question: &Question,
+        session: Session,
+    ) -> Result<Answer> {
+        let mut lines = plan(self.gateway, &self.catalog, self.snapshot, query.clone())?;
+        let mut answer =
+            Answer::without_rows(self.snapshot, session.to_string(), self.stats.clone());
+        if analyze {
+            let deadline = self.deadline;
+            answer = self.answer(query, question, session).await?;
+            let count =
+                answer.rows.by_ref().try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
+            let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
+            lines.extend(costs(&answer.stats, rows));
+        }
+        let (name, data_type) = ("QUERY PLAN", DataType::Utf8);
+        let lines = RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(lines)) as _)]);
+        answer.columns =
+            vec![OutputColumn { name: name.into(), data_type, bound: Accuracy::Exact }];
+        answer.rows = stream::iter([lines.or_model()]).boxed();
+        Ok(answer)
+    }
+}
+
 /// The plan of a query, a line at a time.
-pub fn plan(
+fn plan(
     gateway: &Shared,
     catalog: &Catalog,
     snapshot: Snapshot,
@@ -33,7 +69,7 @@ pub fn plan(
 }
 
 /// What running it cost.
-pub fn costs(stats: &Stats, rows: usize) -> Vec<String> {
+fn costs(stats: &Stats, rows: usize) -> Vec<String> {
     let mut levels: BTreeMap<u8, (usize, u64)> = BTreeMap::new();
     for edge in stats.tree() {
         let (calls, bytes) = levels.entry(edge.level).or_default();

@@ -12,23 +12,19 @@ mod session;
 mod shuffle;
 
 use std::{
-    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
+    time::Duration,
 };
 
-use arrow::{
-    array::{RecordBatch, StringArray},
-    datatypes::DataType,
-};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
-use tallyfold_sql::{Accuracy, Fragment, OutputColumn, Planner, Query, Statement, error_of};
+use tallyfold_sql::{Fragment, Planner, Statement};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
@@ -38,7 +34,6 @@ pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{cache::Cache, directory::Directories, run::Run, session::Session};
 use crate::{
     Memory, QueryConfig,
-    error::OrModelError,
     hedge::Hedger,
     log::{Log, QueryId},
     messages::{Origin, Recall, Strays},
@@ -46,6 +41,12 @@ use crate::{
     region::open_ended,
     tree::Tree,
 };
+
+/// A gateway that has not reached the ledger by then is cut off, and a client that asked not to
+/// wait is better served by another.
+const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+/// Longer than anyone waits, and short enough to add to the clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Answers clients' questions. Cheap to clone.
 #[derive(Clone)]
@@ -171,101 +172,27 @@ impl Shared {
         let (planner, sql, tables) = (self.planner.clone(), question.sql.clone(), catalog.clone());
         let now_micros = self.tree.host.wall_clock_micros();
         let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
+        let run = || Run::new(self, &question, catalog, newest, deadline, stats.clone());
         let mut answer = match statement.await? {
-            Statement::Query(query) => {
-                self.answer(&query, &question, catalog, newest, session, deadline, stats).await?
-            }
+            Statement::Query(query) => run()?.answer(&query, &question, session).await?,
             Statement::Explain { analyze, query } => {
-                let mut lines = explain::plan(self, &catalog, newest, query.clone())?;
-                let mut answer = Answer::without_rows(newest, session.to_string(), stats.clone());
-                if analyze {
-                    answer = self
-                        .answer(&query, &question, catalog, newest, session, deadline, stats)
-                        .await?;
-                    let count = answer
-                        .rows
-                        .by_ref()
-                        .try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
-                    let rows =
-                        timeout_at(deadline, count).await.map_err(|_| too_late(&question))??;
-                    lines.extend(explain::costs(&answer.stats, rows));
-                }
-                let (name, data_type) = ("QUERY PLAN", DataType::Utf8);
-                let lines =
-                    RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(lines)) as _)]);
-                answer.columns =
-                    vec![OutputColumn { name: name.into(), data_type, bound: Accuracy::Exact }];
-                answer.rows = stream::iter([lines.or_model()]).boxed();
-                answer
+                run()?.explain(&query, analyze, &question, session).await?
             }
             change => {
                 question.rights.require(Right::Admin)?;
                 let snapshot = timeout_at(deadline, self.change_catalog(change)).await;
-                Answer::without_rows(
-                    snapshot.map_err(|_| too_late(&question))??,
-                    session.to_string(),
-                    stats,
-                )
+                let snapshot = snapshot.map_err(|_| question.too_late())??;
+                Answer::without_rows(snapshot, session.to_string(), stats)
             }
         };
         // The question keeps its place, and its deadline, until the last row has been taken.
-        let late = too_late(&question);
+        let late = question.too_late();
         let rows = stream::try_unfold((answer.rows, running, late), move |mut state| async move {
             let next = timeout_at(deadline, state.0.try_next()).await;
             Ok(next.map_err(|_| state.2.clone())??.map(|batch| (batch, state)))
         });
         answer.rows = rows.boxed();
         Ok(answer)
-    }
-
-    #[allow(clippy::too_many_arguments)]
-    async fn answer(
-        self: &Arc<Self>,
-        query: &Query,
-        question: &Question,
-        catalog: Arc<Catalog>,
-        newest: Snapshot,
-        session: Session,
-        deadline: Instant,
-        stats: Stats,
-    ) -> Result<Answer> {
-        let snapshot = question.as_of.unwrap_or(newest);
-        if newest < snapshot {
-            let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
-            return Err(Error::new(Code::BadRequest, message));
-        }
-        let mut run = Run {
-            gateway: self,
-            catalog,
-            snapshot,
-            may_cache: question.cache && question.as_of.is_none(),
-            on_unreachable: question.on_unreachable,
-            deadline,
-            stats,
-            left_out: BTreeSet::new(),
-            counted: BTreeSet::new(),
-            tables: BTreeSet::new(),
-            waiting_for: None,
-        };
-        // A look back is held to nothing that the session has seen, and adds nothing to it.
-        let is_look_back = question.as_of.is_some();
-        let seen = if is_look_back { Session::default() } else { session.clone() };
-        let outcome = timeout_at(deadline, run.under_one_floor(query, &seen, is_look_back)).await;
-        let (rows, missing) =
-            outcome.map_err(|_| run.waiting_for.take().unwrap_or_else(|| too_late(question)))??;
-        let snapshot = run.snapshot;
-        let session = match is_look_back || run.tables.is_empty() {
-            true => session,
-            false => session.after(snapshot, run.left_out.iter().copied()),
-        };
-        Ok(Answer {
-            columns: query.columns.clone(),
-            rows: rows.map_err(error_of).boxed(),
-            snapshot,
-            missing,
-            session: session.to_string(),
-            stats: run.stats,
-        })
     }
 
     async fn change_catalog(&self, change: Statement) -> Result<Snapshot> {
@@ -282,14 +209,4 @@ impl Shared {
             Statement::Query(_) | Statement::Explain { .. } => unreachable!("these change nothing"),
         }
     }
-}
-
-/// A gateway that has not reached the ledger by then is cut off, and a client that asked not to
-/// wait is better served by another.
-const LONGEST_ELECTION: std::time::Duration = std::time::Duration::from_secs(4);
-/// Longer than anyone waits, and short enough to add to the clock.
-const LONGEST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
-
-fn too_late(question: &Question) -> Error {
-    Error::new(Code::Timeout, format!("no answer within {} ms", question.timeout.as_millis()))
 }

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Extent, PartitionId, Result, Rights, Snapshot, Table};
+use tallyfold_model::{Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
 use tallyfold_sql::OutputColumn;
 
 use crate::Edge;
@@ -32,6 +32,10 @@ pub struct Question {
 }
 
 impl Question {
+    pub(crate) fn too_late(&self) -> Error {
+        Error::new(Code::Timeout, format!("no answer within {} ms", self.timeout.as_millis()))
+    }
+
     /// A new client's question, with the default settings and every right.
     pub fn new(sql: impl Into<String>) -> Self {
         Self {

@@ -9,11 +9,11 @@ use datafusion::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
-use tallyfold_sql::{Fragment, Query};
-use tokio::time::Instant;
+use tallyfold_sql::{Fragment, Query, error_of};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Missing, OnUnreachable, Shared, Stats,
+    Answer, Missing, OnUnreachable, Question, Shared, Stats,
     cache::Served,
     gathering::{Gathering, Reached},
     session::Session,
@@ -45,7 +45,62 @@ pub struct Run<'a> {
     pub waiting_for: Option<Error>,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    pub fn new(
+        gateway: &'a Arc<Shared>,
+        question: &Question,
+        catalog: Arc<Catalog>,
+        newest: Snapshot,
+        deadline: Instant,
+        stats: Stats,
+    ) -> Result<Self> {
+        let snapshot = question.as_of.unwrap_or(newest);
+        if newest < snapshot {
+            let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        Ok(Self {
+            gateway,
+            catalog,
+            snapshot,
+            may_cache: question.cache && question.as_of.is_none(),
+            on_unreachable: question.on_unreachable,
+            deadline,
+            stats,
+            left_out: BTreeSet::new(),
+            counted: BTreeSet::new(),
+            tables: BTreeSet::new(),
+            waiting_for: None,
+        })
+    }
+
+    pub async fn answer(
+        mut self,
+        query: &Query,
+        question: &Question,
+        session: Session,
+    ) -> Result<Answer> {
+        // A look back is held to nothing that the session has seen, and adds nothing to it.
+        let is_look_back = question.as_of.is_some();
+        let seen = if is_look_back { Session::default() } else { session.clone() };
+        let outcome =
+            timeout_at(self.deadline, self.under_one_floor(query, &seen, is_look_back)).await;
+        let (rows, missing) = outcome
+            .map_err(|_| self.waiting_for.take().unwrap_or_else(|| question.too_late()))??;
+        let session = match is_look_back || self.tables.is_empty() {
+            true => session,
+            false => session.after(self.snapshot, self.left_out.iter().copied()),
+        };
+        Ok(Answer {
+            columns: query.columns.clone(),
+            rows: rows.map_err(error_of).boxed(),
+            snapshot: self.snapshot,
+            missing,
+            session: session.to_string(),
+            stats: self.stats,
+        })
+    }
+
     /// Runs a query to its rows. If a partition drops out after one fragment has counted it, the
     /// query begins again, so that no part of the answer knows more than another.
     pub async fn query(&mut self, query: &Query) -> Result<SendableRecordBatchStream> {

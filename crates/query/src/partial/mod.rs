@@ -31,7 +31,7 @@ pub struct Partial {
 enum Body {
     Groups {
         plan: Arc<GroupPlan>,
-        open: OpenGroups,
+        open: Box<OpenGroups>,
         /// As their workers wrote them, oldest first. A merger has no reason to read them.
         finished: Vec<Bytes>,
     },
@@ -68,7 +68,7 @@ impl Partial {
         let body = match &plan.target {
             Target::Groups(plan) => Body::Groups {
                 plan: plan.clone(),
-                open: OpenGroups::new(plan)?,
+                open: Box::new(OpenGroups::new(plan)?),
                 finished: Vec::new(),
             },
             Target::Rows(wanted) => Body::Rows(FirstRows::new(wanted)),
@@ -130,7 +130,7 @@ impl Partial {
                 Body::Groups { open, finished, .. },
                 Body::Groups { open: more, finished: news, .. },
             ) => {
-                open.merge(more)?;
+                open.merge(*more)?;
                 finished.extend(news);
             }
             (Body::Rows(ours), Body::Rows(theirs)) => {

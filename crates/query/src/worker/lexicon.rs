@@ -150,12 +150,14 @@ impl Lexicon {
     }
 }
 
+/// `None` for one that outgrew the budget.
+type ByColumn = BTreeMap<(Shard, usize), Option<Arc<Lexicon>>>;
+
 /// All of one worker's lexicons.
 pub struct Lexicons {
     scanner: Scanner,
     budget_bytes: usize,
-    /// `None` for one that outgrew the budget.
-    kept: Mutex<BTreeMap<(Shard, usize), Option<Arc<Lexicon>>>>,
+    kept: Mutex<ByColumn>,
 }
 
 impl Lexicons {

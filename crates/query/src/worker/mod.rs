@@ -19,7 +19,6 @@ mod strays;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use tallyfold_host::{Admitted, Backlog, Host};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
@@ -128,7 +127,10 @@ impl Worker {
             let mut line = parker.log.begin(request.1.query(), "park", None);
             parker.clone().park(request).map(move |outline| line.note(outline))
         });
-        net.serve(move |_, request| std::future::ready(keeper.lot.keep(request)).map(Ok));
+        net.serve(move |_, request| {
+            keeper.lot.keep(request);
+            std::future::ready(Ok(()))
+        });
         net.serve(move |_, request| server.clone().pull(request));
         net.serve(move |_, request| slicer.clone().merge_slice(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));

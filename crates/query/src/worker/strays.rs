@@ -18,12 +18,14 @@ const MOST_FINGERPRINTS: usize = 8 << 20;
 const LIST_WEIGHT: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A lexicon, its length at the time, and the strays as its numbers.
+type Numbered = (Arc<Lexicon>, usize, Arc<RoaringBitmap>);
+
 /// One version of one partition's list.
 pub struct StraySet {
     list: Vec<u32>,
     pub fingerprints: RoaringBitmap,
-    /// The same as numbers in a lexicon, with that lexicon and its length at the time.
-    numbered: Mutex<Option<(Arc<Lexicon>, usize, Arc<RoaringBitmap>)>>,
+    numbered: Mutex<Option<Numbered>>,
 }
 
 impl StraySet {

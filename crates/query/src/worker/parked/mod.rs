@@ -59,9 +59,12 @@ impl Parked {
     }
 }
 
-/// All that one worker has parked, each with the time at which its lease was last renewed.
+/// What is parked, and the time at which its lease was last renewed.
+type Leased = (Arc<Parked>, Instant);
+
+/// All that one worker has parked.
 #[derive(Default)]
-pub struct Lot(Mutex<BTreeMap<(Ticket, PartitionId), (Arc<Parked>, Instant)>>);
+pub struct Lot(Mutex<BTreeMap<(Ticket, PartitionId), Leased>>);
 
 impl Lot {
     /// A crash may have come between the making of a file and the removal of its name.

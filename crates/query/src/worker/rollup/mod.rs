@@ -33,14 +33,16 @@ use crate::{
     plan::Plan,
 };
 
+/// `None` for one that was given up on.
+type ByView = BTreeMap<(Shard, ViewId), Option<Arc<Rollup>>>;
+
 /// All of one worker's rollups.
 pub struct Rollups {
     host: Host,
     scanner: Scanner,
     planner: Arc<Planner>,
     budget_bytes: usize,
-    /// `None` for one that was given up on.
-    kept: Mutex<BTreeMap<(Shard, ViewId), Option<Arc<Rollup>>>>,
+    kept: Mutex<ByView>,
 }
 
 struct Rollup {
