@@ -19,6 +19,7 @@ mod strays;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tallyfold_host::{Admitted, Backlog, Host};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
