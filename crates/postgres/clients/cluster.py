@@ -1,4 +1,4 @@
-"""A real cluster with a small table in it, which stops when this process does."""
+"""A real cluster, which stops when this process does."""
 
 import atexit, fcntl, functools, json, os, random, subprocess, tempfile, urllib.request
 
@@ -16,7 +16,7 @@ ROWS = """meter_id,district,feeder,ts,kwh,voltage,day,ok
 
 
 class Cluster:
-    def __init__(self, nodes=3):
+    def __init__(self, nodes=3, *options):
         self.folder = tempfile.TemporaryDirectory()
         self.dir, tether = self.folder.name + "/cluster", self.folder.name + "/tether"
         self.tether = open(tether, "w")
@@ -24,7 +24,7 @@ class Cluster:
         atexit.register(self.stop)
         for _ in range(10):
             port = os.environ.get("BASE_PORT") or 20000
-            up = self.command("up", f"--nodes={nodes}", f"--set=tether={tether}",
+            up = self.command("up", *options, f"--nodes={nodes}", f"--set=tether={tether}",
                               f"--base-port={int(port) + random.randrange(1900)}")
             if "is not free" not in up.stderr:
                 break
@@ -32,8 +32,6 @@ class Cluster:
         with open(self.dir + "/cluster.json") as plan:
             self.nodes = json.load(plan)["nodes"]
         self.url = f"postgresql://analyst@{self.nodes[0]['pg']}/tallyfold"
-        self.ask(TABLE), self.ask(VIEW)
-        self.put("readings", "p/1", ROWS)
 
     def command(self, *words):
         return subprocess.run([BINARY, "cluster", *words, "--dir", self.dir], capture_output=True, text=True)
@@ -56,4 +54,7 @@ class Cluster:
 
 @functools.cache
 def shared():
-    return Cluster()
+    cluster = Cluster()
+    cluster.ask(TABLE), cluster.ask(VIEW)
+    cluster.put("readings", "p/1", ROWS)
+    return cluster

@@ -81,8 +81,18 @@ class Psycopg(unittest.TestCase):
         self.db.execute("SET statement_timeout = '200ms'")
         self.assertRaisesRegex(errors.QueryCanceled, "200 ms", self.db.execute, ENDLESS)
 
+    def test_tls_and_a_token(self):
+        cluster = Cluster(1, "--secure")
+        url = f"{cluster.url}?sslmode=verify-full&sslrootcert={cluster.dir}/certs/ca.pem"
+        self.assertRaisesRegex(errors.OperationalError, "token", psycopg.connect, url, password="guess")
+        with open(f"{cluster.dir}/certs/root.token") as token:
+            db = self.enterContext(psycopg.connect(url, password=token.read().strip()))
+        # This cancel goes over TLS too, and comes too early to stop anything.
+        db.cancel_safe()
+        self.assertEqual(one(db, "SELECT current_user"), ("analyst",))
+
     def test_a_partial_answer_warns_and_a_session_never_goes_back(self):
-        cluster, said = Cluster(nodes=9), []
+        cluster, said = Cluster(9), []
         cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')")
         for n in range(60):
             cluster.put("t", f"p{n}/1", "n\n1\n")

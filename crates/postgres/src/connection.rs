@@ -31,9 +31,8 @@ impl Connection {
     }
 
     pub async fn run(mut self, closing: &CancellationToken) {
-        if let Err(why) = self.converse(closing).await {
-            self.link.close(why).await;
-        }
+        let why = self.converse(closing).await.err();
+        self.link.close(why).await;
     }
 
     async fn converse(&mut self, closing: &CancellationToken) -> Result<()> {

@@ -122,11 +122,14 @@ impl Link {
         Ok(timeout(DEPARTURE, writing).await.map_err(io::Error::from)??)
     }
 
-    /// Says why the connection ends, if the client is still there to hear it.
-    pub async fn close(mut self, why: Report) {
+    /// Says why the connection ends, if the client is still there to hear it, and ends TLS in order.
+    pub async fn close(mut self, why: Option<Report>) {
         let farewell = async {
-            self.send(why.fatal().into()).await?;
-            self.flush().await
+            if let Some(why) = why {
+                self.send(why.fatal().into()).await?;
+            }
+            self.flush().await?;
+            self.socket.shutdown().await.map_err(Report::from)
         };
         timeout(Duration::from_secs(1), farewell).await.ok();
     }

@@ -103,18 +103,21 @@ impl Server {
                 }),
                 // Most clients send this one in the clear, whatever their session uses.
                 Ok(Frontend::CancelRequest(request)) => {
-                    let SecretKey::I32(secret) = request.secret_key else { return None };
-                    self.sessions.lock().get(&(request.pid, secret))?.request();
-                    return None;
+                    if let SecretKey::I32(secret) = request.secret_key
+                        && let Some(cancel) = self.sessions.lock().get(&(request.pid, secret))
+                    {
+                        cancel.request();
+                    }
+                    break None;
                 }
                 Ok(Frontend::Startup(startup)) if wanted_tls.is_none() => {
                     match self.log_in(&mut link, startup).await {
                         Ok((session, seat)) => return Some((link, session, seat)),
-                        Err(refusal) => break refusal,
+                        Err(refusal) => break Some(refusal),
                     }
                 }
-                Ok(_) => break Report::error("28000", "this cluster wants TLS: set sslmode"),
-                Err(refusal) => break refusal,
+                Ok(_) => break Some(Report::error("28000", "this cluster wants TLS: set sslmode")),
+                Err(refusal) => break Some(refusal),
             };
             let begins_tls = matches!(reply, Backend::SslResponse(SslResponse::Accept));
             link.send(reply).await.ok()?;

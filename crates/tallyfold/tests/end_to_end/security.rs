@@ -174,10 +174,10 @@ fn says_hello(mut stream: impl Read + Write) -> bool {
 #[test]
 fn an_open_node_stays_on_loopback() {
     let (folder, port) = (tempfile::tempdir().unwrap(), free_ports(1).unwrap());
-    for exposed in ["peer", "http"] {
+    for exposed in ["peer", "http", "pg"] {
         let mut node = Command::new(BINARY);
         node.args(["node", "--advertise", "127.0.0.1:1", "--data-dir"]).arg(folder.path());
-        for (door, port) in ["peer", "http"].into_iter().zip(port..) {
+        for (door, port) in ["peer", "http", "pg"].into_iter().zip(port..) {
             let host = if door == exposed { "0.0.0.0" } else { "127.0.0.1" };
             node.arg(format!("--{door}={host}:{port}"));
         }
