@@ -33,6 +33,8 @@ struct State {
     voters: u32,
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
     is_cramped: bool,
+    /// Whether all but the smallest results are spilled and shuffled.
+    is_sliced: bool,
     slots: BTreeMap<NodeId, Slot>,
 }
 
@@ -57,9 +59,15 @@ impl World {
         network.set_weather(fair_weather.clone());
         let voters = nodes.min(if nodes < 6 { 3 } else { 6 } + u32::from(chance.random_bool(0.3)));
         let is_cramped = chance.random_bool(0.7);
-        tracing::info!(nodes, voters, ?slowest, is_cramped, "founding");
-        let state =
-            Arc::new(Mutex::new(State { chance, voters, is_cramped, slots: BTreeMap::new() }));
+        let is_sliced = seed.is_multiple_of(3);
+        tracing::info!(nodes, voters, ?slowest, is_cramped, is_sliced, "founding");
+        let state = Arc::new(Mutex::new(State {
+            chance,
+            voters,
+            is_cramped,
+            is_sliced,
+            slots: BTreeMap::new(),
+        }));
         let world = Self { network, fair_weather, state };
         let founders: Vec<_> = (0..nodes).map(|_| world.add_node()).collect();
         while founders.iter().any(|founder| world.node(founder.id).is_none()) {
@@ -108,6 +116,9 @@ impl World {
             config.store.log_slack_bytes = 512;
             config.query.fan_in = 2;
             config.query.rounds = RoundsConfig::EAGER;
+        }
+        if state.is_sliced {
+            (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);
         }
         let host = slot.host.insert(Host::new(slot.machine.clone())).clone();
         let (world, net) = (self.clone(), self.network.attach(&slot.member, host.clone()));

@@ -8,7 +8,7 @@ mod volume;
 
 use std::{
     io::{Error, ErrorKind, Result},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -41,6 +41,7 @@ struct State {
     disk_delay: Duration,
     capacity_bytes: Option<u64>,
     read_bytes: u64,
+    open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
     steps_left: Option<u64>,
     steps_before_error: Option<u64>,
@@ -58,6 +59,7 @@ impl MemoryMachine {
             disk_delay: Duration::ZERO,
             capacity_bytes: None,
             read_bytes: 0,
+            open_files: Vec::new(),
             syncs_fail: false,
             steps_left: None,
             steps_before_error: None,
@@ -135,6 +137,14 @@ impl MemoryMachine {
         self.state.lock().read_bytes
     }
 
+    /// How many files are open that have neither a name nor anything durable, as spills are.
+    pub fn scratch_files(&self) -> usize {
+        let state = self.state.lock();
+        let is_named = |inode| state.volume.names.values().any(|named| Arc::ptr_eq(named, inode));
+        let open: Vec<_> = state.open_files.iter().filter_map(Weak::upgrade).collect();
+        open.iter().filter(|it| !is_named(&it.inode) && it.inode.lock().durable.is_empty()).count()
+    }
+
     /// Sets or lifts a limit on [`Self::used_bytes`]. A write that passes it is cut short and fails.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state.lock().capacity_bytes = bytes;
@@ -176,7 +186,11 @@ impl MemoryMachine {
     }
 
     fn handle(&self, inode: Inode) -> Arc<dyn File> {
-        Arc::new(MemoryFile { machine: self.clone(), inode })
+        let file = Arc::new(MemoryFile { machine: self.clone(), inode });
+        let open_files = &mut self.state.lock().open_files;
+        open_files.retain(|file| file.strong_count() > 0);
+        open_files.push(Arc::downgrade(&file));
+        file
     }
 }
 
@@ -206,11 +220,13 @@ impl Machine for MemoryMachine {
 
 impl Disk for MemoryMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
-        Ok(self.handle(self.step()?.volume.create(path)))
+        let inode = self.step()?.volume.create(path);
+        Ok(self.handle(inode))
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
-        Ok(self.handle(self.alive()?.volume.open(path)?))
+        let inode = self.alive()?.volume.open(path)?;
+        Ok(self.handle(inode))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {

@@ -174,6 +174,11 @@ impl Cluster {
         &self.fronts[nth % self.fronts.len()].gateway
     }
 
+    /// How many files all nodes have spilled to, and not yet closed.
+    pub fn spills(&self) -> usize {
+        self.machines.iter().map(MemoryMachine::scratch_files).sum()
+    }
+
     pub fn layout(&self) -> Arc<Layout> {
         self.ledger.layout()
     }

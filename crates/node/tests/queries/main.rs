@@ -4,6 +4,7 @@
 //! - `same_bits::*` gives every setup the same random batches in another order, and demands the
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
+//! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `shedding` gives a rollup too little memory.
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
@@ -16,6 +17,7 @@ mod rounds;
 mod script;
 mod shedding;
 mod shortcuts;
+mod shuffles;
 
 use std::ops::Range;
 
@@ -34,6 +36,9 @@ fn main() {
     }
     for &(name, story) in shortcuts::STORIES {
         trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
+    }
+    for &(name, story) in shuffles::STORIES {
+        trials.push(trial(format!("shuffles::{name}"), async move || story().await));
     }
     trials.push(trial("shedding".into(), shedding::run));
     for &(name, story) in rounds::STORIES {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
+use super::groups::Trial;
 use super::query::Mix;
 use crate::cluster::Spec;
 use crate::credentials::Credentials;
@@ -89,6 +90,13 @@ pub struct Args {
     #[arg(long, help_heading = CLUSTER, default_value = "readings")]
     pub table: String,
 
+    /// Instead of the benchmark, ask questions that have very many groups
+    #[arg(long, help_heading = GROUPS, conflicts_with_all = ["cluster", "gateways", "phases", "faults"])]
+    pub groups: Option<Trial>,
+    /// Make that trial so many times smaller
+    #[arg(long, help_heading = GROUPS, default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
+    pub shrink: u64,
+
     /// Instead of the benchmark, break the cluster in one way after another and check each promise
     #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
     pub faults: bool,
@@ -100,6 +108,7 @@ pub struct Args {
 
 const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
+const GROUPS: &str = "Many groups";
 const FAULTS: &str = "The fault run";
 const STARTING: [&str; 4] = ["nodes", "dir", "base_port", "secure"];
 

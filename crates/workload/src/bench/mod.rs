@@ -7,6 +7,7 @@
 
 mod args;
 mod check;
+mod groups;
 mod latency;
 mod load;
 mod phases;
@@ -48,6 +49,10 @@ pub async fn run(args: Args) -> Result<()> {
     if args.faults {
         let (spec, lasts) = (args.cluster_spec(9)?, Duration::from_secs(args.seconds.unwrap_or(3)));
         return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
+    }
+
+    if let Some(trial) = args.groups {
+        return save(groups::run(trial, &args).await?);
     }
 
     let report = benchmark(&args).await?;

@@ -56,7 +56,7 @@ impl Target {
         Self::local(cluster.nodes()?, Some(cluster))
     }
 
-    fn local(nodes: Vec<Node>, started: Option<LocalCluster>) -> Result<Self> {
+    pub fn local(nodes: Vec<Node>, started: Option<LocalCluster>) -> Result<Self> {
         let kernel = watch(&nodes).context("asking the kernel what the nodes' sockets send")?;
         Ok(Self {
             gateways: nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect(),

@@ -48,6 +48,9 @@ impl Stage {
         spec.base_port = Some(base_port);
         spec.options.push(format!("--relay-base-port={relay_port}"));
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
+        // So little that the questions with the most groups are spilled and shuffled.
+        spec.options
+            .extend(["--set=gather_bytes=200000", "--set=slice_bytes=50000"].map(Into::into));
         let cluster = block_in_place(|| LocalCluster::start(spec))?;
         let nodes = cluster.nodes()?;
         let gateways = nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect();

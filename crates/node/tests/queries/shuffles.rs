@@ -1,0 +1,228 @@
+//! Shuffles under stress: hot keys, nodes that die in the middle, and clients that go away.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, ensure};
+use arrow::{array::AsArray, datatypes::Int64Type};
+use futures::{FutureExt, TryStreamExt};
+use tallyfold_model::NodeId;
+use tallyfold_net::Purpose;
+use tallyfold_query::{Answer, OnUnreachable, Passing, Question};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, PLAIN, Setup, catch_up},
+    shortcuts::Story,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_hot_key_drowns_no_merger", || a_hot_key().boxed_local()),
+    ("a_death_in_the_middle_costs_one_share", || a_death().boxed_local()),
+    ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
+    ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
+    ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
+    ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
+];
+
+const SLICED: Setup = Setup {
+    name: "sliced",
+    nodes: 18,
+    sites: 3,
+    tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (50_000, 20_000),
+};
+
+const BATCHES: i64 = 36;
+const ROWS: i64 = BATCHES * 1000;
+const SUMS: &str = "SELECT k, sum(v) FROM t GROUP BY k";
+
+fn noise(nth: i64) -> i64 {
+    ((nth as u64 + 1).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as i64
+}
+
+/// 35% of the rows have one key, and each other key is in most partitions.
+fn skewed(nth: i64) -> i64 {
+    if nth % 20 < 7 { 1500 } else { noise(nth) % 3000 }
+}
+
+async fn filled(setup: &'static Setup, key: fn(i64) -> i64) -> Result<Cluster> {
+    let cluster = Cluster::start(setup).await;
+    cluster.ask("CREATE TABLE t (k BIGINT, v INT) WITH (placement = 'scattered')", None).await?;
+    for batch in 0..BATCHES {
+        let rows = (batch * 1000..(batch + 1) * 1000).map(|n| format!("{},{}\n", key(n), value(n)));
+        cluster.save("t", "p", batch as u64, &format!("k,v\n{}", rows.collect::<String>())).await?;
+    }
+    catch_up().await;
+    Ok(cluster)
+}
+
+fn value(nth: i64) -> i64 {
+    noise(ROWS + nth) % 5000 - 1000
+}
+
+/// Reads the rest of an answer to [`SUMS`], and holds all of it to the truth.
+async fn check_sums(
+    mut answer: Answer,
+    mut got: Vec<(i64, i64)>,
+    key: fn(i64) -> i64,
+) -> Result<()> {
+    while read_some(&mut answer, &mut got).await? {}
+    let mut sums = BTreeMap::new();
+    (0..ROWS).for_each(|nth| *sums.entry(key(nth)).or_default() += value(nth));
+    ensure!(got == Vec::from_iter(sums), "the sums are wrong, or out of order");
+    Ok(())
+}
+
+async fn read_some(answer: &mut Answer, got: &mut Vec<(i64, i64)>) -> Result<bool> {
+    let Some(rows) = answer.rows.try_next().await? else { return Ok(false) };
+    let [keys, sums] =
+        [0, 1].map(|at| rows.column(at).as_primitive::<Int64Type>().values().to_vec());
+    got.extend(keys.into_iter().zip(sums));
+    Ok(true)
+}
+
+/// An answer of which only the first slice has been read.
+async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<(i64, i64)>)> {
+    let (mut answer, mut got) = (cluster.gateway(0).ask(question).await?, Vec::new());
+    read_some(&mut answer, &mut got).await?;
+    ensure!((1..200).contains(&got.len()), "the answer does not come in slices");
+    Ok((answer, got))
+}
+
+async fn a_hot_key() -> Result<()> {
+    let cluster = filled(&SLICED, skewed).await?;
+    let sql = "SELECT k, sum(v), approx_quantile(v, 0.5) FROM t GROUP BY k";
+    let answer = cluster.gateway(0).ask(Question::new(sql)).await?;
+    let stats = answer.stats.clone();
+    check_sums(answer, Vec::new(), skewed).await?;
+    let mut received: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for edge in stats.tree().into_iter().filter(|edge| edge.level == 2) {
+        *received.entry(edge.parent).or_default() += edge.bytes;
+    }
+    let mut bytes: Vec<u64> = received.into_values().collect();
+    bytes.sort_unstable();
+    ensure!(bytes.len() == 5 && bytes[4] <= 2 * bytes[2], "the mergers took in {bytes:?}");
+    Ok(())
+}
+
+/// Every worker of the gateway's site is a source and a merger. Each dies in turn, or hangs.
+async fn a_death() -> Result<()> {
+    for (victim, hangs) in [(3, false), (9, true), (15, false)] {
+        let cluster = filled(&SLICED, skewed).await?;
+        let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+        let (stats, victim) = (answer.stats.clone(), NodeId(victim));
+        let before = stats.rows_scanned();
+        if hangs {
+            cluster.wires.pause(victim)
+        } else {
+            cluster.wires.detach(victim)
+        }
+        check_sums(answer, got, skewed).await?;
+
+        let layout = cluster.layout();
+        let homes = cluster.partitions_of("t").await?.into_values();
+        let share = homes.filter(|it| layout.partitions[it].replicas.contains(&victim)).count();
+        let again = stats.rows_scanned() - before;
+        ensure!(again > 0 && again == share as u64 * 1000, "{again} rows were scanned again");
+    }
+    Ok(())
+}
+
+async fn darkness() -> Result<()> {
+    for on_unreachable in [OnUnreachable::Partial, OnUnreachable::Wait] {
+        let cluster = filled(&SLICED, skewed).await?;
+        let (answer, got) =
+            begun(&cluster, Question { on_unreachable, ..Question::new(SUMS) }).await?;
+        let layout = cluster.layout();
+        let dark = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
+        dark.expect("not all are gateways").holders().for_each(|node| cluster.wires.isolate(node));
+        let heal = async {
+            sleep(Duration::from_secs(15)).await;
+            cluster.wires.heal();
+        };
+        let (outcome, ()) = tokio::join!(check_sums(answer, got, skewed), heal);
+        match on_unreachable {
+            OnUnreachable::Wait => outcome?,
+            _ => ensure!(outcome.is_err_and(|error| error.to_string().contains("out of reach"))),
+        }
+    }
+    Ok(())
+}
+
+async fn abandoned() -> Result<()> {
+    let cluster = filled(&SLICED, skewed).await?;
+    let query_bytes = || cluster.wires.traffic().bytes_for(Purpose::Query);
+    let is_quiet = async || {
+        let before = query_bytes();
+        sleep(Duration::from_secs(12)).await;
+        query_bytes() == before && cluster.spills() == 0
+    };
+    let timeout = Duration::from_secs(100);
+    let question = || Question { timeout, ..Question::new(SUMS) };
+
+    // A slow reader holds the slices back, and loses none of them.
+    let (answer, got) = begun(&cluster, question()).await?;
+    let stats = answer.stats.clone();
+    sleep(timeout / 2).await;
+    let (early, scanned) = (stats.bytes_moved(), stats.rows_scanned());
+    ensure!(cluster.spills() == 6, "each partition is parked once");
+    check_sums(answer, got, skewed).await?;
+    ensure!(early < stats.bytes_moved() / 2 && scanned == stats.rows_scanned());
+
+    drop(begun(&cluster, question()).await?);
+    sleep(Duration::from_millis(100)).await;
+    ensure!(cluster.spills() == 0 && is_quiet().await, "the client hung up");
+
+    let (answer, got) = begun(&cluster, question()).await?;
+    sleep(timeout + Duration::from_secs(1)).await;
+    ensure!(is_quiet().await, "the time is up");
+    ensure!(check_sums(answer, got, skewed).await.is_err());
+
+    let _forgotten = begun(&cluster, question()).await?;
+    cluster.wires.isolate(NodeId(0));
+    sleep(Duration::from_secs(25)).await;
+    ensure!(cluster.spills() <= 1, "the gateway is gone, and only its own is left");
+    Ok(())
+}
+
+async fn beyond_the_budget() -> Result<()> {
+    const CRAMPED: Setup = Setup {
+        tune: |it| (it.query.groups_budget_bytes, it.query.slice_bytes) = (1 << 20, 1 << 16),
+        ..PLAIN
+    };
+    let cluster = filled(&CRAMPED, |nth| -nth).await?;
+    let (mut answer, mut got) = (cluster.gateway(0).ask(Question::new(SUMS)).await?, Vec::new());
+    ensure!(read_some(&mut answer, &mut got).await? && cluster.spills() == 1);
+    check_sums(answer, got, |nth| -nth).await
+}
+
+async fn the_better() -> Result<()> {
+    const fn under(tune: fn(&mut tallyfold_node::Config)) -> Setup {
+        Setup { name: "passing", nodes: 6, sites: 3, tune }
+    }
+    const RULES: &[Setup; 3] = &[
+        under(|it| it.query.passing = Passing::Never),
+        under(|it| it.query.passing = Passing::Always),
+        under(|_| {}),
+    ];
+    let mix = "sum(v), min(v), max(v), var_pop(v), sum(v) FILTER (WHERE v > 0)";
+    let keys: [fn(i64) -> i64; 4] =
+        [|nth| nth % 10, |nth| noise(nth) % 9000, noise, |nth| noise(nth) * (nth % 2)];
+    let (mut states_won, mut rows_won) = (false, false);
+    for key in keys {
+        let mut bytes = Vec::new();
+        for rule in RULES {
+            let cluster = filled(rule, key).await?;
+            let answer =
+                cluster.gateway(0).ask(Question::new(format!("SELECT k, {mix} FROM t GROUP BY k")));
+            let answer = answer.await?;
+            let stats = answer.stats.clone();
+            check_sums(answer, Vec::new(), key).await?;
+            bytes.push(stats.bytes_moved());
+        }
+        ensure!(bytes[2] * 10 <= bytes[0].min(bytes[1]) * 11, "states, rows, measured: {bytes:?}");
+        states_won |= bytes[0] * 3 < bytes[1] * 2;
+        rows_won |= bytes[1] * 3 < bytes[0] * 2;
+    }
+    ensure!(states_won && rows_won, "the test does not try both sides");
+    Ok(())
+}
