@@ -36,7 +36,9 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
         spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(GreedyMemoryPool::new(memory_bytes)))
-        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spills));
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spills))
+        // Each file that is being merged takes memory that the pool does not see.
+        .with_max_spill_merge_fan_in(16);
     let mut config = SessionConfig::new()
         .with_target_partitions(1)
         .with_create_default_catalog_and_schema(false);

@@ -202,7 +202,7 @@ impl Settings {
             settings.max_batch_bytes <= settings.upload_budget_bytes(),
             "max_batch_bytes must not be more than upload_budget_bytes"
         );
-        ensure!(settings.memory_bytes >= 128 << 20, "memory_bytes must be at least 128 MiB");
+        ensure!(settings.memory_bytes >= 256 << 20, "memory_bytes must be at least 256 MiB");
         ensure!(settings.slice_bytes != Some(0), "slice_bytes must be at least 1");
         Ok(settings)
     }

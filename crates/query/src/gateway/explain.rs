@@ -80,6 +80,8 @@ fn costs(stats: &Stats, rows: usize) -> Vec<String> {
     let mut lines = vec![format!(
         "ran: {rows} rows in the answer, {scanned} scanned, {open} groups merged, {moved} bytes moved"
     )];
+    let slices = stats.costs().slices;
+    lines.extend((slices > 0).then(|| format!("  spilled, and shuffled in {slices} slices")));
     lines.extend(
         levels.iter().map(|(level, (calls, bytes))| {
             format!("  level {level}: {calls} calls, {bytes} bytes")

@@ -119,6 +119,7 @@ pub(crate) struct Costs {
     pub edges: Vec<Edge>,
     pub rows_scanned: u64,
     pub open_groups: usize,
+    pub slices: usize,
     pub rows_covered: u64,
     pub row_bytes: u64,
 }

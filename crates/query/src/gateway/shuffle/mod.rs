@@ -100,6 +100,7 @@ impl Run<'_> {
         shuffle.pieces.retain(|piece| !self.left_out.contains(&piece.partition));
         self.counted.extend(shuffle.partitions());
         let slices = shuffle.cut(&samples);
+        self.stats.costs().slices += slices.len();
         Ok(Some(stream::rows(shuffle, slices, self.deadline)))
     }
 }
@@ -166,7 +167,13 @@ impl Shuffle {
         let holders = self.lease.holders.lock().clone();
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
-        match self.park(&still, &mut Vec::new()).await?.first() {
+        let unreached =
+            self.park(&still, &mut Vec::new()).await.map_err(|error| match error.code {
+                // The terms cannot be kept, and other terms would not fit the rows that have gone out.
+                Code::Conflict => Error::unavailable(error.message),
+                _ => error,
+            });
+        match unreached?.first() {
             // Rows have gone out already, so it is too late to do without the partition.
             Some((partition, why)) if self.on_unreachable != OnUnreachable::Wait => {
                 Err(Error::unavailable(format!("partition {partition} is out of reach ({why})")))
