@@ -103,3 +103,6 @@ whether a value was new, since only one had seen the expired batch that first he
 date by a wave that outlives its asker. One whose call had been lost waited without a deadline, and every later asking waited for
 it. A wave now outlives its asker by two seconds, and others wait no longer than that for it. That mended two of
 the seeds. In the other eight it was the background census of a key directory that waited so, and it now has a deadline too.
+
+**A worker whose disk had once been full stayed unused** (simulation, seeds 55 and 119). Only a copy that it took could clear its name
+within ten minutes, and it was given none, so a retirement stalled and a partition stayed in two sites. It now tries its disk with a file of its own every 20 s.

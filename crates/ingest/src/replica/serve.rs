@@ -13,8 +13,12 @@ use crate::{
 
 /// How long a copy waits for this worker to hear of a new table or layout.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A disk that has failed is soon given no more copies, and then only time can clear its name.
-const DISK_DOUBT: Duration = Duration::from_secs(600);
+/// A disk that has failed is soon given no more copies, which could clear its name. So this long
+/// after its last failure it is tried with a file of its own.
+const DISK_DOUBT: Duration = Duration::from_secs(20);
+const TRIAL_FILE: &str = "disk-trial";
+/// Enough that a disk which is all but full does not pass.
+const TRIAL_BYTES: usize = 8 << 20;
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -77,12 +81,29 @@ impl Replica {
             let lacking = duties.iter().map(|&(id, through)| self.lacking(id, through));
             let lacking: Vec<_> = lacking.collect();
             if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
-                let is_disk_failing =
-                    self.disk_failed.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT);
-                return Ok(Report { lacking, is_disk_failing });
+                return Ok(Report { lacking, is_disk_failing: self.is_disk_failing() });
             }
             sleep(Probe::GRACE / 10).await;
         }
+    }
+
+    fn is_disk_failing(self: &Arc<Self>) -> bool {
+        let mut failed = self.disk_failed.lock();
+        if let Some(at) = failed.as_mut().filter(|at| at.elapsed() >= DISK_DOUBT) {
+            *at = Instant::now();
+            let (replica, disk) = (self.clone(), self.host.clone());
+            let trial = move || {
+                let file = disk.create(TRIAL_FILE)?;
+                let written = file.write_at(0, &vec![0xa5; TRIAL_BYTES]).and_then(|()| file.sync());
+                written.and(disk.remove(TRIAL_FILE))
+            };
+            self.host.spawn(async move {
+                if replica.host.io(trial).await.is_ok() {
+                    *replica.disk_failed.lock() = None;
+                }
+            });
+        }
+        failed.is_some()
     }
 
     /// Zero only if every batch of the partition through that snapshot is held.
