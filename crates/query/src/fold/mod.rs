@@ -1,6 +1,7 @@
 //! Folding rows into states. Plain functions of their input: no disk, no network, no clock.
 
 mod cells;
+mod filter;
 mod first_rows;
 mod grouping;
 mod integer_keys;

@@ -3,18 +3,16 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch, new_null_array},
-    compute::filter_record_batch,
+    array::{ArrayRef, RecordBatch, new_null_array},
+    compute::FilterBuilder,
     datatypes::{DataType, Schema, SchemaRef},
 };
-use datafusion::{
-    logical_expr::Expr, logical_expr::utils::conjunction, physical_expr::PhysicalExpr,
-};
+use datafusion::{logical_expr::Expr, physical_expr::PhysicalExpr};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::Planner;
 
-use super::batch_of;
+use super::{batch_of, filter::Filter};
 use crate::error::OrModelError;
 
 /// Keeps the rows that pass a filter, and computes columns from them.
@@ -23,7 +21,7 @@ pub struct Selection {
     pub reads: Vec<usize>,
     /// The types of the columns that it computes.
     pub types: Vec<DataType>,
-    filter: Option<Arc<dyn PhysicalExpr>>,
+    filter: Filter,
     outputs: Vec<Arc<dyn PhysicalExpr>>,
     /// The positions among `reads` of the columns that are still needed after the filter.
     needs: Vec<usize>,
@@ -49,7 +47,7 @@ impl Selection {
         let reads: Vec<usize> = reads.collect::<Result<BTreeSet<_>>>()?.into_iter().collect();
         let schema: SchemaRef = Arc::new(input.project(&reads).or_model()?);
         let compile = |expr: &Expr| planner.compile(expr, &schema);
-        let filter = conjunction(conjuncts.to_vec()).as_ref().map(compile).transpose()?;
+        let filter = Filter::compile(planner, &schema, conjuncts)?;
         let needs = outputs.iter().flat_map(Expr::column_refs);
         let needs: BTreeSet<_> = needs.filter_map(|it| schema.index_of(&it.name).ok()).collect();
         let outputs = outputs.iter().map(compile).collect::<Result<Vec<_>>>()?;
@@ -64,9 +62,11 @@ impl Selection {
         self.compute(&self.filter(batch)?)
     }
 
+    /// The rows that pass. A column that only the filter looks at may come back as NULLs.
     pub fn filter(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let Some(filter) = &self.filter else { return Ok(batch.clone()) };
-        filter_record_batch(batch, evaluate(filter, batch)?.as_boolean()).or_model()
+        let Some(mask) = self.filter.mask(batch)? else { return Ok(batch.clone()) };
+        let passing = FilterBuilder::new(&mask).optimize().build();
+        self.with_needed(passing.count(), |at, _| passing.filter(batch.column(at)).or_model())
     }
 
     /// The columns for rows that have passed the filter.
@@ -95,9 +95,17 @@ impl Selection {
     pub fn read_needed(&self, input: &mut Reader) -> Result<RecordBatch> {
         let rows = input.count()?;
         input.afford(rows, size_of::<i128>() * (self.reads.len() + self.outputs.len()))?;
+        self.with_needed(rows, |_, data_type| input.column(data_type, rows))
+    }
+
+    fn with_needed(
+        &self,
+        rows: usize,
+        mut needed: impl FnMut(usize, &DataType) -> Result<ArrayRef>,
+    ) -> Result<RecordBatch> {
         let columns = self.schema.fields().iter().enumerate().map(|(at, field)| {
             match self.needs.contains(&at) {
-                true => input.column(field.data_type(), rows),
+                true => needed(at, field.data_type()),
                 false => Ok(new_null_array(field.data_type(), rows)),
             }
         });
@@ -105,6 +113,6 @@ impl Selection {
     }
 }
 
-fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
+pub(super) fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
     expr.evaluate(batch).and_then(|value| value.into_array(batch.num_rows())).or_model()
 }
