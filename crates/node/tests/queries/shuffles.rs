@@ -21,6 +21,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
+    ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
     ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
 ];
 
@@ -193,6 +194,47 @@ async fn beyond_the_budget() -> Result<()> {
     let (mut answer, mut got) = (cluster.gateway(0).ask(Question::new(SUMS)).await?, Vec::new());
     ensure!(read_some(&mut answer, &mut got).await? && cluster.spills() == 1);
     check_sums(answer, got, |nth| -nth).await
+}
+
+/// There is room for the fingerprints of a partition's keys, but not for the keys.
+async fn private_groups() -> Result<()> {
+    const BARE: Setup = Setup {
+        name: "bare",
+        nodes: 9,
+        sites: 3,
+        tune: |it| {
+            it.query.lexicons_budget_bytes = 60_000;
+            (it.query.groups_budget_bytes, it.query.gather_bytes) = (1 << 20, 0);
+        },
+    };
+    let cluster = Cluster::start(&BARE).await;
+    cluster.ask("CREATE TABLE t (k BIGINT, v INT)", None).await?;
+    let save = async |producer: i64, seq: u64, keys: &mut dyn Iterator<Item = i64>| {
+        let rows: String = keys.map(|key| format!("{key},{}\n", value(key))).collect();
+        cluster.save("t", &format!("p{producer}"), seq, &format!("k,v\n{rows}")).await
+    };
+    for (producer, seq) in (0..12).flat_map(|producer| [0, 1, 2, 3].map(|seq| (producer, seq))) {
+        save(producer, seq, &mut (0..1000).map(|nth| nth * 12 + producer)).await?;
+    }
+    let heavy = async |least: i64| {
+        let sql = format!("SELECT k, sum(v) FROM t GROUP BY k HAVING sum(v) >= {least}");
+        let mut answer = cluster.gateway(0).ask(Question::new(sql)).await?;
+        let mut got = Vec::new();
+        while read_some(&mut answer, &mut got).await? {}
+        anyhow::Ok((got, answer.stats.bytes_moved()))
+    };
+    let expected = (0..12_000).map(|key| (key, 4 * value(key))).filter(|it| it.1 >= 15_900);
+    heavy(15_950).await?;
+    let (got, bytes) = heavy(15_900).await?;
+    ensure!(got == expected.collect::<Vec<_>>() && bytes < 6000, "{bytes} B for {got:?}");
+
+    // A key that every producer now has is a stray, and its group must be merged.
+    let key = (0..12_000).max_by_key(|&key| value(key)).expect("there are keys");
+    for producer in 0..12 {
+        save(producer, 4, &mut [key].into_iter()).await?;
+    }
+    ensure!(heavy(20_000).await?.0 == [(key, 16 * value(key))]);
+    Ok(())
 }
 
 async fn the_better() -> Result<()> {

@@ -2,7 +2,8 @@
 //!
 //! It serves two ends. A gateway's key directory is told of each value once, from here. And a set
 //! of distinct values can be kept as a bitmap of their numbers. Like a rollup it is recomputed from
-//! the rows, and one that outgrows its budget is done without.
+//! the rows. One that outgrows its budget gives way to a *bare* one, which has only fingerprints: it
+//! takes a fifth of the memory, and serves the first end alone.
 //!
 //! When batches expire the numbers stay, since rollups are kept in them. But a directory may have
 //! taken its census from a replica that never saw those batches, so which values the shard holds,
@@ -30,7 +31,9 @@ pub struct Lexicon {
 }
 
 struct Words {
+    /// Empty if it is bare, as are `fingerprints`.
     values: Keys,
+    is_bare: bool,
     /// Of the values that a finished scan has seen. A scan that was cancelled may have added more.
     fingerprints: Vec<u32>,
     held: Held,
@@ -43,7 +46,9 @@ struct Held {
     floor: Floor,
     rows: u64,
     is_held: Vec<bool>,
-    /// Their numbers, in order of arrival.
+    /// In the place of `is_held`, if it is bare.
+    fingerprints: RoaringBitmap,
+    /// Their numbers, or if it is bare their fingerprints, in order of arrival.
     arrivals: Vec<u32>,
     /// Each span that brought new values, and how many had arrived by its end.
     growth: Vec<(Span, usize)>,
@@ -63,6 +68,12 @@ impl Held {
 
 impl Words {
     fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        if self.is_bare {
+            let Held { fingerprints, arrivals, .. } = &mut self.held;
+            arrivals
+                .extend(fingerprint::of_column(&columns[0]).filter(|&it| fingerprints.insert(it)));
+            return Ok(());
+        }
         let numbers = self.values.number(columns)?;
         self.held.is_held.resize(self.values.len(), false);
         for number in numbers {
@@ -76,7 +87,7 @@ impl Words {
     fn heap_bytes(&self) -> usize {
         self.values.heap_bytes()
             + size_of_val(&self.fingerprints[..])
-            + self.held.is_held.len()
+            + if self.is_bare { 2 * self.held.arrivals.len() } else { self.held.is_held.len() }
             + size_of_val(&self.held.arrivals[..])
             + size_of_val(&self.held.growth[..])
     }
@@ -138,20 +149,21 @@ impl Lexicon {
 
     /// At least the values that first came after a snapshot, unless a directory would not pay.
     pub fn census(&self, after: Snapshot) -> Option<Values> {
-        let Words { fingerprints, held, .. } = &*self.words.read();
+        let Words { fingerprints, held, is_bare, .. } = &*self.words.read();
         let all = &held.arrivals[..held.arrived_by(held.through)];
         if all.len() > FEW_VALUES && held.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
             return None;
         }
-        let new = all[held.arrived_by(after)..].iter().map(|&number| fingerprints[number as usize]);
-        let mut new: Vec<_> = new.collect();
+        let new = all[held.arrived_by(after)..].iter();
+        let mut new: Vec<_> =
+            new.map(|&it| if *is_bare { it } else { fingerprints[it as usize] }).collect();
         new.sort_unstable();
         Some(Values { through: held.through, fingerprints: fingerprint::encode(new.into_iter()) })
     }
 }
 
-/// `None` for one that outgrew the budget.
-type ByColumn = BTreeMap<(Shard, usize), Option<Arc<Lexicon>>>;
+/// By shard, column and whether it is bare. `None` for one that outgrew the budget.
+type ByColumn = BTreeMap<(Shard, usize, bool), Option<Arc<Lexicon>>>;
 
 /// All of one worker's lexicons.
 pub struct Lexicons {
@@ -166,11 +178,11 @@ impl Lexicons {
     }
 
     pub fn retain(&self, is_held: impl Fn(Shard) -> bool) {
-        self.kept.lock().retain(|&(shard, _), _| is_held(shard));
+        self.kept.lock().retain(|&(shard, ..), _| is_held(shard));
     }
 
     pub fn has(&self, shard: Shard, column: usize) -> bool {
-        self.kept.lock().get(&(shard, column)).is_some_and(Option::is_some)
+        self.kept.lock().get(&(shard, column, false)).is_some_and(Option::is_some)
     }
 
     /// The lexicon of a column, with every value that the reader can see; or `None` if it is too large.
@@ -181,23 +193,47 @@ impl Lexicons {
         column: usize,
         reader: &ShardReader,
     ) -> Result<Option<Arc<Lexicon>>> {
+        self.fetch(table, (shard, column, false), reader).await
+    }
+
+    /// The same, or else a bare one: for [`Lexicon::census`] and [`Lexicon::grew_in`] only.
+    pub async fn get_or_bare(
+        &self,
+        table: &Table,
+        shard: Shard,
+        column: usize,
+        reader: &ShardReader,
+    ) -> Result<Option<Arc<Lexicon>>> {
+        match self.get(table, shard, column, reader).await? {
+            None => self.fetch(table, (shard, column, true), reader).await,
+            lexicon => Ok(lexicon),
+        }
+    }
+
+    async fn fetch(
+        &self,
+        table: &Table,
+        key @ (_, column, is_bare): (Shard, usize, bool),
+        reader: &ShardReader,
+    ) -> Result<Option<Arc<Lexicon>>> {
         let unknown = || Error::corrupt(format!("there is no column {column}"));
         let data_type = table.spec.columns.get(column).ok_or_else(unknown)?.column_type.arrow();
-        let known = self.kept.lock().get(&(shard, column)).cloned();
+        let known = self.kept.lock().get(&key).cloned();
         let lexicon = match known {
             Some(lexicon) => lexicon,
             None => {
                 let values = Keys::new(&[data_type])?;
-                let words = Words { values, fingerprints: Vec::new(), held: Held::default() };
+                let words =
+                    Words { values, is_bare, fingerprints: Vec::new(), held: Held::default() };
                 let fresh =
                     Arc::new(Lexicon { words: RwLock::new(words), growing: Default::default() });
-                self.kept.lock().entry((shard, column)).or_insert(Some(fresh)).clone()
+                self.kept.lock().entry(key).or_insert(Some(fresh)).clone()
             }
         };
         let Some(lexicon) = lexicon else { return Ok(None) };
         match self.grow(&lexicon, table, column, reader).await {
             Err(Error { code: Code::TooLarge, .. }) => {
-                self.kept.lock().insert((shard, column), None);
+                self.kept.lock().insert(key, None);
                 Ok(None)
             }
             grown => grown.map(|()| Some(lexicon)),

@@ -258,7 +258,7 @@ impl Worker {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
         let table = self.table(shard.table)?;
-        let lexicon = self.lexicons.get(&table, shard, column, &reader).await?;
+        let lexicon = self.lexicons.get_or_bare(&table, shard, column, &reader).await?;
         let mut values = self.tree.host.compute(move || lexicon?.census(span.after)).await;
         // Only within the span is it proven that the asker's batches have not expired here.
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {

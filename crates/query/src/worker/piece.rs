@@ -178,7 +178,9 @@ impl Folding<'_> {
         for (proof, &listing) in proofs.iter().zip(&self.piece.listings) {
             let unseen = Span { after: listing.registered, through: self.piece.span.through };
             if !unseen.is_empty() {
-                self.is_unregistered |= self.needed_lexicon(proof.column).await?.grew_in(unseen);
+                let (lexicons, reader) = (&self.worker.lexicons, &self.reader);
+                let lexicon = lexicons.get_or_bare(&plan.table, self.shard, proof.column, reader);
+                self.is_unregistered |= needed(lexicon.await?)?.grew_in(unseen);
             }
             let strays =
                 self.worker.strays.get(task.origin, proof.directory, self.shard.partition, listing);
@@ -201,7 +203,7 @@ impl Folding<'_> {
         for (at, need) in groups.grouping.needs.iter().enumerate() {
             chosen.push(match need.counted_column(&table.spec) {
                 Some(column) if known.counts.iter().any(|(state, ..)| *state == at) => {
-                    Some(self.needed_lexicon(column).await?)
+                    Some(needed(lexicons.get(table, self.shard, column, &self.reader).await?)?)
                 }
                 Some(column) if lexicons.has(self.shard, column) => {
                     lexicons.get(table, self.shard, column, &self.reader).await?
@@ -210,13 +212,6 @@ impl Folding<'_> {
             });
         }
         Ok(Folder::new(groups, chosen))
-    }
-
-    /// `Conflict` tells the gateway to do without the directory.
-    async fn needed_lexicon(&self, column: usize) -> Result<Arc<Lexicon>> {
-        let lexicon =
-            self.worker.lexicons.get(&self.plan.table, self.shard, column, &self.reader).await?;
-        lexicon.ok_or_else(|| Error::new(Code::Conflict, "a column has too many values to list"))
     }
 
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
@@ -258,4 +253,9 @@ impl Folding<'_> {
         self.rows_scanned += rows;
         Ok(cells)
     }
+}
+
+/// `Conflict` tells the gateway to do without the directory.
+fn needed(lexicon: Option<Arc<Lexicon>>) -> Result<Arc<Lexicon>> {
+    lexicon.ok_or_else(|| Error::new(Code::Conflict, "a column has too many values to list"))
 }

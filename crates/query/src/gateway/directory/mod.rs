@@ -36,6 +36,7 @@ use crate::{
 
 const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
 const CENSUSES_AT_ONCE: usize = 32;
+const LARGE_CENSUS_BYTES: usize = 256 << 10;
 /// A directory is made for a question only if that spans this share of some partition's rows,
 /// since a census reads them all.
 const LEAST_SHARE_OF_ROWS: f64 = 0.2;
@@ -105,6 +106,11 @@ impl Directory {
         stats.costs().edges.push(edge);
         let not_worthwhile = || Error::new(Code::Conflict, "a directory would not pay");
         let (values, directory) = (values.ok_or_else(not_worthwhile)?, self.clone());
+        // Millions of fingerprints swell when they are decoded, so only a few such lists are at once.
+        let _turn = match values.fingerprints.len() > LARGE_CENSUS_BYTES {
+            true => Some(tree.memory.serving.take().await),
+            false => None,
+        };
         let note = move || {
             let fingerprints = fingerprint::decode(&values.fingerprints)?.into_iter().collect();
             let mut register = directory.register.lock();
