@@ -43,6 +43,16 @@ impl Run<'_> {
             true => Measure { statistic: Statistic::Count, ..measure.clone() },
             false => measure.clone(),
         };
+        // Those counts may take a scan where a rollup has the sets, so a small table is spared them.
+        let config = &self.gateway.tree.config;
+        let is_huge = |values: usize| {
+            values.saturating_mul(VALUE_BYTES) > config.slice_bytes
+                || config.rounds.splits_every_set
+        };
+        let shards = self.gateway.shards(&plan.table, self.snapshot)?;
+        if !is_huge(shards.iter().map(|shard| shard.rows as usize).sum()) {
+            return Ok(None);
+        }
         let keys = &groups.grouping.keys;
         let others = Fragment {
             shape: Shape::Groups {
@@ -61,10 +71,7 @@ impl Run<'_> {
         let sets: Vec<_> = (keys.len()..).zip(measures).filter(|(_, it)| is_set(it)).collect();
         let largest =
             sets.iter().filter_map(|&(at, _)| max(rows.column(at).as_primitive::<Int64Type>()));
-        let largest_bytes = (largest.max().unwrap_or(0) as usize).saturating_mul(VALUE_BYTES);
-        let config = &self.gateway.tree.config;
-        let is_huge = largest_bytes > config.slice_bytes || config.rounds.splits_every_set;
-        if rows.num_rows() == MOST_GROUPS || !is_huge {
+        if rows.num_rows() == MOST_GROUPS || !is_huge(largest.max().unwrap_or(0) as usize) {
             return Ok(None);
         }
         let (mut columns, mut numbers) = (rows.columns().to_vec(), Keys::new(&groups.types.keys)?);
