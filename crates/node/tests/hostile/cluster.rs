@@ -10,7 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{BatchId, Code, Error, Member, NodeId, Result, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Caller, Config, Front, Node, json};
-use tallyfold_query::Question;
+use tallyfold_query::{Question, RoundsConfig};
 use tokio::{
     runtime::{Builder, Runtime},
     time::{Instant, sleep, timeout},
@@ -44,6 +44,7 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 pub struct Cluster {
     pub network: MemoryNetwork,
     nodes: Vec<(MemoryMachine, Node)>,
+    rounds: RoundsConfig,
 }
 
 impl Cluster {
@@ -52,7 +53,11 @@ impl Cluster {
     }
 
     pub async fn on(disks: Vec<DiskImage>) -> Result<Self> {
-        let mut cluster = Self { network: MemoryNetwork::new(0), nodes: Vec::new() };
+        Self::with(disks, RoundsConfig::default()).await
+    }
+
+    async fn with(disks: Vec<DiskImage>, rounds: RoundsConfig) -> Result<Self> {
+        let mut cluster = Self { network: MemoryNetwork::new(0), nodes: Vec::new(), rounds };
         // Time must pass, or two nodes that keep correcting each other would stop the clock.
         let delay = Duration::from_millis(2);
         cluster.network.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
@@ -70,11 +75,19 @@ impl Cluster {
         cluster
     }
 
+    /// The same with three partitions, where whatever can be is answered in rounds.
+    pub async fn filled_for_rounds() -> Self {
+        let cluster = Self::with(vec![DiskImage::default(); 9], RoundsConfig::EAGER).await.unwrap();
+        cluster.fill().await.unwrap();
+        cluster
+    }
+
     async fn start(&self, number: u32, machine: MemoryMachine) -> Result<(MemoryMachine, Node)> {
         let (me, host) = (member(number), Host::new(machine.clone()));
         let seeds = (0..3).map(|voter| member(voter).peer).collect();
         let mut config = Config::new(me.clone(), seeds, Storage::Plain);
         (config.ledger.checkpoint_entries, config.query.fan_in) = (4, 2);
+        config.query.rounds = self.rounds;
         let net = self.network.attach(&me, host.clone());
         Ok((machine, Node::start(config, host, net).await?))
     }

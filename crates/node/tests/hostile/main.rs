@@ -14,10 +14,11 @@ mod text;
 const MOST_BYTES: usize = 2 * tallyfold_codec::LARGEST_COLUMN_BYTES;
 
 /// Between them, they use every shape of fragment, kind of state and kind of expression.
-const QUERIES: [&str; 13] = [
+const QUERIES: [&str; 14] = [
     "SELECT count(*), sum(n), avg(x), stddev(money), min(word), max(ts) FROM t",
     "SELECT word, count(*), sum(x) FROM t GROUP BY word ORDER BY 2 DESC LIMIT 3",
     "SELECT date_trunc('day', ts), word, sum(n) FROM t WHERE ts >= '2027-01-02' GROUP BY 1, 2",
+    "SELECT id % 7, max(x) FROM t GROUP BY 1 HAVING sum(n) > 4 AND min(word) < 'x'",
     "SELECT ok, count(DISTINCT word), approx_count_distinct(id) FROM t GROUP BY ok",
     "SELECT n % 3, median(x), approx_quantile(id, 0.9), approx_top_k(word, 2) FROM t GROUP BY 1",
     "SELECT * FROM t WHERE word LIKE 'w_%' AND n NOT IN (1, 2) ORDER BY x DESC, id LIMIT 5 OFFSET 1",

@@ -27,12 +27,27 @@ fn forge(
 
 #[test]
 fn forged_fragments_and_partials_are_run_merged_and_finished() {
+    forge_questions(Cluster::filled(), QUERIES);
+}
+
+#[test]
+fn forged_rounds_are_led_and_answered() {
+    const IN_ROUNDS: [&str; 4] = [
+        "SELECT id % 9, sum(x) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+        "SELECT day, n, count(*) FROM t GROUP BY 1, 2 HAVING max(money) > 1",
+        "SELECT ok, median(x), percentile_disc(0.9) WITHIN GROUP (ORDER BY word) FROM t GROUP BY 1",
+        "SELECT ok, count(DISTINCT x) FROM t GROUP BY 1",
+    ];
+    forge_questions(Cluster::filled_for_rounds(), IN_ROUNDS);
+}
+
+fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queries: [&str; N]) {
     let runtime = runtime();
-    let cluster = runtime.block_on(Cluster::filled());
-    let ask_all = || QUERIES.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
+    let cluster = runtime.block_on(cluster);
+    let ask_all = || queries.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
     ask_all();
     for_cases(300, MOST_BYTES, |mut mutator| {
-        let sql = *mutator.pick(&QUERIES);
+        let sql = *mutator.pick(&queries);
         forge(&cluster, mutator, |method| method.purpose == Purpose::Query);
         runtime.block_on(cluster.ask(sql, None)).ok();
     });
