@@ -14,7 +14,7 @@ use datafusion::logical_expr::Expr;
 use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
 use tallyfold_store::Condition;
-use tallyfold_summary::States;
+use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
@@ -148,6 +148,12 @@ impl Plan {
             Target::Groups(groups) => Some(groups),
             Target::Rows(_) => None,
         }
+    }
+
+    /// Whether it has an exact distinct count.
+    pub fn has_sets(&self) -> bool {
+        let mut states = self.groups().into_iter().flat_map(|groups| &groups.types.states);
+        states.any(|(kind, _)| *kind == Kind::DistinctValues)
     }
 
     pub fn has_group_by(&self) -> bool {

@@ -71,14 +71,15 @@ impl Cluster {
     /// One that has a table, a view and some rows.
     pub async fn filled() -> Self {
         let cluster = Self::on_empty_disks().await;
-        cluster.fill().await.unwrap();
+        cluster.fill(TABLE).await.unwrap();
         cluster
     }
 
-    /// The same with three partitions, where whatever can be is answered in rounds.
+    /// The same, scattered over three partitions, where whatever can be is answered in rounds.
     pub async fn filled_for_rounds() -> Self {
         let cluster = Self::with(vec![DiskImage::default(); 9], RoundsConfig::EAGER).await.unwrap();
-        cluster.fill().await.unwrap();
+        let scattered = TABLE.replace("cluster_by = 'word'", "placement = 'scattered'");
+        cluster.fill(&scattered).await.unwrap();
         cluster
     }
 
@@ -126,10 +127,13 @@ impl Cluster {
         patiently(self.front().intake.fetch("t", &BatchId { producer: "p1".into(), seq: 1 })).await
     }
 
-    async fn fill(&self) -> Result<()> {
-        patiently(self.nodes[0].1.ledger()?.init((0..NODES).map(member).collect())).await?;
+    async fn fill(&self, table: &str) -> Result<()> {
+        patiently(
+            self.nodes[0].1.ledger()?.init((0..self.nodes.len() as u32).map(member).collect()),
+        )
+        .await?;
         patiently(self.nodes[0].1.ready()).await?;
-        self.ask(TABLE, None).await?;
+        self.ask(table, None).await?;
         self.ask(VIEW, None).await?;
         for seq in 0..12 {
             self.save(seq).await?;
@@ -154,7 +158,7 @@ impl Cluster {
 
     /// Is founded and filled, loses two disks, and works on.
     pub async fn live(&mut self) -> Result<()> {
-        self.fill().await?;
+        self.fill(TABLE).await?;
         for number in [2, 3] {
             self.nodes[number as usize].1.host().stop();
             self.nodes[number as usize] = self.start(number, MemoryMachine::new(9)).await?;

@@ -223,6 +223,10 @@ async fn thresholds() -> Result<()> {
         .await?;
     let moved = trial.ask_anew("SELECT k, sum(n) FROM t GROUP BY k ORDER BY k LIMIT 20").await?[0];
     ensure!(moved < 2000, "the first keys moved {moved} bytes");
+
+    let explain = "EXPLAIN SELECT k FROM t GROUP BY k ORDER BY sum(n) DESC LIMIT 20";
+    let lines = trial.clusters[1].ask(explain, None).await?.rows;
+    ensure!(lines.iter().any(|it| text(&it[0]).contains("rounds: thresholds")), "{lines:?}");
     Ok(())
 }
 

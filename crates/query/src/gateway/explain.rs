@@ -129,6 +129,7 @@ fn dropped(plan: &Plan) -> &'static str {
 
 fn rounds(gateway: &Shared, plan: &Plan, scope: &Scope) -> &'static str {
     match super::rounds::method(gateway, plan, scope) {
+        None if plan.has_sets() => "one, or a shuffle by value if a set is too large for a node",
         None => "one",
         Some(Method::Thresholds(_)) => "thresholds, if many groups lie in several partitions",
         Some(Method::Narrowing(_)) => "samples and then brackets, if the histograms are large",

@@ -26,6 +26,7 @@ pub struct Question {
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
     /// Whether it may use what earlier questions left behind, and leave something for later ones.
+    /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
     pub cache: bool,
     /// What its asker may do.
     pub rights: Rights,

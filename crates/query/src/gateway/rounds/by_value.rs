@@ -35,7 +35,7 @@ impl Run<'_> {
             return Ok(None);
         };
         let is_set = |measure: &Measure| measure.statistic == Statistic::CountDistinct;
-        if !measures.iter().any(is_set) {
+        if !plan.has_sets() {
             return Ok(None);
         }
         // In the place of each set, the most values that it could have.

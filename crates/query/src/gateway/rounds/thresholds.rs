@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
-const FLOORS_PER_MARK: f64 = 0.7;
+const FLOORS_PER_MARK: f64 = 0.85;
 /// Far more than the rounding of a million partitions' scores could take from their sum.
 const ROUNDING: f64 = 1.0 + 1e-9;
 
