@@ -67,20 +67,17 @@ impl Held {
 }
 
 impl Words {
-    fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
+    /// The new values that a scan has `seen` are its own until it settles. If it is cancelled, the
+    /// next may be of a shorter span, in which they had not yet come.
+    fn add(&mut self, columns: &[ArrayRef], seen: &mut RoaringBitmap) -> Result<()> {
         if self.is_bare {
-            let Held { fingerprints, arrivals, .. } = &mut self.held;
-            arrivals
-                .extend(fingerprint::of_column(&columns[0]).filter(|&it| fingerprints.insert(it)));
+            let is_new = |&it: &u32| !self.held.fingerprints.contains(it);
+            seen.extend(fingerprint::of_column(&columns[0]).filter(is_new));
             return Ok(());
         }
         let numbers = self.values.number(columns)?;
         self.held.is_held.resize(self.values.len(), false);
-        for number in numbers {
-            if !std::mem::replace(&mut self.held.is_held[number], true) {
-                self.held.arrivals.push(number as u32);
-            }
-        }
+        seen.extend(numbers.into_iter().filter(|&it| !self.held.is_held[it]).map(|it| it as u32));
         Ok(())
     }
 
@@ -92,13 +89,18 @@ impl Words {
             + size_of_val(&self.held.growth[..])
     }
 
-    fn settle(&mut self, span: Span, rows: u64) -> Result<()> {
+    fn settle(&mut self, span: Span, rows: u64, seen: RoaringBitmap) -> Result<()> {
         let (first, end) = (self.fingerprints.len(), self.values.len());
         if first < end {
             let new = self.values.columns(&(first..end).collect::<Vec<_>>())?;
             self.fingerprints.extend(fingerprint::of_column(&new[0]));
         }
         let held = &mut self.held;
+        match self.is_bare {
+            true => held.fingerprints |= &seen,
+            false => seen.iter().for_each(|number| held.is_held[number as usize] = true),
+        }
+        held.arrivals.extend(seen);
         if held.arrived_by(span.after) < held.arrivals.len() {
             held.growth.push((span, held.arrivals.len()));
         }
@@ -269,16 +271,43 @@ impl Lexicons {
         let room_bytes =
             self.budget_bytes.saturating_sub(others.map(|it| it.words.read().heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
-        let add = move |lexicon: &mut Arc<Lexicon>, batch: arrow::array::RecordBatch| {
-            let mut words = lexicon.words.write();
-            words.add(batch.columns())?;
-            match words.heap_bytes() > room_bytes {
+        let growing = lexicon.clone();
+        let add = move |seen: &mut RoaringBitmap, batch: arrow::array::RecordBatch| {
+            let mut words = growing.words.write();
+            words.add(batch.columns(), seen)?;
+            let each_bytes = size_of::<u32>() + if words.is_bare { 2 } else { 0 };
+            match words.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
                 true => Err(Error::new(Code::TooLarge, "too many values")),
                 false => Ok(Appetite::More),
             }
         };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let (_, rows) = self.scanner.fold(lexicon.clone(), rows, add).await?;
-        lexicon.words.write().settle(span, rows)
+        let (seen, rows) = self.scanner.fold(RoaringBitmap::new(), rows, add).await?;
+        lexicon.words.write().settle(span, rows, seen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{array::Int64Array, datatypes::DataType};
+
+    use super::*;
+
+    /// Another replica may give the census of the first span, and it will not list the later value.
+    #[test]
+    fn a_cancelled_scan_does_not_make_a_later_value_seem_old() {
+        let batch = |value| [Arc::new(Int64Array::from(vec![value])) as ArrayRef];
+        let span = |at| Span { after: Snapshot(at - 1), through: Snapshot(at) };
+        for is_bare in [false, true] {
+            let (values, held) = (Keys::new(&[DataType::Int64]).unwrap(), Held::default());
+            let mut words = Words { values, is_bare, fingerprints: Vec::new(), held };
+            words.add(&batch(2), &mut RoaringBitmap::new()).unwrap();
+            for at in [1, 2] {
+                let mut seen = RoaringBitmap::new();
+                words.add(&batch(at as i64), &mut seen).unwrap();
+                words.settle(span(at), 1, seen).unwrap();
+            }
+            assert!(Lexicon { words: words.into(), growing: Default::default() }.grew_in(span(2)));
+        }
     }
 }
