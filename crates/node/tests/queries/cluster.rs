@@ -80,6 +80,7 @@ pub struct Reply {
     pub columns: Vec<Column>,
     pub rows: Vec<Vec<Value>>,
     pub snapshot: Snapshot,
+    pub missing: Vec<Value>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

@@ -7,11 +7,13 @@
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `shedding` gives a rollup too little memory.
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
+//! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
+mod medley;
 mod random;
 mod rounds;
 mod script;
@@ -45,6 +47,7 @@ fn main() {
         trials.push(trial(format!("rounds::{name}"), async move || story().await));
     }
     for seed in seeds(0..4) {
+        trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
     }
