@@ -106,3 +106,25 @@ the seeds. In the other eight it was the background census of a key directory th
 
 **A worker whose disk had once been full stayed unused** (simulation, seeds 55 and 119). Only a copy that it took could clear its name
 within ten minutes, and it was given none, so a retirement stalled and a partition stayed in two sites. It now tries its disk with a file of its own every 20 s.
+
+## By a review of the shortcuts
+
+**A cancelled scan could make an exact distinct count too high** (found by reading). A lexicon marked values as held while
+it scanned. If that scan was cancelled, as a lost hedge is, and the next was of a shorter span, as a rollup's is, then values of
+later batches were recorded as having come in the shorter one. A directory that took that span's census from another replica
+never heard of them, and this replica never said that they were new. A value that two partitions shared then passed for private
+in both: counted twice, or finished as two groups. What a scan finds is now its own until it ends. The unit test shows the
+wrong record; the wrong answer was not produced in a cluster.
+
+The shortcuts had been tested one by one, so [`medley.rs`](../crates/node/tests/queries/medley.rs) now runs them all at
+once, with retention, look backs, partial answers and clients that hang up. Its first 48 seeds found no wrong answer.
+
+### Tests that their authors had loosened
+
+| change | was the old test wrong? | as strict? |
+| --- | --- | --- |
+| A flaw in a segment costs a page or a block, not a batch. | No: the system changed, and this is the price of dense segments. | Yes, for what is now promised: the old tests are unchanged on blocks of one batch, every byte of a paged segment is flipped, and the random mixes run on both. But the guarantees said neither that flaws now overlap more easily, nor that `healthy` is blind to rot that nobody has read. Both are now among the limits. |
+| Panics in the Raft library are excused. | Yes: no check makes Raft safe among liars. | It was not. They were excused whatever had been forged, even a copy or a feed, and in any path with `validit` in it. Now only in those two libraries, and only for the ledger's messages and files. |
+| The codec's ceiling on the heap rose from 64 to 576 MiB. | No: pco does take that, which [testing](../docs/testing.md) admits. It is bounded, and lies behind a checksum. | It was not: our own decoders had the new ceiling too, and so had the test of precedents, whose samples are too short for pco. All but columns coded by pco are held to 64 MiB again. |
+| The independent check no longer kills a gateway among two replicas. | Yes: a dead gateway's own requests must fail. | Yes, now that it fails if it finds fewer than two others to kill. Gateways are killed in faults of their own. |
+| It waits for whole partitions, not `healthy`, while a voter is dead. | Yes: `healthy` rightly needs every voter. | Yes: it demands `healthy` once the voter is back. |

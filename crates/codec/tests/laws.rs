@@ -11,6 +11,7 @@ use proptest::{
     test_runner::{RngSeed, TestRunner},
 };
 use tallyfold_codec::{Reader, Writer, digest};
+use tallyfold_mutate::{Mutator, for_cases};
 
 /// Columns that favour each coding in turn.
 fn ints() -> impl Strategy<Value = Vec<i64>> {
@@ -128,21 +129,30 @@ fn damaged_bytes_never_panic() {
     let mut runner = TestRunner::deterministic();
     let sample = |at: usize| rows_from(&ints().new_tree(&mut runner).unwrap().current(), at % 4);
     let samples: Vec<_> = (0..256).map(sample).collect();
-    // Whatever our limit, pco grants a dictionary and a window of up to 256 MiB each.
-    tallyfold_mutate::for_cases(1000, (512 + 64) << 20, |mut mutator| {
-        let rows = mutator.pick(&samples);
-        let bytes = written(|writer| writer.rows(rows).unwrap());
-        for _ in 0..12 {
-            Reader::with_limit(&mutator.bytes(&bytes), 1 << 20).rows(&rows.schema(), None).ok();
-        }
+    let damage_columns = |rows: &RecordBatch, mutator: &mut Mutator, with_pco: bool| {
         for column in rows.columns() {
             let bytes = written(|writer| writer.column(column).unwrap());
+            if bytes.windows(4).any(|magic| magic == b"pco!") != with_pco {
+                continue;
+            }
             for bytes in [(); 12].map(|()| mutator.bytes(&bytes)) {
                 let mut reader = Reader::with_limit(&bytes, 1 << 20);
                 let back = reader.column(column.data_type(), column.len());
                 assert!(back.ok().is_none_or(|back| back.len() == column.len()));
             }
         }
+    };
+    for_cases(1000, 64 << 20, |mut mutator| {
+        let rows = mutator.pick(&samples);
+        let bytes = written(|writer| writer.rows(rows).unwrap());
+        for _ in 0..12 {
+            Reader::with_limit(&mutator.bytes(&bytes), 1 << 20).rows(&rows.schema(), None).ok();
+        }
+        damage_columns(rows, &mut mutator, false);
+    });
+    // Whatever our limit, pco grants a dictionary and a window of up to 256 MiB each.
+    for_cases(1000, (512 + 64) << 20, |mut mutator| {
+        damage_columns(mutator.pick(&samples), &mut mutator, true);
     });
 }
 

@@ -164,8 +164,7 @@ fn any_rows_come_back_under_any_labels() {
 fn damaged_bytes_and_the_wrong_precedent_do_no_harm() {
     let mut random = Random::seed_from_u64(1);
     let kinds = [(0..8).map(|_| oddities(&mut random)).collect(), readings(100, 8, false)];
-    // Whatever our limit, pco grants a dictionary and a window of up to 256 MiB each.
-    tallyfold_mutate::for_cases(300, (512 + 64) << 20, |mut mutator| {
+    tallyfold_mutate::for_cases(300, 64 << 20, |mut mutator| {
         let (batches, labels) = (mutator.pick(&kinds), labels_of(0, mutator.below(5)));
         let mut precedent = Precedent::default();
         for rows in batches {

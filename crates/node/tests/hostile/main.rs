@@ -33,5 +33,5 @@ const QUERIES: [&str; 14] = [
 
 /// Raft cannot work among liars, and in a debug build its library asserts that none is near.
 fn is_in_raft(place: &str) -> bool {
-    place.contains("openraft") || place.contains("validit")
+    place.contains("/openraft-") || place.contains("/validit-")
 }

@@ -1,7 +1,7 @@
 //! Requests and replies that are changed on their way.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Mutex},
 };
 
@@ -57,11 +57,12 @@ fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queri
 
 #[test]
 fn every_other_message_is_forged_in_the_life_of_a_cluster() {
-    let heard = Arc::new(Mutex::new(BTreeSet::new()));
+    let heard = Arc::new(Mutex::new(BTreeMap::new()));
     runtime().block_on(async {
         let (mut cluster, heard) = (Cluster::on_empty_disks().await, heard.clone());
         cluster.network.set_meddler(move |method, body| {
-            heard.lock().unwrap().extend((method.purpose != Purpose::Query).then_some(method.id));
+            let other = (method.purpose != Purpose::Query).then_some((method.id, method.purpose));
+            heard.lock().unwrap().extend(other);
             body
         });
         cluster.live().await.unwrap();
@@ -69,12 +70,13 @@ fn every_other_message_is_forged_in_the_life_of_a_cluster() {
     let methods = Vec::from_iter(heard.lock().unwrap().clone());
     assert!(methods.len() >= 12, "the life has left out some methods: {methods:?}");
     for_cases(24, MOST_BYTES, |mut mutator| {
-        let victim = *mutator.pick(&methods);
+        let (victim, purpose) = *mutator.pick(&methods);
         let life = async {
             let mut cluster = Cluster::on_empty_disks().await;
             forge(&cluster, mutator, move |method| method.id == victim);
             cluster.live().await.ok();
         };
-        excusing(is_in_raft, || runtime().block_on(life));
+        let is_excused = |place: &str| purpose == Purpose::Ledger && is_in_raft(place);
+        excusing(is_excused, || runtime().block_on(life));
     });
 }
