@@ -118,6 +118,7 @@ wrong record; the wrong answer was not produced in a cluster.
 
 The shortcuts had been tested one by one, so [`medley.rs`](../crates/node/tests/queries/medley.rs) now runs them all at
 once, with retention, look backs, partial answers and clients that hang up. Its first 48 seeds found no wrong answer.
+Its usual four caught each of four planted faults: three ways of overlooking a new stray, and a rollup that ignores the floor.
 
 ### Tests that their authors had loosened
 
