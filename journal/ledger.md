@@ -22,6 +22,17 @@ Headers outweigh content, so the aim is few messages:
 - openraft tells every follower of every commit in a message of its own. Only gateways need that; the others hear with the next append.
   Workers therefore poll gateways, and a commit wakes only the polls of its partition's holders.
 
+The figures above and under Failover are with that tick of 25 ms. Once headers had become the largest part of all traffic, we tried
+longer ones under the small scale's whole load, on real processes (one run each, side by side on a busy machine):
+
+| `ledger_tick_ms` | ledger, feed and all TCP/IP headers | p99 of a write | of a dashboard |
+| --- | --- | --- | --- |
+| 25 | 204 KB/s | 69 ms | 78 ms |
+| **35** | 187 KB/s | 88 ms | 95 ms |
+| 50 | 178 KB/s | 109 ms | 116 ms |
+
+The gain flattens, probably because Linux sends a bare ACK after 40 ms without a reply. The default is now 35.
+
 Rejected: lease reads, which would save the rounds but rest on clocks.
 
 ## Failover

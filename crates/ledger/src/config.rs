@@ -25,12 +25,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// The default for [`Self::tick`].
+    pub const USUAL_TICK: Duration = Duration::from_millis(35);
+
     /// The usual settings.
     pub fn new(me: Member, seeds: Vec<String>) -> Self {
         Self {
             me,
             seeds,
-            tick: Duration::from_millis(25),
+            tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),
             checkpoint_entries: 4096,

@@ -117,6 +117,8 @@ pub struct Settings {
     upload_budget_bytes: Option<usize>,
     /// How long a worker may be silent before its partitions are given to others.
     pub replace_after_ms: u64,
+    /// How long requests gather before they go to the ledger.
+    pub ledger_tick_ms: u64,
     /// The most partials that this node merges for one question.
     pub fan_in: usize,
     /// This and the next four are explained in [`QueryConfig`].
@@ -156,6 +158,7 @@ impl Default for Settings {
             max_batch_bytes: ingest.largest_batch_bytes,
             memory_bytes: DEFAULT_MEMORY_BYTES,
             upload_budget_bytes: None,
+            ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             replace_after_ms: ingest.replace_after.as_millis() as u64,
             fan_in: query.fan_in,
             gather_bytes: None,
