@@ -9,6 +9,13 @@ use std::{ptr::null_mut, time::Duration};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Pages freed in one arena are of no use to another, and the steps of a query hop among threads.
+/// With the usual four arenas a core, a node held five times the memory that it was using.
+#[allow(unsafe_code)]
+// SAFETY: jemalloc declares this symbol for programs to define, as a pointer to text with a NUL.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &[u8; 10] = b"narenas:2\0";
+
 const EVERY: Duration = Duration::from_secs(4);
 
 /// Returns the pages that have been free for long enough to the system, for as long as it runs.
