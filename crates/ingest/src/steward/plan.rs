@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfold_model::{Layout, NodeId, Partition, PartitionId, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
 
 const REPLICAS: usize = 3;
 /// Evening out is never urgent, so it waits while this many partitions are on the move.
@@ -77,8 +77,9 @@ struct Planner<'a> {
     facts: &'a Facts,
     /// How many partitions each node is a replica of, counting the changes planned so far.
     loads: BTreeMap<NodeId, usize>,
-    /// By site, the workers that can take a partition now, the least loaded first.
-    takers: BTreeMap<&'a str, BTreeSet<(usize, NodeId)>>,
+    /// By site, the workers that can take a partition now, the least loaded first. Among equals,
+    /// those that keep the ledger come last, since every request passes through them.
+    takers: BTreeMap<&'a str, BTreeSet<(usize, bool, NodeId)>>,
 }
 
 /// A worker that could join some replicas. Less is better.
@@ -98,7 +99,8 @@ impl<'a> Planner<'a> {
                 && !member.retiring
                 && planner.standing(member.id) >= Standing::Up
             {
-                planner.takers.entry(&member.site).or_default().insert((0, member.id));
+                let taker = (0, member.roles.keeps_ledger(), member.id);
+                planner.takers.entry(&member.site).or_default().insert(taker);
             }
         }
         let replicas = layout.partitions.values().flat_map(|partition| &partition.replicas);
@@ -135,7 +137,7 @@ impl<'a> Planner<'a> {
 
     /// Keeps as many partitions as the largest site has workers, so that each has one to keep.
     fn new_partitions(&mut self) -> Vec<Change> {
-        let is_steady = |(_, node): &&(usize, NodeId)| self.standing(*node) == Standing::Steady;
+        let is_steady = |(.., node): &&(_, _, NodeId)| self.standing(*node) == Standing::Steady;
         let wanted = self.takers.values().map(|site| site.iter().filter(is_steady).count()).max();
         let unused = self.layout.partitions.keys().last().map_or(0, |last| last.0 + 1);
         let missing = wanted.unwrap_or(0).saturating_sub(self.layout.partitions.len());
@@ -184,7 +186,7 @@ impl<'a> Planner<'a> {
 
     fn best_taker(&self, replicas: &[NodeId], going: Option<NodeId>) -> Option<Taker> {
         let best_of_each_site = self.takers.iter().filter_map(|(site, takers)| {
-            let &(load, node) = takers.iter().find(|(_, node)| !replicas.contains(node))?;
+            let &(load, _, node) = takers.iter().find(|(.., node)| !replicas.contains(node))?;
             Some(Taker { neighbours: self.neighbours(Some(site), replicas, going), load, node })
         });
         best_of_each_site.min()
@@ -198,11 +200,11 @@ impl<'a> Planner<'a> {
     fn change_load(&mut self, node: NodeId, by: isize) {
         let load = self.loads.entry(node).or_default();
         let before = std::mem::replace(load, load.saturating_add_signed(by));
-        let site = self.layout.site(node).and_then(|site| self.takers.get_mut(site));
-        if let Some(takers) = site
-            && takers.remove(&(before, node))
+        let Some(Member { site, roles, .. }) = self.layout.members.get(&node) else { return };
+        if let Some(takers) = self.takers.get_mut(site.as_str())
+            && takers.remove(&(before, roles.keeps_ledger(), node))
         {
-            takers.insert((*load, node));
+            takers.insert((*load, roles.keeps_ledger(), node));
         }
     }
 

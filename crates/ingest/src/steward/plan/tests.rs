@@ -157,3 +157,12 @@ fn a_retiring_node_leaves_once_others_can_take_its_place() {
     world.settle();
     assert!(world.spans_three_sites());
 }
+
+#[test]
+fn a_gateway_is_the_last_choice_among_equals() {
+    let mut world = World::settled(9, 3);
+    world.layout.members.get_mut(&NodeId(1)).unwrap().roles.gateway = true;
+    world.set(&[4], Dead);
+    world.settle();
+    assert_eq!([1, 4, 7].map(|node| world.loads()[node]), [1, 0, 2]);
+}
