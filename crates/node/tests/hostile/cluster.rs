@@ -10,7 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{BatchId, Code, Error, Member, NodeId, Result, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Caller, Config, Front, Node, json};
-use tallyfold_query::Question;
+use tallyfold_query::{Question, RoundsConfig};
 use tokio::{
     runtime::{Builder, Runtime},
     time::{Instant, sleep, timeout},
@@ -44,6 +44,7 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 pub struct Cluster {
     pub network: MemoryNetwork,
     nodes: Vec<(MemoryMachine, Node)>,
+    rounds: RoundsConfig,
 }
 
 impl Cluster {
@@ -52,7 +53,11 @@ impl Cluster {
     }
 
     pub async fn on(disks: Vec<DiskImage>) -> Result<Self> {
-        let mut cluster = Self { network: MemoryNetwork::new(0), nodes: Vec::new() };
+        Self::with(disks, RoundsConfig::default()).await
+    }
+
+    async fn with(disks: Vec<DiskImage>, rounds: RoundsConfig) -> Result<Self> {
+        let mut cluster = Self { network: MemoryNetwork::new(0), nodes: Vec::new(), rounds };
         // Time must pass, or two nodes that keep correcting each other would stop the clock.
         let delay = Duration::from_millis(2);
         cluster.network.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
@@ -66,7 +71,15 @@ impl Cluster {
     /// One that has a table, a view and some rows.
     pub async fn filled() -> Self {
         let cluster = Self::on_empty_disks().await;
-        cluster.fill().await.unwrap();
+        cluster.fill(TABLE).await.unwrap();
+        cluster
+    }
+
+    /// The same, scattered over three partitions, where whatever can be is answered in rounds.
+    pub async fn filled_for_rounds() -> Self {
+        let cluster = Self::with(vec![DiskImage::default(); 9], RoundsConfig::EAGER).await.unwrap();
+        let scattered = TABLE.replace("cluster_by = 'word'", "placement = 'scattered'");
+        cluster.fill(&scattered).await.unwrap();
         cluster
     }
 
@@ -75,6 +88,7 @@ impl Cluster {
         let seeds = (0..3).map(|voter| member(voter).peer).collect();
         let mut config = Config::new(me.clone(), seeds, Storage::Plain);
         (config.ledger.checkpoint_entries, config.query.fan_in) = (4, 2);
+        config.query.rounds = self.rounds;
         let net = self.network.attach(&me, host.clone());
         Ok((machine, Node::start(config, host, net).await?))
     }
@@ -113,10 +127,13 @@ impl Cluster {
         patiently(self.front().intake.fetch("t", &BatchId { producer: "p1".into(), seq: 1 })).await
     }
 
-    async fn fill(&self) -> Result<()> {
-        patiently(self.nodes[0].1.ledger()?.init((0..NODES).map(member).collect())).await?;
+    async fn fill(&self, table: &str) -> Result<()> {
+        patiently(
+            self.nodes[0].1.ledger()?.init((0..self.nodes.len() as u32).map(member).collect()),
+        )
+        .await?;
         patiently(self.nodes[0].1.ready()).await?;
-        self.ask(TABLE, None).await?;
+        self.ask(table, None).await?;
         self.ask(VIEW, None).await?;
         for seq in 0..12 {
             self.save(seq).await?;
@@ -141,7 +158,7 @@ impl Cluster {
 
     /// Is founded and filled, loses two disks, and works on.
     pub async fn live(&mut self) -> Result<()> {
-        self.fill().await?;
+        self.fill(TABLE).await?;
         for number in [2, 3] {
             self.nodes[number as usize].1.host().stop();
             self.nodes[number as usize] = self.start(number, MemoryMachine::new(9)).await?;

@@ -1,7 +1,7 @@
 //! Requests and replies that are changed on their way.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Mutex},
 };
 
@@ -27,12 +27,27 @@ fn forge(
 
 #[test]
 fn forged_fragments_and_partials_are_run_merged_and_finished() {
+    forge_questions(Cluster::filled(), QUERIES);
+}
+
+#[test]
+fn forged_rounds_are_led_and_answered() {
+    const IN_ROUNDS: [&str; 4] = [
+        "SELECT id % 9, sum(x) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+        "SELECT day, n, count(*) FROM t GROUP BY 1, 2 HAVING max(money) > 1",
+        "SELECT ok, median(x), percentile_disc(0.9) WITHIN GROUP (ORDER BY word) FROM t GROUP BY 1",
+        "SELECT ok, count(DISTINCT x) FROM t GROUP BY 1",
+    ];
+    forge_questions(Cluster::filled_for_rounds(), IN_ROUNDS);
+}
+
+fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queries: [&str; N]) {
     let runtime = runtime();
-    let cluster = runtime.block_on(Cluster::filled());
-    let ask_all = || QUERIES.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
+    let cluster = runtime.block_on(cluster);
+    let ask_all = || queries.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
     ask_all();
     for_cases(300, MOST_BYTES, |mut mutator| {
-        let sql = *mutator.pick(&QUERIES);
+        let sql = *mutator.pick(&queries);
         forge(&cluster, mutator, |method| method.purpose == Purpose::Query);
         runtime.block_on(cluster.ask(sql, None)).ok();
     });
@@ -42,11 +57,12 @@ fn forged_fragments_and_partials_are_run_merged_and_finished() {
 
 #[test]
 fn every_other_message_is_forged_in_the_life_of_a_cluster() {
-    let heard = Arc::new(Mutex::new(BTreeSet::new()));
+    let heard = Arc::new(Mutex::new(BTreeMap::new()));
     runtime().block_on(async {
         let (mut cluster, heard) = (Cluster::on_empty_disks().await, heard.clone());
         cluster.network.set_meddler(move |method, body| {
-            heard.lock().unwrap().extend((method.purpose != Purpose::Query).then_some(method.id));
+            let other = (method.purpose != Purpose::Query).then_some((method.id, method.purpose));
+            heard.lock().unwrap().extend(other);
             body
         });
         cluster.live().await.unwrap();
@@ -54,12 +70,13 @@ fn every_other_message_is_forged_in_the_life_of_a_cluster() {
     let methods = Vec::from_iter(heard.lock().unwrap().clone());
     assert!(methods.len() >= 12, "the life has left out some methods: {methods:?}");
     for_cases(24, MOST_BYTES, |mut mutator| {
-        let victim = *mutator.pick(&methods);
+        let (victim, purpose) = *mutator.pick(&methods);
         let life = async {
             let mut cluster = Cluster::on_empty_disks().await;
             forge(&cluster, mutator, move |method| method.id == victim);
             cluster.live().await.ok();
         };
-        excusing(is_in_raft, || runtime().block_on(life));
+        let is_excused = |place: &str| purpose == Purpose::Ledger && is_in_raft(place);
+        excusing(is_excused, || runtime().block_on(life));
     });
 }

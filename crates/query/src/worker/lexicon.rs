@@ -2,7 +2,8 @@
 //!
 //! It serves two ends. A gateway's key directory is told of each value once, from here. And a set
 //! of distinct values can be kept as a bitmap of their numbers. Like a rollup it is recomputed from
-//! the rows, and one that outgrows its budget is done without.
+//! the rows. One that outgrows its budget gives way to a *bare* one, which has only fingerprints: it
+//! takes a fifth of the memory, and serves the first end alone.
 //!
 //! When batches expire the numbers stay, since rollups are kept in them. But a directory may have
 //! taken its census from a replica that never saw those batches, so which values the shard holds,
@@ -30,7 +31,9 @@ pub struct Lexicon {
 }
 
 struct Words {
+    /// Empty if it is bare, as are `fingerprints`.
     values: Keys,
+    is_bare: bool,
     /// Of the values that a finished scan has seen. A scan that was cancelled may have added more.
     fingerprints: Vec<u32>,
     held: Held,
@@ -43,7 +46,9 @@ struct Held {
     floor: Floor,
     rows: u64,
     is_held: Vec<bool>,
-    /// Their numbers, in order of arrival.
+    /// In the place of `is_held`, if it is bare.
+    fingerprints: RoaringBitmap,
+    /// Their numbers, or if it is bare their fingerprints, in order of arrival.
     arrivals: Vec<u32>,
     /// Each span that brought new values, and how many had arrived by its end.
     growth: Vec<(Span, usize)>,
@@ -62,32 +67,40 @@ impl Held {
 }
 
 impl Words {
-    fn add(&mut self, columns: &[ArrayRef]) -> Result<()> {
+    /// The new values that a scan has `seen` are its own until it settles. If it is cancelled, the
+    /// next may be of a shorter span, in which they had not yet come.
+    fn add(&mut self, columns: &[ArrayRef], seen: &mut RoaringBitmap) -> Result<()> {
+        if self.is_bare {
+            let is_new = |&it: &u32| !self.held.fingerprints.contains(it);
+            seen.extend(fingerprint::of_column(&columns[0]).filter(is_new));
+            return Ok(());
+        }
         let numbers = self.values.number(columns)?;
         self.held.is_held.resize(self.values.len(), false);
-        for number in numbers {
-            if !std::mem::replace(&mut self.held.is_held[number], true) {
-                self.held.arrivals.push(number as u32);
-            }
-        }
+        seen.extend(numbers.into_iter().filter(|&it| !self.held.is_held[it]).map(|it| it as u32));
         Ok(())
     }
 
     fn heap_bytes(&self) -> usize {
         self.values.heap_bytes()
             + size_of_val(&self.fingerprints[..])
-            + self.held.is_held.len()
+            + if self.is_bare { 2 * self.held.arrivals.len() } else { self.held.is_held.len() }
             + size_of_val(&self.held.arrivals[..])
             + size_of_val(&self.held.growth[..])
     }
 
-    fn settle(&mut self, span: Span, rows: u64) -> Result<()> {
+    fn settle(&mut self, span: Span, rows: u64, seen: RoaringBitmap) -> Result<()> {
         let (first, end) = (self.fingerprints.len(), self.values.len());
         if first < end {
             let new = self.values.columns(&(first..end).collect::<Vec<_>>())?;
             self.fingerprints.extend(fingerprint::of_column(&new[0]));
         }
         let held = &mut self.held;
+        match self.is_bare {
+            true => held.fingerprints |= &seen,
+            false => seen.iter().for_each(|number| held.is_held[number as usize] = true),
+        }
+        held.arrivals.extend(seen);
         if held.arrived_by(span.after) < held.arrivals.len() {
             held.growth.push((span, held.arrivals.len()));
         }
@@ -138,20 +151,21 @@ impl Lexicon {
 
     /// At least the values that first came after a snapshot, unless a directory would not pay.
     pub fn census(&self, after: Snapshot) -> Option<Values> {
-        let Words { fingerprints, held, .. } = &*self.words.read();
+        let Words { fingerprints, held, is_bare, .. } = &*self.words.read();
         let all = &held.arrivals[..held.arrived_by(held.through)];
         if all.len() > FEW_VALUES && held.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
             return None;
         }
-        let new = all[held.arrived_by(after)..].iter().map(|&number| fingerprints[number as usize]);
-        let mut new: Vec<_> = new.collect();
+        let new = all[held.arrived_by(after)..].iter();
+        let mut new: Vec<_> =
+            new.map(|&it| if *is_bare { it } else { fingerprints[it as usize] }).collect();
         new.sort_unstable();
         Some(Values { through: held.through, fingerprints: fingerprint::encode(new.into_iter()) })
     }
 }
 
-/// `None` for one that outgrew the budget.
-type ByColumn = BTreeMap<(Shard, usize), Option<Arc<Lexicon>>>;
+/// By shard, column and whether it is bare. `None` for one that outgrew the budget.
+type ByColumn = BTreeMap<(Shard, usize, bool), Option<Arc<Lexicon>>>;
 
 /// All of one worker's lexicons.
 pub struct Lexicons {
@@ -166,11 +180,11 @@ impl Lexicons {
     }
 
     pub fn retain(&self, is_held: impl Fn(Shard) -> bool) {
-        self.kept.lock().retain(|&(shard, _), _| is_held(shard));
+        self.kept.lock().retain(|&(shard, ..), _| is_held(shard));
     }
 
     pub fn has(&self, shard: Shard, column: usize) -> bool {
-        self.kept.lock().get(&(shard, column)).is_some_and(Option::is_some)
+        self.kept.lock().get(&(shard, column, false)).is_some_and(Option::is_some)
     }
 
     /// The lexicon of a column, with every value that the reader can see; or `None` if it is too large.
@@ -181,23 +195,47 @@ impl Lexicons {
         column: usize,
         reader: &ShardReader,
     ) -> Result<Option<Arc<Lexicon>>> {
+        self.fetch(table, (shard, column, false), reader).await
+    }
+
+    /// The same, or else a bare one: for [`Lexicon::census`] and [`Lexicon::grew_in`] only.
+    pub async fn get_or_bare(
+        &self,
+        table: &Table,
+        shard: Shard,
+        column: usize,
+        reader: &ShardReader,
+    ) -> Result<Option<Arc<Lexicon>>> {
+        match self.get(table, shard, column, reader).await? {
+            None => self.fetch(table, (shard, column, true), reader).await,
+            lexicon => Ok(lexicon),
+        }
+    }
+
+    async fn fetch(
+        &self,
+        table: &Table,
+        key @ (_, column, is_bare): (Shard, usize, bool),
+        reader: &ShardReader,
+    ) -> Result<Option<Arc<Lexicon>>> {
         let unknown = || Error::corrupt(format!("there is no column {column}"));
         let data_type = table.spec.columns.get(column).ok_or_else(unknown)?.column_type.arrow();
-        let known = self.kept.lock().get(&(shard, column)).cloned();
+        let known = self.kept.lock().get(&key).cloned();
         let lexicon = match known {
             Some(lexicon) => lexicon,
             None => {
                 let values = Keys::new(&[data_type])?;
-                let words = Words { values, fingerprints: Vec::new(), held: Held::default() };
+                let words =
+                    Words { values, is_bare, fingerprints: Vec::new(), held: Held::default() };
                 let fresh =
                     Arc::new(Lexicon { words: RwLock::new(words), growing: Default::default() });
-                self.kept.lock().entry((shard, column)).or_insert(Some(fresh)).clone()
+                self.kept.lock().entry(key).or_insert(Some(fresh)).clone()
             }
         };
         let Some(lexicon) = lexicon else { return Ok(None) };
         match self.grow(&lexicon, table, column, reader).await {
             Err(Error { code: Code::TooLarge, .. }) => {
-                self.kept.lock().insert((shard, column), None);
+                self.kept.lock().insert(key, None);
                 Ok(None)
             }
             grown => grown.map(|()| Some(lexicon)),
@@ -233,16 +271,43 @@ impl Lexicons {
         let room_bytes =
             self.budget_bytes.saturating_sub(others.map(|it| it.words.read().heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
-        let add = move |lexicon: &mut Arc<Lexicon>, batch: arrow::array::RecordBatch| {
-            let mut words = lexicon.words.write();
-            words.add(batch.columns())?;
-            match words.heap_bytes() > room_bytes {
+        let growing = lexicon.clone();
+        let add = move |seen: &mut RoaringBitmap, batch: arrow::array::RecordBatch| {
+            let mut words = growing.words.write();
+            words.add(batch.columns(), seen)?;
+            let each_bytes = size_of::<u32>() + if words.is_bare { 2 } else { 0 };
+            match words.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
                 true => Err(Error::new(Code::TooLarge, "too many values")),
                 false => Ok(Appetite::More),
             }
         };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let (_, rows) = self.scanner.fold(lexicon.clone(), rows, add).await?;
-        lexicon.words.write().settle(span, rows)
+        let (seen, rows) = self.scanner.fold(RoaringBitmap::new(), rows, add).await?;
+        lexicon.words.write().settle(span, rows, seen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{array::Int64Array, datatypes::DataType};
+
+    use super::*;
+
+    /// Another replica may give the census of the first span, and it will not list the later value.
+    #[test]
+    fn a_cancelled_scan_does_not_make_a_later_value_seem_old() {
+        let batch = |value| [Arc::new(Int64Array::from(vec![value])) as ArrayRef];
+        let span = |at| Span { after: Snapshot(at - 1), through: Snapshot(at) };
+        for is_bare in [false, true] {
+            let (values, held) = (Keys::new(&[DataType::Int64]).unwrap(), Held::default());
+            let mut words = Words { values, is_bare, fingerprints: Vec::new(), held };
+            words.add(&batch(2), &mut RoaringBitmap::new()).unwrap();
+            for at in [1, 2] {
+                let mut seen = RoaringBitmap::new();
+                words.add(&batch(at as i64), &mut seen).unwrap();
+                words.settle(span(at), 1, seen).unwrap();
+            }
+            assert!(Lexicon { words: words.into(), growing: Default::default() }.grew_in(span(2)));
+        }
     }
 }
