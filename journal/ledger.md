@@ -27,11 +27,14 @@ longer ones under the small scale's whole load, on real processes (one run each,
 
 | `ledger_tick_ms` | ledger, feed and all TCP/IP headers | p99 of a write | of a dashboard |
 | --- | --- | --- | --- |
-| 25 | 204 KB/s | 69 ms | 78 ms |
-| **35** | 187 KB/s | 88 ms | 95 ms |
+| **25** | 204 KB/s | 69 ms | 78 ms |
+| 35 | 187 KB/s | 88 ms | 95 ms |
 | 50 | 178 KB/s | 109 ms | 116 ms |
 
-The gain flattens, probably because Linux sends a bare ACK after 40 ms without a reply. The default is now 35.
+The gain flattens, probably because Linux sends a bare ACK after 40 ms without a reply. We chose 35 (`bce3ae3`), and took it
+back on seeing what it costs elsewhere. A client that waits for each answer gets at most one a tick as soon as it is not alone: two such
+clients had 76 queries a second between them at 25 ms. Five percent of the bytes is not worth nearly a third of that. A tick that ends early when
+waiting gathers nothing more would have both, and has not been built.
 
 Rejected: lease reads, which would save the rounds but rest on clocks.
 
