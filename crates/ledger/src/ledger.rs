@@ -119,6 +119,19 @@ impl Ledger {
         Ok(snapshot)
     }
 
+    /// Returns once most voters have been out of reach, and not merely slow to agree. That is after
+    /// `patience` at the earliest.
+    pub async fn cut_off(&self, patience: Duration) {
+        loop {
+            let half = patience / 2;
+            sleep(half).await;
+            let asked = consensus::reaches_quorum(&self.0, self.voters(), half);
+            if let (false, ()) = tokio::join!(biased; asked, sleep(half)) {
+                return;
+            }
+        }
+    }
+
     /// How far this replica has come.
     pub fn applied(&self) -> Snapshot {
         *self.0.applied.borrow()

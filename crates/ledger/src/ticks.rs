@@ -4,12 +4,13 @@
 //! queue it joins the others' and becomes one log entry. A read is a request with no commands: the
 //! entry was proposed after it arrived, so the entry's snapshot is new enough for it. Only a tick
 //! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
-//! is trusted either way.
+//! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
 //! Waiting for a tick saves nothing while requests come one at a time, and then nobody waits.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,10 +30,12 @@ use crate::{
 const MOST_WAITING: usize = 16_384;
 const MOST_COMMANDS_PER_TICK: usize = 1024;
 const MOST_TICKS_IN_FLIGHT: usize = 32;
-/// A tick is taken for lost, and its requests are sent again, when it has taken twice as long as the
-/// last one. Slow disks then make the ledger slow, where a fixed limit would stop it.
+/// A tick is sent again when it has taken twice as long as the last of its kind. The first may yet be
+/// answered, so slow disks make the ledger slow, where giving up on it would stop the ledger.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
+/// How long a read waits for the writes that it shares a tick with.
+const READ_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 /// How long requests are made to wait for ticks, after two were last seen at once.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
@@ -52,7 +55,21 @@ pub(crate) struct Job {
 pub(crate) struct Ticks {
     queue: mpsc::Sender<Job>,
     waiting: Semaphore,
-    last_took: Mutex<Duration>,
+    pace: Mutex<Pace>,
+}
+
+/// How long the last ticks took.
+#[derive(Default)]
+struct Pace {
+    read: Duration,
+    write: Duration,
+    is_late: bool,
+}
+
+impl Pace {
+    fn of(&mut self, commands: &[Command]) -> &mut Duration {
+        if commands.is_empty() { &mut self.read } else { &mut self.write }
+    }
 }
 
 fn overloaded() -> Error {
@@ -62,12 +79,12 @@ fn overloaded() -> Error {
 impl Ticks {
     pub fn new() -> (Self, mpsc::Receiver<Job>) {
         let (queue, jobs) = mpsc::channel(MOST_WAITING);
-        (Self { queue, waiting: Semaphore::new(MOST_WAITING), last_took: Mutex::default() }, jobs)
+        (Self { queue, waiting: Semaphore::new(MOST_WAITING), pace: Mutex::default() }, jobs)
     }
 
     /// Whether the last tick went unanswered, or nearly.
     pub fn are_late(&self) -> bool {
-        *self.last_took.lock() >= LEAST_PATIENCE
+        self.pace.lock().is_late
     }
 
     async fn once(&self, commands: Vec<Command>) -> Result<Reply> {
@@ -135,10 +152,8 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         }
         let sender = node.clone();
         node.host.spawn(async move {
-            let commands = jobs.iter().flat_map(|job| job.commands.clone()).collect();
-            let reply = send(&sender, commands).await;
+            carry_out(&sender, jobs).await;
             drop(permit);
-            answer(jobs, reply);
         });
         if now < crowded_until && commands < MOST_COMMANDS_PER_TICK {
             sleep_until(now + node.config.tick).await;
@@ -146,32 +161,65 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     }
 }
 
-async fn send(node: &Node, commands: Vec<Command>) -> Result<Reply> {
+async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
+    let commands: Vec<_> = jobs.iter().flat_map(|job| job.commands.clone()).collect();
+    let is_read = |job: &Job| job.commands.is_empty();
+    let is_mixed = !commands.is_empty() && jobs.iter().any(is_read);
+    let mut whole = pin!(send(node, &commands));
+    let reads_alone = async {
+        sleep(READ_PATIENCE).await;
+        send(node, &[]).await
+    };
+    let reply = tokio::select! {
+        biased;
+        reply = &mut whole => reply,
+        Ok(read) = reads_alone, if is_mixed => {
+            answer(jobs.extract_if(.., |job| is_read(job)).collect(), Ok(read));
+            whole.await
+        }
+    };
+    answer(jobs, reply);
+}
+
+async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
     let life = node.life()?;
     let mut leaders = node.leader.subscribe();
     let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
-    let expected = commands.len();
-    let patience = (2 * *node.ticks.last_took.lock()).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-    let (start, work) = (Instant::now(), async {
-        if leader != node.config.me.id {
-            node.cluster.call(leader, Submit(commands), MOST_PATIENCE).await
+    let is_remote = leader != node.config.me.id;
+    let attempt = || async {
+        if is_remote {
+            node.cluster.call(leader, Submit(commands.to_vec()), MOST_PATIENCE).await
         } else if commands.is_empty() {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
         } else {
             let written =
-                life.raft.client_write(Commands::of(&commands)).await.map_err(unavailable)?;
+                life.raft.client_write(Commands::of(commands)).await.map_err(unavailable)?;
             Ok((Snapshot(written.log_id.index), written.data))
         }
-    });
-    let reply = tokio::select! {
+    };
+    let pace = &node.ticks.pace;
+    let patience = LEAST_PATIENCE.max(2 * *pace.lock().of(commands));
+    let timed = || async { (Instant::now(), attempt().await) };
+    let attempts = async {
+        let mut attempts = FuturesUnordered::from_iter([timed()]);
+        loop {
+            if let Ok(Some(first)) = timeout(patience, attempts.next()).await {
+                break first;
+            }
+            pace.lock().is_late = true;
+            attempts.extend(is_remote.then(&timed));
+        }
+    };
+    let (start, reply) = tokio::select! {
         biased;
-        reply = timeout(patience, work) => reply,
+        first = timeout(MOST_PATIENCE, attempts) => first.map_err(unavailable)?,
         _ = leaders.changed() => return Err(unavailable("the leader has changed")),
     };
-    *node.ticks.last_took.lock() = start.elapsed();
-    let (snapshot, answers) = reply.map_err(unavailable)??;
-    if answers.len() != expected {
+    let (took, mut pace) = (start.elapsed(), pace.lock());
+    (*pace.of(commands), pace.is_late) = (took, took >= LEAST_PATIENCE);
+    let (snapshot, answers) = reply?;
+    if answers.len() != commands.len() {
         return Err(Error::corrupt("the ledger's leader did not answer every command"));
     }
     Ok((snapshot, answers))

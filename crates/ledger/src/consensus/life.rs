@@ -51,6 +51,12 @@ impl Life {
         let heard = [metrics.last_quorum_acked, metrics.last_leader_contact];
         alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease)
     }
+
+    /// Whether this replica leads, and that one has answered it within a lease.
+    pub(super) fn hears(&self, replica: NodeId) -> bool {
+        let heard = voters::last_heard(&self.raft.metrics().borrow_watched(), replica);
+        heard.is_some_and(|at| at.elapsed() < self.lease)
+    }
 }
 
 /// Writes the first two entries of a new cluster's log. The other founders start with nothing, and

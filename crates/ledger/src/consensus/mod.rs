@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
 
 pub(crate) use life::{Life, found, live};
+pub(crate) use standing::reaches_quorum;
 pub(crate) use succession::{Rivals, stay_within_reach};
 pub(crate) use voters::step_down;
 

@@ -36,6 +36,7 @@ use crate::{cluster::message, node::Node, storage::Log};
 const APPENDS_IN_FLIGHT: usize = 4;
 /// How long an append that has overtaken the one before waits for it.
 const OVERTAKEN_WAIT: Duration = Duration::from_millis(30);
+const SLOWEST_SYNC: Duration = Duration::from_secs(8);
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 /// An append's timeout grows with its size, so that a slow link is not taken for a dead one.
 const SLOWEST_BYTES_PER_MS: usize = 128;
@@ -139,10 +140,11 @@ impl Peer {
         let limit = node.config.heartbeat * beats + for_size;
 
         let (start, has_entries) = (Instant::now(), !request.entries.is_empty());
-        timeout(limit, log.synced(last)).await.map_err(unavailable).map_err(unreachable)?;
+        let synced = || async { timeout(limit, log.synced(last)).await.map_err(unavailable) };
+        self.insist(limit, synced).await?;
         let sent = Instant::now();
-        let reply =
-            node.cluster.call(self.to, Append(request), limit).await.map_err(unreachable)?;
+        let call = || node.cluster.call(self.to, Append(request.clone()), limit);
+        let reply = self.insist(limit, call).await?;
         if has_entries {
             node.rivals.compare(self.to, sent - start, sent.elapsed());
         }
@@ -153,6 +155,26 @@ impl Peer {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
         })
+    }
+
+    /// Repeats a step of an append that runs out of time, while the peer answers heartbeats. Raft
+    /// would start over with more entries, and on a slow disk those would be too late in their turn.
+    async fn insist<T, Step: Future<Output = Result<T>>>(
+        &self,
+        limit: Duration,
+        step: impl Fn() -> Step,
+    ) -> Called<T> {
+        let (node, start) = (&self.peers.node, Instant::now());
+        let is_heard = || node.life().is_ok_and(|life| life.hears(self.to));
+        loop {
+            let tried = Instant::now();
+            match step().await {
+                Err(_)
+                    if tried.elapsed() >= limit && start.elapsed() < SLOWEST_SYNC && is_heard() => {
+                }
+                outcome => return Ok(outcome.map_err(unreachable)?),
+            }
+        }
     }
 
     async fn ask(&self, trial: bool, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
@@ -227,6 +249,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
+        if self.peers.log.has_just_voted() {
+            return Err(unreachable(unavailable("an election is under way")).into());
+        }
         Ok(self.ask(true, request).await.map_err(unreachable)?)
     }
 

@@ -1,7 +1,7 @@
 //! Holds a restarted replica to the rule in `returning`: it polls the others, and until the rule
 //! allows more, does nothing else.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::raft::VoteRequest;
@@ -87,7 +87,21 @@ struct Poll {
 }
 message!(Poll => (Report, Vec<Member>), 5, Ledger);
 
+/// Asks whether a voter could take part in an election.
+#[derive(Serialize, Deserialize)]
+struct IsSound;
+message!(IsSound => bool, 13, Upkeep);
+
+/// Whether most voters answer this node in time, and have caught up since they started.
+pub(crate) async fn reaches_quorum(node: &Node, voters: Vec<NodeId>, limit: Duration) -> bool {
+    let quorum = voters.len() / 2 + 1;
+    let ask = |voter| node.cluster.call(voter, IsSound, limit);
+    let answers: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
+    answers.filter(|answer| ready(*answer == Ok(true))).take(quorum).count().await == quorum
+}
+
 pub(super) fn serve(node: &Arc<Node>) {
+    node.serve(|node, _, IsSound| async move { Ok(node.life()?.is_sound()) });
     node.serve(|node, _, Poll { raise }| async move {
         let life = node.life()?;
         if let Some(ballot) = raise {

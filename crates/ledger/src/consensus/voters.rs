@@ -74,7 +74,10 @@ fn successors(metrics: &RaftMetrics<Types>) -> impl Iterator<Item = NodeId> {
     voters.filter(|&voter| voter != metrics.id && is_current(metrics, voter))
 }
 
-fn last_heard(metrics: &RaftMetrics<Types>, replica: NodeId) -> Option<InstantOf<Types>> {
+pub(super) fn last_heard(
+    metrics: &RaftMetrics<Types>,
+    replica: NodeId,
+) -> Option<InstantOf<Types>> {
     metrics.heartbeat.as_ref()?.get(&replica)?.map(|at| *at)
 }
 

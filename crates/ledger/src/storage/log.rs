@@ -9,6 +9,7 @@ use std::{
     io,
     ops::{Bound, RangeBounds},
     sync::Arc,
+    time::Duration,
 };
 
 use openraft::{
@@ -31,6 +32,9 @@ use crate::consensus::{Ballot, LogEntry, LogId, Types, Vote};
 
 const SEGMENT_BYTES: u64 = 1 << 20;
 const QUEUED_WRITES: usize = 256;
+/// Each election in a row that fails gives the next this much longer.
+const BACKOFF: Duration = Duration::from_millis(500);
+const MOST_BACKOFFS: u32 = 6;
 /// The most commands that one message to a follower carries, unless a single entry is larger.
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -40,10 +44,19 @@ pub(crate) struct Log {
     host: Host,
     vote_path: Arc<str>,
     memory: Arc<Mutex<(Entries, Option<Vote>)>>,
-    voting_until: Arc<Mutex<Instant>>,
+    election: Arc<Mutex<Election>>,
     writes: mpsc::Sender<Write>,
     /// The last entry that was synced.
     synced: watch::Receiver<Option<LogId>>,
+}
+
+/// The election that this replica last voted in.
+#[derive(Default)]
+struct Election {
+    /// Until when it is left to run its course.
+    until: Option<Instant>,
+    /// How many terms in a row have begun without giving a leader.
+    terms: u32,
 }
 
 enum Write {
@@ -85,9 +98,8 @@ impl Log {
         // Whoever won the ballot must prove again that it leads.
         let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
         let memory = Arc::new(Mutex::new((entries, vote)));
-        let (vote_path, voting_until) =
-            (format!("{folder}/vote").into(), Mutex::new(Instant::now()).into());
-        let log = Self { host, vote_path, memory, voting_until, writes, synced };
+        let vote_path = format!("{folder}/vote").into();
+        let log = Self { host, vote_path, memory, election: Arc::default(), writes, synced };
         (log, segments.write(queue, announce))
     }
 
@@ -103,9 +115,10 @@ impl Log {
     }
 
     /// Whether an election that this replica voted in may still be waiting for other disks, if they
-    /// are as slow as its own. To begin another would then mean that none ever ends.
+    /// are as slow as its own, or for whatever made the last ones fail. To begin another would then
+    /// mean that none ever ends.
     pub fn has_just_voted(&self) -> bool {
-        Instant::now() < *self.voting_until.lock()
+        self.election.lock().until.is_some_and(|until| Instant::now() < until)
     }
 
     /// The last entry, synced or not.
@@ -248,7 +261,14 @@ impl RaftLogStorage<Types> for Log {
             let (host, path) = (self.host.clone(), self.vote_path.clone());
             let (bytes, start) = (frame::seal(&vote.leader_id), Instant::now());
             self.host.io(move || host.replace(&path, &bytes)).await?;
-            *self.voting_until.lock() = Instant::now() + 3 * start.elapsed();
+            let is_new_term = self.ballot().is_none_or(|old| old.term < vote.leader_id.term);
+            let mut election = self.election.lock();
+            election.terms = election.terms.saturating_add(is_new_term.into());
+            let backoff = BACKOFF * election.terms.saturating_sub(1).min(MOST_BACKOFFS);
+            election.until = Some(Instant::now() + backoff + 3 * start.elapsed());
+        }
+        if vote.committed {
+            *self.election.lock() = Election::default();
         }
         self.memory.lock().1 = Some(*vote);
         Ok(())

@@ -7,4 +7,5 @@ mod load;
 mod members;
 mod on_disk;
 mod retention;
+mod starved;
 mod succession;

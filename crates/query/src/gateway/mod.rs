@@ -42,7 +42,7 @@ use crate::{
     tree::Tree,
 };
 
-/// A gateway that has not reached the ledger by then is cut off, and a client that asked not to
+/// A gateway that has not reached most voters by then is cut off, and a client that asked not to
 /// wait is better served by another.
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -156,13 +156,14 @@ impl Shared {
 
         // Read only now, after the question has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
-        let patience = match question.on_unreachable {
-            OnUnreachable::Wait => deadline,
-            _ => deadline.min(Instant::now() + LONGEST_ELECTION),
+        let may_give_up = question.on_unreachable != OnUnreachable::Wait;
+        let heard = tokio::select! {
+            biased;
+            newest = timeout_at(deadline, self.ledger.newest()) => newest.ok(),
+            () = self.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
-        let no_ledger =
-            |_| Error::unavailable("this gateway cannot reach a majority of the ledger");
-        timeout_at(patience, self.ledger.newest()).await.map_err(no_ledger)??;
+        let no_ledger = || Error::unavailable("this gateway cannot reach a majority of the ledger");
+        heard.ok_or_else(no_ledger)??;
         let catalog = self.ledger.catalog();
         let newest = self.ledger.applied().max(catalog.version);
         if newest < session.snapshot {

@@ -1,0 +1,61 @@
+//! A cluster whose disks are all slow is slow, and no worse than that.
+
+use std::time::Duration;
+
+use tallyfold_model::NodeId;
+use tallyfold_net::Weather;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// Six voters, a writer at one that does not lead, and who does.
+async fn starved(seed: u64, disk: Duration, slowest_message: Duration) -> (Cluster, Writer, u32) {
+    let cluster = Cluster::new(seed, 6, 6, |_| {}).await;
+    let leader = cluster.leader(0).await;
+    let writer = Writer::open(cluster.ledger((leader + 1) % 3)).await;
+    cluster.network.set_weather(Weather { delay: ms(0)..=slowest_message, ..Weather::default() });
+    cluster.nodes.values().for_each(|node| node.machine.slow_disk(disk));
+    (cluster, writer, leader)
+}
+
+/// The longest that a request took, of those made one after another for ten seconds.
+async fn longest<T>(request: impl AsyncFn(u64) -> tallyfold_model::Result<T>) -> Duration {
+    let (end, mut longest) = (Instant::now() + ms(10_000), Duration::ZERO);
+    for seq in (0..).take_while(|_| Instant::now() < end) {
+        let start = Instant::now();
+        soon(request(seq)).await.unwrap();
+        longest = longest.max(start.elapsed());
+        sleep(ms(150)).await;
+    }
+    longest
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_takes_a_few_slow_syncs_and_a_read_does_not_wait_for_them() {
+    for seed in 0..3 {
+        let (cluster, writer, leader) = starved(seed, ms(1000), ms(15)).await;
+        let (read, write) = tokio::join!(
+            biased;
+            longest(async |_| writer.ledger.newest().await),
+            longest(async |seq| writer.save(seq).await),
+        );
+        assert!(read < ms(2000) && write < ms(6000), "seed {seed}: {read:?} and {write:?}");
+        assert_eq!(cluster.leader(leader).await, leader);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_election_ends_and_is_not_taken_for_a_cut() {
+    for seed in 0..3 {
+        let (cluster, writer, leader) = starved(seed, ms(1000), ms(100)).await;
+        (0..6).for_each(|i| cluster.network.cut_one_way(NodeId(i), NodeId(leader)));
+        tokio::select! {
+            biased;
+            saved = soon(writer.save(0)) => assert!(saved.is_ok()),
+            () = writer.ledger.cut_off(ms(4000)) => panic!("seed {seed}: five voters are in reach"),
+        }
+        let start = Instant::now();
+        soon(cluster.ledger(leader).cut_off(ms(4000))).await;
+        assert!((ms(4000)..ms(4100)).contains(&start.elapsed()));
+    }
+}
