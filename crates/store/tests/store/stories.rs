@@ -31,6 +31,11 @@ async fn a_reader_waits_for_the_entry_and_for_a_copy_with_its_digest() {
     copy.put(&store).await.unwrap();
     assert_eq!(scanned(&reader.await.unwrap(), everything(span(0, 4))).unwrap(), ids(0..2));
     assert_eq!(store.reader(SHARD, Snapshot(4), 3).await.err().unwrap().code, Code::Unavailable);
+    let surplus = tokio::time::timeout(
+        std::time::Duration::from_secs(3600),
+        store.reader(SHARD, Snapshot(4), 1),
+    );
+    assert!(surplus.await.is_err(), "only an expiry may bring the counts together");
 }
 
 #[tokio::test(start_paused = true)]
