@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::messages::Probe;
+use crate::messages::{Probe, Pulse};
 
 /// A reply is overdue after this long, and so is the reply to a probe.
 const OVERDUE: Duration = Duration::from_millis(60);
@@ -25,6 +25,10 @@ const LONGEST_GAP: Duration = Duration::from_millis(480);
 const STUCK: Duration = Duration::from_millis(1200);
 /// A node that leaves a probe unanswered for this long is out of reach.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// One question may meet the same dead node at a census, a wave, a merger and a fold. So for this
+/// long after such a silence, unless the node has answered since, a shorter one is enough.
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
+const SILENCE_AGAIN: Duration = Duration::from_millis(300);
 /// A node that stalled is asked last for this long.
 const SHUNNED: Duration = Duration::from_secs(3);
 /// The probes decide when to give up, and the question's own timeout cancels everything.
@@ -35,11 +39,12 @@ const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub struct Hedger {
     net: Net,
     stalls: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    silences: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
 }
 
 impl Hedger {
     pub fn new(net: Net) -> Self {
-        Self { net, stalls: Arc::default() }
+        Self { net, stalls: Arc::default(), silences: Arc::default() }
     }
 
     pub fn me(&self) -> NodeId {
@@ -96,9 +101,30 @@ impl Hedger {
     ) -> (NodeId, Result<R::Reply>) {
         tokio::select! {
             biased;
-            reply = self.net.call(node, request, NO_TIMEOUT) => (node, reply),
+            reply = self.net.call(node, request, NO_TIMEOUT) => {
+                if reply.is_ok() {
+                    self.silences.lock().remove(&node);
+                }
+                (node, reply)
+            }
             silence = self.watch(node, probe, stall) => (node, Err(silence)),
         }
+    }
+
+    async fn probe(&self, node: NodeId, probe: &Probe) -> Result<Pulse> {
+        let silent_at = self.silences.lock().get(&node).copied();
+        let was_silent = silent_at.is_some_and(|at| at.elapsed() < SILENCE_REMEMBERED);
+        let limit = if was_silent { SILENCE_AGAIN } else { SILENCE };
+        let pulse = self.net.call(node, probe, limit).await;
+        match &pulse {
+            Ok(_) => drop(self.silences.lock().remove(&node)),
+            // A short wait proves too little to prolong the memory: the node may only be slow.
+            Err(error) if error.code == Code::Timeout && !was_silent => {
+                self.silences.lock().insert(node, Instant::now());
+            }
+            Err(_) => {}
+        }
+        pulse
     }
 
     /// Probes a node until it falls silent, and reports its first stall.
@@ -108,7 +134,7 @@ impl Hedger {
         let (mut gap, mut progress) = (OVERDUE, (None, Instant::now()));
         loop {
             sleep(gap).await;
-            let mut call = pin!(self.net.call(node, probe, SILENCE));
+            let mut call = pin!(self.probe(node, probe));
             let pulse = match timeout(OVERDUE, &mut call).await {
                 Ok(pulse) => pulse,
                 Err(_) => {
