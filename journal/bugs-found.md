@@ -107,6 +107,13 @@ the seeds. In the other eight it was the background census of a key directory th
 **A worker whose disk had once been full stayed unused** (simulation, seeds 55 and 119). Only a copy that it took could clear its name
 within ten minutes, and it was given none, so a retirement stalled and a partition stayed in two sites. It now tries its disk with a file of its own every 20 s.
 
+**Slow disks stopped queries** (fault run, debug build, once on a starved machine). A query was told that the ledger was out of reach
+while only a worker was paused. Reads waited for the syncs of writes, and late writes were given up and begun again: see
+[the ledger](ledger.md#when-everything-is-slow).
+
+**`refuse` took 9 s to refuse** (simulation, seed 31001). Finding a partition dark takes over 1.5 s, and every step of a query found it out
+anew, one after another. For 5 s after such a silence, a node now gets 300 ms.
+
 ## By a review of the shortcuts
 
 **A cancelled scan could make an exact distinct count too high** (found by reading). A lexicon marked values as held while
@@ -128,4 +135,5 @@ Its usual four caught each of four planted faults: three ways of overlooking a n
 | Panics in the Raft library are excused. | Yes: no check makes Raft safe among liars. | It was not. They were excused whatever had been forged, even a copy or a feed, and in any path with `validit` in it. Now only in those two libraries, and only for the ledger's messages and files. |
 | The codec's ceiling on the heap rose from 64 to 576 MiB. | No: pco does take that, which [testing](../docs/testing.md) admits. It is bounded, and lies behind a checksum. | It was not: our own decoders had the new ceiling too, and so had the test of precedents, whose samples are too short for pco. All but columns coded by pco are held to 64 MiB again. |
 | The independent check no longer kills a gateway among two replicas. | Yes: a dead gateway's own requests must fail. | Yes, now that it fails if it finds fewer than two others to kill. Gateways are killed in faults of their own. |
+| A store that counts fewer batches than the asker says `Unavailable`, not `Corrupt`, and one that counts more waits. | Yes: with retention either side may have heard of an expiry first, and neither is damaged. | Yes: rows are still read only at equal counts, and both errors lead to another replica. That a surplus never gives a reader is now tested too. A lasting mismatch is no longer called damage, and a dropped entry could be masked by an equal lag in expiry. |
 | It waits for whole partitions, not `healthy`, while a voter is dead. | Yes: `healthy` rightly needs every voter. | Yes: it demands `healthy` once the voter is back. |

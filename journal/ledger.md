@@ -53,8 +53,36 @@ The last row has little slack. A deaf leader keeps its followers loyal until it 
 timers start. With election timeouts of 300-500 ms the worst was 2.07 s, so they are 200-500 ms. The 500 ms could be shortened, but it is
 also how long a busy leader may stall before it costs an election.
 
-A voter refuses trial votes for three times as long as its last vote took to sync. Without that, disks slower than the election timeout
-would start a new election before each could end. This is reasoned, not measured.
+## When everything is slow
+
+On a starved machine the fault run once got "cannot reach a majority of the ledger" with only a worker paused. Busy loops on the same two
+cores did not bring that back. Making every sync take a second did, and the ledger had no need of an election to stall:
+
+- **Reads rode on writes**, and so waited for two syncs that they do not need. After 250 ms they now go on alone.
+- **A late tick was given up and sent again**, and so was a late append, each time with more to sync. A tick is now sent again while the
+  first may still be answered, and an append is repeated unchanged while its peer answers heartbeats.
+- **Elections fed on themselves.** A candidate's timer ran out while it synced its own vote. A voter now neither asks for nor grants a trial
+  vote for three times as long as its last vote took to sync, plus 500 ms for each term in a row that gave no leader.
+- **A gateway took four slow seconds for a cut.** It now gives up early only if most voters do not answer it.
+
+The longest read / write, in seconds; six voters, the median of three seeds:
+
+| a disk job takes | a message takes up to | fault | before | now |
+| --- | --- | --- | --- | --- |
+| 1 s | 15 ms | none | 6.5 / 6.5 | 1.0 / 3.9 |
+| 1 s | 15 ms | all links stand still for 0.6 s | 13.8 / 13.8 | 1.5 / 3.6 |
+| 1 s | 15 ms | the leader is deafened | 20.8 / 20.8 | 13.4 / 14.5 |
+| 0.3 s | 200 ms | the leader is deafened | 10.6 / 10.5 | 4.1 / 4.6 |
+| no time | 15 ms | the leader is deafened | 1.4 / 1.3 | 1.4 / 1.3 |
+| no time | 300 ms | none | 4.4 / 4.0 | 3.6 / 3.5 |
+| no time | 400 ms | none | 23 / 23 | 14 / 12 |
+
+With real processes, a debug build and syncs of a second, two runs of `pause-worker` failed 6 and 5 requests before, and none after.
+
+The last two rows are not mended. The library refuses writes unless a majority has answered within the fixed 500 ms, so round trips of
+300 ms keep unseating the leader. Keeping a leader without a majority silent for 4 s, not 1.5 s, halved the third row, but made a standstill
+of 1.2 s cost 6.7 s instead of 2.1, and was dropped. Two wrong guesses: that heartbeats wait behind syncs, and that the hand-over to a
+faster disk was firing.
 
 ## Storage
 
