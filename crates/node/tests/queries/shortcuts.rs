@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use futures::{FutureExt, future::LocalBoxFuture};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, try_join, try_join_all},
+};
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
 use tallyfold_query::{OnUnreachable, Question};
@@ -22,12 +25,15 @@ pub const STORIES: &[(&str, Story)] = &[
     ("mergers_and_replicas_die_between_waves", || holders_die().boxed_local()),
     ("a_partial_answer_from_samples_keeps_its_bound", || a_partial_answer().boxed_local()),
     ("sampled_deltas_keep_their_bound_while_the_data_drifts", || many_deltas().boxed_local()),
+    ("a_dark_partition_sets_off_no_avalanche", || no_avalanche().boxed_local()),
     ("first_askings_keep_their_budgets", || first_askings().boxed_local()),
     ("dashboards_share_one_wave", || dashboards_share().boxed_local()),
 ];
 
 const FLAT: Setup = Setup { name: "flat", nodes: 18, sites: 3, tune: |_| {} };
 const DEEP: Setup = Setup { name: "deep", nodes: 18, sites: 3, tune: |it| it.query.fan_in = 2 };
+
+const WIDE: Setup = Setup { name: "wide", nodes: 42, sites: 3, tune: |_| {} };
 
 const COLLECTORS: u64 = 30;
 const METERS_EACH: u64 = 150;
@@ -281,6 +287,37 @@ async fn a_partial_answer() -> Result<()> {
         // What the gateway has kept is whole, since nothing has changed.
         grid.ask(&ask).await?;
     }
+    Ok(())
+}
+
+async fn no_avalanche() -> Result<()> {
+    let mut grid = Grid::start(&WIDE).await?;
+    let first = grid.ask(&BY_BOTH).await?;
+    grid.ask_all().await?;
+    let (homes, layout) = (grid.cluster.partitions_of("t").await?, grid.cluster.layout());
+    let replicas = |batch: &(String, u64)| &layout.partitions[&homes[batch]].replicas;
+    let is_far = |batch: &(String, u64)| replicas(batch).iter().all(|node| node.0 > 2);
+    let (batch, _) =
+        grid.sent.iter().find(|(batch, rows)| is_far(batch) && rows[0].district == 0).unwrap();
+    let (collector, dark) = (batch.0[1..].parse()?, replicas(batch).clone());
+    grid.save(collector, readings(collector, 3, 1)).await?;
+    dark.iter().for_each(|&node| grid.cluster.wires.isolate(node));
+
+    let moved = || grid.cluster.wires.traffic().bytes_for(Purpose::Query);
+    let before = moved();
+    let meanwhile = async {
+        catch_up().await;
+        // A question that does not need the partition is not kept waiting for it.
+        let elsewhere = grid.ask(&COLD_BY_HOUR).await;
+        grid.cluster.wires.heal();
+        elsewhere
+    };
+    try_join(try_join_all((0..100).map(|_| grid.ask(&BY_BOTH))), meanwhile).await?;
+    ensure!(
+        moved() - before < 10 * first,
+        "{} B, where one asking takes {first}",
+        moved() - before
+    );
     Ok(())
 }
 

@@ -45,6 +45,7 @@ use crate::{
 /// A gateway that has not reached most voters by then is cut off, and a client that asked not to
 /// wait is better served by another.
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+const MOST_DETOURS: usize = 2;
 /// Longer than anyone waits, and short enough to add to the clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -58,6 +59,8 @@ struct Shared {
     tree: Tree,
     planner: Arc<Planner>,
     running: Arc<Semaphore>,
+    /// For wide questions that go round a standing one that is held up.
+    detours: Semaphore,
     directories: Directories,
     cache: Cache,
     log: Log,
@@ -77,6 +80,7 @@ impl Gateway {
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
+            detours: Semaphore::new(MOST_DETOURS),
             directories: Directories::default(),
             log: Log::new(),
             // So that ids differ from those of its last life.

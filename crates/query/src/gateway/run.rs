@@ -10,18 +10,23 @@ use datafusion::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, Query, error_of};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Answer, Missing, OnUnreachable, Question, Shared, Stats,
-    cache::Served,
-    gathering::{Gathering, Reached},
+    cache::{Hindrance, Served},
+    gathering::{Gathering, Reached, Scope},
     session::Session,
 };
 use crate::{plan::Plan, region::within};
 
 /// What a value of text is taken to weigh.
 const TEXT_BYTES: usize = 8;
+/// A question about so few is cheap enough to be asked afresh by everyone at once.
+const FEW_PARTITIONS: usize = 8;
 /// The pause before a partition that was out of reach is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -43,6 +48,7 @@ pub struct Run<'a> {
     pub tables: BTreeSet<TableId>,
     /// Why the query is waiting, for the error if it times out.
     pub waiting_for: Option<Error>,
+    detour: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Run<'a> {
@@ -71,6 +77,7 @@ impl<'a> Run<'a> {
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
             waiting_for: None,
+            detour: None,
         })
     }
 
@@ -172,9 +179,13 @@ impl<'a> Run<'a> {
         if !self.may_cache || !self.left_out.is_empty() {
             return Ok(None);
         }
-        let served =
-            gateway.cache.serve(gateway, plan, self.snapshot, or_later, &self.stats).await?;
-        let Some(Served { snapshot, rows, edges }) = served else { return Ok(None) };
+        let Served { snapshot, rows, edges } = loop {
+            match gateway.cache.serve(gateway, plan, self.snapshot, or_later, &self.stats).await? {
+                Some(served) => break served,
+                None if self.may_go_round(plan)? => return Ok(None),
+                None => tokio::time::sleep(RETRY).await,
+            }
+        };
         // The end of the window was dropped as idle, which at a later snapshot it may not be.
         let is_opened = plan.fragment.filter.len() < fragment.filter.len();
         if is_opened && gateway.open_ended(&plan.table, snapshot, fragment)? != plan.fragment {
@@ -193,6 +204,29 @@ impl<'a> Run<'a> {
             );
         }
         Ok(Some(rows))
+    }
+
+    /// Whether a question that the cache did not serve may ask the workers itself. When a wave is
+    /// held up, the cluster is often just busy, and hundreds of first askings of hundreds of
+    /// partitions would keep it so. A wide question that is willing to wait therefore waits for the
+    /// wave. Only a few go round one that is slow, in case it has lost a call.
+    fn may_go_round(&mut self, plan: &Plan) -> Result<bool> {
+        let gateway = self.gateway;
+        let is_patient = self.on_unreachable == OnUnreachable::Wait && self.detour.is_none();
+        let Some(hindrance) = gateway.cache.hindrance(plan).filter(|_| is_patient) else {
+            return Ok(true);
+        };
+        if Scope::of(gateway, plan, self.snapshot, |_| true)?.asked.len() <= FEW_PARTITIONS {
+            return Ok(true);
+        }
+        match hindrance {
+            Hindrance::WaveUnderWay => self.detour = gateway.detours.try_acquire().ok(),
+            Hindrance::OutOfReach(partition) => {
+                self.waiting_for =
+                    Some(Error::unavailable(format!("partition {partition} is out of reach")));
+            }
+        }
+        Ok(self.detour.is_some())
     }
 
     pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
 use tokio::time::Instant;
 
+pub use self::standing::Hindrance;
 use self::{
     sheet::Reading,
     standing::{Normal, Standing, Status},
@@ -112,6 +113,12 @@ impl Cache {
         is_routed || self.describe(gateway, question).is_some()
     }
 
+    /// What keeps the standing question that serves this one from being brought up to date.
+    pub fn hindrance(&self, question: &Plan) -> Option<Hindrance> {
+        let route = self.kept.lock().routes.get(&question.encoded).cloned();
+        route?.standing.hindrance()
+    }
+
     /// For `EXPLAIN`: the standing question that would serve this one, and its snapshot.
     pub fn describe(&self, gateway: &Shared, question: &Plan) -> Option<(Arc<Plan>, Snapshot)> {
         let route = self.best(gateway, question, &Normal::of(question))?;
@@ -163,7 +170,10 @@ impl Cache {
             .filter_map(|standing| {
                 let Status { sheet, wanted, askings, .. } = standing.status.lock().clone();
                 let is_own = standing.family == normal.family;
-                let is_shared = sheet.is_some() && askings > 1 && wanted.elapsed() < WANTED_FOR;
+                let is_shared = sheet.is_some()
+                    && askings > 1
+                    && wanted.elapsed() < WANTED_FOR
+                    && !standing.is_troubled();
                 (is_own || is_shared).then_some((standing, sheet, is_own))
             })
             .collect();

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_model::{Code, ColumnType, Error, Result, Snapshot, Table};
+use tallyfold_model::{Code, ColumnType, Error, PartitionId, Result, Snapshot, Table};
 use tallyfold_sql::{Fragment, Shape, Sieve};
 use tokio::{
     sync::oneshot,
@@ -84,6 +84,11 @@ fn has_few_groups(plan: &Plan) -> bool {
         && keys.iter().all(|key| grain(key).is_some() || is_cluster(key))
 }
 
+pub enum Hindrance {
+    OutOfReach(PartitionId),
+    WaveUnderWay,
+}
+
 pub struct Standing {
     pub number: u32,
     pub family: Fragment,
@@ -107,7 +112,7 @@ pub struct Status {
     pub used: Instant,
     pub wanted: Instant,
     pub askings: u64,
-    troubled: Option<Instant>,
+    troubled: Option<(Instant, PartitionId)>,
 }
 
 impl Standing {
@@ -142,6 +147,19 @@ impl Standing {
         })
     }
 
+    pub fn is_troubled(&self) -> bool {
+        matches!(self.hindrance(), Some(Hindrance::OutOfReach(_)))
+    }
+
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        match self.status.lock().troubled {
+            Some((at, partition)) if at.elapsed() < TROUBLED_FOR => {
+                Some(Hindrance::OutOfReach(partition))
+            }
+            _ => self.work.try_lock().is_err().then_some(Hindrance::WaveUnderWay),
+        }
+    }
+
     /// The groups at a snapshot or, if `or_later`, at any that is no older. `None` if they are
     /// better had some other way.
     pub async fn sheet(
@@ -166,8 +184,7 @@ impl Standing {
         };
         let target = if or_later { gateway.ledger.applied().max(snapshot) } else { snapshot };
         let is_past = work.as_ref().is_some_and(|(gathering, _)| gathering.furthest > target);
-        let is_troubled = self.status.lock().troubled.is_some_and(|at| at.elapsed() < TROUBLED_FOR);
-        if is_past || is_troubled || ready().is_some() {
+        if is_past || self.is_troubled() || ready().is_some() {
             return Ok(ready());
         }
 
@@ -207,9 +224,9 @@ impl Standing {
         };
         let (rows, is_anew) = match gathering.reach(gateway, target, |_| true, stats).await {
             Ok(Reached::Whole { rows, is_anew }) => (rows, is_anew),
-            Ok(Reached::Short(_)) => {
+            Ok(Reached::Short(unreached)) => {
                 (self.status.lock().troubled, *work) =
-                    (Some(Instant::now()), Some((gathering, keys)));
+                    (Some((Instant::now(), unreached[0].0)), Some((gathering, keys)));
                 return Ok(None);
             }
             Err(error) => {
