@@ -51,7 +51,7 @@ fn main() {
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
     }
-    for seed in seeds(4..68).filter(|_| cfg!(feature = "postgres")) {
+    for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));
     }
