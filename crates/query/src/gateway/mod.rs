@@ -42,9 +42,10 @@ use crate::{
     tree::Tree,
 };
 
-/// A gateway that has not reached the ledger by then is cut off, and a client that asked not to
+/// A gateway that has not reached most voters by then is cut off, and a client that asked not to
 /// wait is better served by another.
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+const MOST_DETOURS: usize = 2;
 /// Longer than anyone waits, and short enough to add to the clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -58,6 +59,8 @@ struct Shared {
     tree: Tree,
     planner: Arc<Planner>,
     running: Arc<Semaphore>,
+    /// For wide questions that go round a standing one that is held up.
+    detours: Semaphore,
     directories: Directories,
     cache: Cache,
     log: Log,
@@ -77,6 +80,7 @@ impl Gateway {
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
+            detours: Semaphore::new(MOST_DETOURS),
             directories: Directories::default(),
             log: Log::new(),
             // So that ids differ from those of its last life.
@@ -156,13 +160,14 @@ impl Shared {
 
         // Read only now, after the question has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
-        let patience = match question.on_unreachable {
-            OnUnreachable::Wait => deadline,
-            _ => deadline.min(Instant::now() + LONGEST_ELECTION),
+        let may_give_up = question.on_unreachable != OnUnreachable::Wait;
+        let heard = tokio::select! {
+            biased;
+            newest = timeout_at(deadline, self.ledger.newest()) => newest.ok(),
+            () = self.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
-        let no_ledger =
-            |_| Error::unavailable("this gateway cannot reach a majority of the ledger");
-        timeout_at(patience, self.ledger.newest()).await.map_err(no_ledger)??;
+        let no_ledger = || Error::unavailable("this gateway cannot reach a majority of the ledger");
+        heard.ok_or_else(no_ledger)??;
         let catalog = self.ledger.catalog();
         let newest = self.ledger.applied().max(catalog.version);
         if newest < session.snapshot {
