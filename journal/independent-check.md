@@ -66,3 +66,56 @@ commands), 527 passed. The other three asked for what was not yet built: `tallyf
 
 The check itself was wrong twice. It killed a gateway and demanded that no request fail, and it waited for `healthy`
 while keeping a voter dead. It now kills two replicas that are not gateways, and waits for the partitions to be whole.
+
+## The second check, with every shortcut on
+
+The commit checked is `5fff571`, again by someone who had written none of it. All of the above that runs on one machine was repeated.
+The power losses were not. A second workload was added, since the first would have passed most shortcuts by: producers that send the
+same meters again and again, a hot district, meters that roam, batches two days late, and 19 questions asked over and over, on 6 to 36 nodes.
+
+| promised since | how it was judged |
+| --- | --- |
+| No shortcut changes an answer. | As above, for stats by district and hour, exact distinct counts and percentiles, top-k and `HAVING`. A tie at a `LIMIT` must go to the smaller key. |
+| The same holds in a shuffle. | One cluster ran with `gather_bytes=20000`, `slice_bytes=50000` and `fan_in=2`. |
+| The same holds on PostgreSQL's wire. | Two more readers used psycopg, in text and binary, with a connection as their session. |
+| A batch is kept for its retention, and then stays gone. | A second table kept 10 s of batches through every fault; 1,367 expired. |
+| A leader that is stopped hands over. | Six SIGTERMs paused service for 0.2 s at most. |
+| An interrupted load can be repeated. | The loader was killed four times, each just after a gateway. Then two ran at once, and a third. The count, sum and sum of squares of 4,000,000 ids were exact. |
+| A revoked token is refused everywhere. | One cluster ran with TLS. A gateway came back on a disk from before the revocation, and never honoured the token. |
+
+The shortcuts were really taken. Of 1,183 plans that `EXPLAIN ANALYZE` gave during these runs, 827 had a standing question, 748 finished
+locally (601 with strays), 472 used a rollup, 397 dropped groups early, 117 were pruned and 14 were shuffled. A top 10 of 6,000 groups that
+lie everywhere typically merged 20, and two exact percentiles moved 1.2 KB. A random 8-byte id for each meter added 1 to 5 B to all the
+copies of a row together, so copies were short. Rows settled into segments. The five planted faults were caught in this workload too.
+
+**In 16 clusters, 114 faults and 159,781 requests, no answer was wrong and no batch was lost or counted twice.** There were 88,059
+acknowledgements of 75,773 batches, 52,912 answers (819 partial, 6,754 on PostgreSQL's wire) and 2,292 listings. None of 256,911 estimates
+missed its bound, and all 533 probes of the interface passed. A trial on a slightly earlier build, of 125,711 requests, found none wrong either.
+
+### What failed
+
+**Two of the 16 clusters failed the check of service**, which allows a question 3 s. Neither was run again on that commit. The load average
+was 40 to 60, on 32 cores.
+
+1. **Forced shuffles ran out of time while a worker was paused or cut off**, four times, two of which the check counted; the others began
+   between faults. Such a question makes some 500 calls, and took up to 1.5 s with no fault. The trial failed so twice. One of those runs, at a
+   load average of 340, also kept losing its leader, even before any fault.
+2. **A replica that was called whole could not answer alone.** A bit had been flipped in each of its files, and the one in its newer segment was found
+   just after the other two replicas were killed, 2 s after `healthy`. That is the known [limit on rot](../docs/guarantees.md#limits).
+   In those seconds two standing questions that allowed a partial answer timed out instead. The likely cause, not confirmed, is 2 s behind
+   another asker's wave and then 1.5 s for the replica to catch up.
+
+**Promise 5 left out a case.** With every copy of a partition destroyed, a probe demanded a refusal, and in the trial got the complete and
+true answer: the question stood at the gateway, and the partition had nothing newer. The guarantees now say so. The probe now demands a refusal
+of a new question, and a refusal or the true answer of the old one; the change was reviewed by another.
+
+The new checker was wrong once, too. It demanded that tied rows *within* a `LIMIT` come in the order of their keys, which nothing promises.
+It now demands the right rows, in falling order, and the trial's records were judged again.
+
+### Two changes to our own fault tests
+
+Cramped seeds of the simulation now run rounds eagerly, and every third seed and the fault run have tiny thresholds for shuffles. **No check
+became looser**: neither change touches the checker, a limit, a question or a seed's draws. A fifth of all seeds keep every default, as do
+three of the six that `cargo test` runs. Some coverage did move. No seed has a cramped store together with default rounds, so a standing
+top-k is tried mostly on roomy ones. And the fault run no longer has a form with default thresholds, so on real processes only this check
+takes a question with thousands of groups through the tree.
