@@ -85,7 +85,7 @@ same meters again and again, a hot district, meters that roam, batches two days 
 
 The shortcuts were really taken. Of 1,183 plans that `EXPLAIN ANALYZE` gave during these runs, 827 had a standing question, 748 finished
 locally (601 with strays), 472 used a rollup, 397 dropped groups early, 117 were pruned and 14 were shuffled. A top 10 of 6,000 groups that
-lie everywhere typically merged 20, and two exact percentiles moved 1.2 KB. A random 8-byte id for each meter added 1 to 5 B to all the
+lie everywhere typically merged 20, and two exact percentiles moved 1.2 KB. A random 8-byte id for each meter added 1.5 to 3.4 B to all the
 copies of a row together, so copies were short. Rows settled into segments. The five planted faults were caught in this workload too.
 
 **In 16 clusters, 114 faults and 159,781 requests, no answer was wrong and no batch was lost or counted twice.** There were 88,059
@@ -97,8 +97,8 @@ missed its bound, and all 533 probes of the interface passed. A trial on a sligh
 **Two of the 16 clusters failed the check of service**, which allows a question 3 s. Neither was run again on that commit. The load average
 was 40 to 60, on 32 cores.
 
-1. **Forced shuffles ran out of time while a worker was paused or cut off**, four times, two of which the check counted; the others began
-   between faults. Such a question makes some 500 calls, and took up to 1.5 s with no fault. The trial failed so twice. One of those runs, at a
+1. **Forced shuffles ran out of time while a worker was paused or cut off**, five times, two of which the check counted; the others began
+   between faults. Such a question makes some 500 calls, and took up to 1.5 s with no fault. Both such runs of the trial failed too. One, at a
    load average of 340, also kept losing its leader, even before any fault.
 2. **A replica that was called whole could not answer alone.** A bit had been flipped in each of its files, and the one in its newer segment was found
    just after the other two replicas were killed, 2 s after `healthy`. That is the known [limit on rot](../docs/guarantees.md#limits).
