@@ -73,3 +73,10 @@ reached 2.1 times. On three nodes it reached 2.9, with the same outcome.
   index is a plain file. Only the fault run has real pauses, HTTP, TCP and the real index.
 - The fault run has no power loss, full disk or failing sync. Only the simulation has those.
 - Tables are not dropped under faults, and batches expire only in the simulation.
+
+## Three times the load
+
+The fault run's flood keeps at most 900 requests open, and so reached only 1.5 to 2.9 times what was carried. A flood with no such limit was
+run once, by hand, at `5fff571`: three nodes on two cores, half batches and half scans. They carried 181 requests a second, and were offered 542
+for 20 s. Of 10,850 requests, 5,523 were served, 5,327 got 429 and none failed otherwise. The largest node peaked at 263 MiB, all had drained
+4.4 s after the flood, and the count of rows matched the acknowledgements.
