@@ -51,6 +51,10 @@ Seeds 0 to 9,999 all passed: 857,072 batches and 1,445,714 answers, 6,047 of the
 12 minutes in 16 threads on a machine so busy that they got about half of 16 cores; a seed takes about
 half a second of one. The profile is flat, with a fifth in allocating and copying.
 
+With retention, caches, rounds and shuffles switched on, seeds 40,000 to 49,999 all passed at commit
+7d6128b: 868,405 batches and 1,396,940 answers, 7,031 of them partial. After one more change to standing
+questions, seeds 50,000 to 51,499 passed at 34f537e.
+
 The fault run on nine processes, release build, on a machine with a load of about four times its 32
 cores: 28 faults, 7,888 batches and 9,761 answers, every promise kept. A stall is the longest time in
 which no batch was acknowledged, or no query answered.
@@ -73,6 +77,9 @@ reached 2.1 times. On three nodes it reached 2.9, with the same outcome.
   index is a plain file. Only the fault run has real pauses, HTTP, TCP and the real index.
 - The fault run has no power loss, full disk or failing sync. Only the simulation has those.
 - Tables are not dropped under faults, and batches expire only in the simulation.
+- Neither has slow disks. Only [the ledger's own tests](../crates/ledger/tests/cluster/starved.rs) do.
+- The fault run's relays live in one process. If that gets no core for seconds, every link is cut, and
+  the cluster is blamed for failing with no fault to excuse it.
 
 ## Three times the load
 
