@@ -51,7 +51,7 @@ The machine was shared and overloaded, so the times are upper bounds.
 | | all 40 million | 220 | 56.9 | 14 | 319 | 112 |
 
 The p99 is of 100 to 200 askings, with a load average near 100 on 32 cores. In three runs it passed 250 ms for 2 of 18 questions, each time for another.
-A quiet machine has yet to show whether that is ours.
+One run at `5fff571`, with a load average of 20 to 40, gave 18 to 25 ms for all six, and the same bytes.
 
 ## Wrong turns
 
