@@ -33,7 +33,7 @@ the ledger kept changing leader, and query traffic went from 0.1 to 30 MB/s, as 
 carried, and 16,802 requests failed or were never sent. It recovered by itself after the site was back. No answer was wrong and no batch lost. We did not find
 the cause, and it did not happen on separate machines. In that run, killing a gateway or a site also made the other gateways refuse 82 and 207 queries with 429.
 
-Repeated at `5fff571`, with an hour of history and no compiler beside it, losing the site failed no dashboard and their p99 stayed under 200 ms. Its return still
+Repeated at `5fff571`, with an hour of history and no compiler beside it, losing the site failed no dashboard and their p99 stayed within 250 ms. Its return still
 held queries for 5 s, and some were refused.
 
 **A gateway that restarts takes its census again**, about 46 MB at this scale, and questions that count meters wait for it. When a whole site came back on one machine, they waited up to 6 s.
