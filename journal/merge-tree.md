@@ -16,6 +16,9 @@ An answer is the rollup through snapshot B, plus a scan of the batches in (B, S]
 that had to exist anyway. It also makes a rollup that is still being built, over its budget or
 newer than an `as_of` no special case: B is then 0.
 
+A second proved too short. A question that is delayed by more than the lag cannot use the rollup, and its scan delays the next; 600 nodes on one machine
+collapsed, most likely of that. The lag is now 12 s while batches keep coming ([`lag.rs`](../crates/query/src/worker/rollup/lag.rs)).
+
 A view's time bucket is stored as the bucket's start, however the view wrote it. One test then
 decides every question: can this expression tell two times of one bucket apart? That serves
 `date_trunc('day')`, `date_bin`, `extract(dow)` and Grafana's `floor(epoch / n) * n` from an hourly

@@ -35,7 +35,7 @@ use self::{
     parked::{Lot, Room},
     piece::{Folding, Memo},
     recent::Recent,
-    rollup::Rollups,
+    rollup::{Lag, Rollups},
     scan::Scanner,
     strays::StrayLists,
 };
@@ -55,8 +55,7 @@ use crate::{
 const CATCH_UP: Duration = Duration::from_millis(1500);
 const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_PLANS: usize = 512;
-/// How far rollups stay behind, so that questions already on their way can still use them.
-const ROLLUP_LAG: Duration = Duration::from_secs(1);
+const HOUSEKEEPING: Duration = Duration::from_secs(1);
 
 /// Serves the parts of questions that gateways and other workers hand to this node.
 pub struct Worker {
@@ -139,12 +138,11 @@ impl Worker {
 
     async fn keep_house(self: Arc<Self>) {
         Lot::sweep(&self.tree.host).await;
+        let mut lag = Lag::default();
         loop {
-            let readers = self.store.shards().into_iter();
-            let readers: Vec<_> =
-                readers.filter_map(|it| Some((it, self.store.local_reader(it).ok()?))).collect();
-            tokio::time::sleep(ROLLUP_LAG).await;
+            tokio::time::sleep(HOUSEKEEPING).await;
             let shards = self.store.shards();
+            let readers = lag.step(&self.store, &shards);
             self.lexicons.retain(|shard| shards.contains(&shard));
             self.rollups.advance(&self.follower.catalog(), &readers, &self.lexicons).await;
             self.memos.forget_idle();

@@ -8,6 +8,7 @@
 //! and `shedding` says how one does without its oldest part.
 
 mod cells;
+mod lag;
 mod plan;
 mod shedding;
 
@@ -21,8 +22,8 @@ use tallyfold_model::{
 use tallyfold_sql::Planner;
 use tallyfold_store::ShardReader;
 
-pub use self::plan::RollupPlan;
 use self::{cells::RollupCells, shedding::Buckets};
+pub use self::{lag::Lag, plan::RollupPlan};
 use super::{
     folder::{Folder, is_same, rows_for},
     lexicon::Lexicons,
