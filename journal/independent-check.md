@@ -119,3 +119,8 @@ became looser**: neither change touches the checker, a limit, a question or a se
 three of the six that `cargo test` runs. Some coverage did move. No seed has a cramped store together with default rounds, so a standing
 top-k is tried mostly on roomy ones. And the fault run no longer has a form with default thresholds, so on real processes only this check
 takes a question with thousands of groups through the tree.
+
+## After the change to the rollups' lag
+
+Only the nine-node run of worker faults was repeated: 13,347 acknowledgements and 10,650 answers, none wrong and no batch lost. It failed the
+service check again where a replica is left as the sole copy: questions timed out at 3 s. That is not yet mended.
