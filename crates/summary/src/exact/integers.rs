@@ -6,6 +6,7 @@
 use num_bigint::BigInt;
 
 use super::{Dyadic, Specials, Total};
+use crate::value::{Raw, Value};
 
 /// A total of `i64` values.
 pub type NarrowIntegers = Integer<3>;
@@ -42,8 +43,30 @@ impl<const LIMBS: usize> Integer<LIMBS> {
         let (low, high) = a.carrying_mul(b, 0);
         self.add_limbs(at, &[low, high], 0);
     }
+}
 
-    fn value(&self) -> Dyadic {
+impl<const LIMBS: usize> Total for Integer<LIMBS>
+where
+    Self: Width,
+{
+    type Value = <Self as Width>::Value;
+
+    #[inline]
+    fn add(&mut self, values: &[Raw<'_, Self::Value>]) -> Specials {
+        self.add_each(values);
+        Specials::default()
+    }
+
+    #[inline]
+    fn add_squares(&mut self, values: &[Raw<'_, Self::Value>]) {
+        self.add_each_squared(values);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.add_limbs(0, &other.0, 0);
+    }
+
+    fn to_dyadic(&self) -> Dyadic {
         let low = self.0[0] as i64;
         if self.0[1..].iter().all(|&limb| limb == (low >> 63) as u64) {
             return Dyadic::new(low, 0);
@@ -51,7 +74,7 @@ impl<const LIMBS: usize> Integer<LIMBS> {
         Dyadic::new(BigInt::from_signed_bytes_le(self.0.map(u64::to_le_bytes).as_flattened()), 0)
     }
 
-    fn with_value(value: &Dyadic) -> Option<Self> {
+    fn from_dyadic(value: &Dyadic) -> Option<Self> {
         let mut total = Self::default();
         if value.exponent != 0 || value.mantissa.bits() >= 64 * LIMBS as u64 {
             return None;
@@ -65,17 +88,25 @@ impl<const LIMBS: usize> Integer<LIMBS> {
     }
 }
 
-impl Total for NarrowIntegers {
+/// All that differs between the two widths: the values, and the fastest way to take them in.
+pub trait Width {
+    type Value: Value;
+
+    fn add_each(&mut self, values: &[Raw<'_, Self::Value>]);
+
+    fn add_each_squared(&mut self, values: &[Raw<'_, Self::Value>]);
+}
+
+impl Width for NarrowIntegers {
     type Value = i64;
 
     #[inline]
-    fn add(&mut self, values: &[i64]) -> Specials {
+    fn add_each(&mut self, values: &[i64]) {
         self.add_signed(values.iter().map(|&value| i128::from(value)).sum());
-        Specials::default()
     }
 
     #[inline]
-    fn add_squares(&mut self, values: &[i64]) {
+    fn add_each_squared(&mut self, values: &[i64]) {
         let (mut sum, mut carries) = (0u128, 0);
         for &value in values {
             let carry;
@@ -84,29 +115,16 @@ impl Total for NarrowIntegers {
         }
         self.add_limbs(0, &[sum as u64, (sum >> 64) as u64, carries], 0);
     }
-
-    fn merge(&mut self, other: &Self) {
-        self.add_limbs(0, &other.0, 0);
-    }
-
-    fn to_dyadic(&self) -> Dyadic {
-        self.value()
-    }
-
-    fn from_dyadic(value: &Dyadic) -> Option<Self> {
-        Self::with_value(value)
-    }
 }
 
-impl Total for WideIntegers {
+impl Width for WideIntegers {
     type Value = i128;
 
-    fn add(&mut self, values: &[i128]) -> Specials {
+    fn add_each(&mut self, values: &[i128]) {
         values.iter().for_each(|&value| self.add_signed(value));
-        Specials::default()
     }
 
-    fn add_squares(&mut self, values: &[i128]) {
+    fn add_each_squared(&mut self, values: &[i128]) {
         for value in values {
             let (low, high) = (value.unsigned_abs() as u64, (value.unsigned_abs() >> 64) as u64);
             self.add_product(0, low, low);
@@ -116,17 +134,5 @@ impl Total for WideIntegers {
                 self.add_product(2, high, high);
             }
         }
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.add_limbs(0, &other.0, 0);
-    }
-
-    fn to_dyadic(&self) -> Dyadic {
-        self.value()
-    }
-
-    fn from_dyadic(value: &Dyadic) -> Option<Self> {
-        Self::with_value(value)
     }
 }
