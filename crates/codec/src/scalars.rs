@@ -44,18 +44,17 @@ impl Writer {
     }
 
     /// A number in seven bits a byte.
-    pub fn varint(&mut self, value: u64) {
-        self.wide_varint(value.into());
+    pub fn varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.out.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.out.push(value as u8);
     }
 
     /// A number that is short when it is near zero, on either side.
     pub fn signed(&mut self, value: i64) {
         self.varint(zigzag(value));
-    }
-
-    /// As [`Self::signed`], for 128 bits.
-    pub fn i128(&mut self, value: i128) {
-        self.wide_varint(((value << 1) ^ (value >> 127)) as u128);
     }
 
     /// Bytes, after their length.
@@ -67,14 +66,6 @@ impl Writer {
     /// Bytes whose length the reader knows.
     pub fn raw(&mut self, bytes: &[u8]) {
         self.out.extend_from_slice(bytes);
-    }
-
-    fn wide_varint(&mut self, mut value: u128) {
-        while value >= 0x80 {
-            self.out.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.out.push(value as u8);
     }
 }
 
@@ -129,7 +120,7 @@ impl<'a> Reader<'a> {
             self.rest = rest;
             return Ok((*small).into());
         }
-        self.wide_varint()?.try_into().map_err(|_| too_long())
+        self.long_varint()
     }
 
     /// A varint that counts values, refused if that many numbers would pass the limit.
@@ -142,11 +133,6 @@ impl<'a> Reader<'a> {
     /// The inverse of [`Writer::signed`].
     pub fn signed(&mut self) -> Result<i64> {
         self.varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
-    }
-
-    /// The inverse of [`Writer::i128`].
-    pub fn i128(&mut self) -> Result<i128> {
-        self.wide_varint().map(|value| (value >> 1) as i128 ^ -((value & 1) as i128))
     }
 
     /// The inverse of [`Writer::bytes`].
@@ -169,13 +155,14 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn wide_varint(&mut self) -> Result<u128> {
-        let mut value = 0;
-        for shift in (0..u128::BITS).step_by(7) {
+    fn long_varint(&mut self) -> Result<u64> {
+        // The tenth byte reaches past 64 bits, and what it has there must not be lost unseen.
+        let mut value = 0u128;
+        for shift in (0..u64::BITS).step_by(7) {
             let byte = self.u8()?;
             value |= u128::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                return Ok(value);
+                return value.try_into().map_err(|_| too_long());
             }
         }
         Err(too_long())

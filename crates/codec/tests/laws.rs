@@ -93,19 +93,17 @@ proptest! {
     })]
 
     #[test]
-    fn numbers_come_back(values in ints(), small: u64, signed: i64, wide: i128) {
+    fn numbers_come_back(values in ints(), small: u64, signed: i64) {
         let bytes = written(|writer| {
             writer.varint(small);
             writer.ints(&values);
             writer.signed(signed);
-            writer.i128(wide);
         });
         let mut reader = Reader::new(&bytes);
         prop_assert_eq!(reader.varint()?, small);
         prop_assert_eq!(reader.ints(values.len())?, values);
-        prop_assert_eq!(reader.signed()?, signed);
         prop_assert!(reader.clone().finish().is_err());
-        prop_assert_eq!(reader.i128()?, wide);
+        prop_assert_eq!(reader.signed()?, signed);
         reader.finish()?;
     }
 
