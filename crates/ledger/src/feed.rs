@@ -72,8 +72,7 @@ pub(crate) fn held(
     worker: NodeId,
     cursor: &Cursor,
 ) -> impl Iterator<Item = (PartitionId, Snapshot)> {
-    let held =
-        layout.partitions.iter().filter(move |(_, p)| p.holders().any(|node| node == worker));
+    let held = layout.partitions.iter().filter(move |(_, p)| p.is_held_by(worker));
     held.map(|(&id, _)| (id, cursor.get(&id).copied().unwrap_or_default()))
 }
 

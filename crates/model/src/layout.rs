@@ -51,6 +51,9 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// How many replicas a partition has, in a cluster with that many workers.
+    pub const REPLICAS: usize = 3;
+
     /// How many replicas must have a batch on disk before it may be committed.
     pub fn write_quorum(&self) -> usize {
         self.replicas.len() / 2 + 1
@@ -59,6 +62,11 @@ impl Partition {
     /// Every node that may hold this partition's batches.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().chain(&self.leaving).copied()
+    }
+
+    /// Whether the node is one of the [holders](Self::holders).
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder == node)
     }
 }
 

@@ -24,7 +24,7 @@ impl Replica {
             cursor = partitions.into_iter().map(|it| self.advance(&catalog, it)).collect();
             for shard in self.store.shards() {
                 let partition = layout.partitions.get(&shard.partition);
-                let is_ours = partition.is_some_and(|it| it.holders().any(|n| n == self.net.me()));
+                let is_ours = partition.is_some_and(|it| it.is_held_by(self.net.me()));
                 if !is_ours || !catalog.tables.contains_key(&shard.table) {
                     self.store.remove(shard);
                 }

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
 
-const REPLICAS: usize = 3;
 /// Evening out is never urgent, so it waits while this many partitions are on the move.
 const MOST_MOVING: usize = 8;
 
@@ -125,7 +124,8 @@ impl<'a> Planner<'a> {
             (is_retiring || to.neighbours <= neighbours_now).then_some((Some(from), to.node))
         });
         let addition = || {
-            let to = self.best_taker(replicas, None).filter(|_| replicas.len() < REPLICAS)?;
+            let to =
+                self.best_taker(replicas, None).filter(|_| replicas.len() < Partition::REPLICAS)?;
             Some((None, to.node))
         };
         if let Some((from, to)) = replacement.or_else(addition) {
@@ -144,7 +144,7 @@ impl<'a> Planner<'a> {
         let add = |id| {
             let mut replicas = Vec::new();
             while let Some(to) =
-                self.best_taker(&replicas, None).filter(|_| replicas.len() < REPLICAS)
+                self.best_taker(&replicas, None).filter(|_| replicas.len() < Partition::REPLICAS)
             {
                 replicas.push(to.node);
                 self.change_load(to.node, 1);

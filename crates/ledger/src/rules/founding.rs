@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result};
 
-const REPLICAS: usize = 3;
-
 /// The first layout of a cluster of these nodes.
 pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
     let members: BTreeMap<_, _> = founders.iter().map(|m| (m.id, m.clone())).collect();
@@ -23,18 +21,18 @@ pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
     let sites: Vec<_> = sites.into_values().collect();
     let workers: usize = sites.iter().map(Vec::len).sum();
     let largest = sites.iter().map(Vec::len).max().unwrap_or(0);
-    let stagger = (largest / REPLICAS).max(1);
+    let stagger = (largest / Partition::REPLICAS).max(1);
 
     let replicas_of = |partition: usize| {
         let mut replicas = Vec::new();
         for slot in 0.. {
-            if replicas.len() == workers.min(REPLICAS) {
+            if replicas.len() == workers.min(Partition::REPLICAS) {
                 break;
             }
-            let turn = partition * REPLICAS + slot;
+            let turn = partition * Partition::REPLICAS + slot;
             let site = turn % sites.len();
             let first = match sites.len() {
-                ..REPLICAS => partition + stagger * (slot / sites.len()),
+                ..Partition::REPLICAS => partition + stagger * (slot / sites.len()),
                 _ => turn / sites.len() + stagger * site,
             };
             let nodes = &sites[site];
@@ -43,7 +41,7 @@ pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
         }
         replicas
     };
-    let partitions = (0..largest.max(workers.div_ceil(REPLICAS))).map(|number| {
+    let partitions = (0..largest.max(workers.div_ceil(Partition::REPLICAS))).map(|number| {
         let replicas = replicas_of(number);
         let partition = Partition { epoch: Default::default(), replicas, leaving: Vec::new() };
         (PartitionId(number as u32), partition)

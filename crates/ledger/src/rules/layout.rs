@@ -59,8 +59,7 @@ impl State {
     }
 
     pub(super) fn remove(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
-        let holds = |partition: &Partition| partition.holders().any(|holder| holder == node);
-        if let Some((id, _)) = self.layout.partitions.iter().find(|(_, kept)| holds(kept)) {
+        if let Some((id, _)) = self.layout.partitions.iter().find(|(_, it)| it.is_held_by(node)) {
             return Err(conflict(format!("{node} still holds partition {id}")));
         }
         self.keep_a_replica(node)?;

@@ -81,7 +81,7 @@ impl World {
 
     fn loads(&self) -> Vec<usize> {
         let partitions = self.layout.partitions.values();
-        let load = |id| partitions.clone().filter(|it| it.holders().any(|node| node == id)).count();
+        let load = |id| partitions.clone().filter(|it| it.is_held_by(id)).count();
         self.layout.members.keys().map(|&id| load(id)).collect()
     }
 
