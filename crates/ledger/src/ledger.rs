@@ -264,8 +264,8 @@ impl Ledger {
     }
 
     /// Fences a writer's attempts below this one.
-    pub async fn raise_floor(&self, floor: Attempt) -> Result<()> {
-        self.command(Command::RaiseFloor(floor)).await.map(drop)
+    pub async fn fence_below(&self, attempt: Attempt) -> Result<()> {
+        self.command(Command::FenceBelow(attempt)).await.map(drop)
     }
 
     /// Fences all of a writer's attempts.

@@ -1,7 +1,7 @@
 //! Names this gateway's attempts, and has the ledger fence those that it gave up.
 //!
 //! A worker may delete an uncommitted copy only once its attempt can never be committed. One ledger
-//! record says so for many: the *floor*, below which every attempt of this writer is over.
+//! record says so for many: the *fence*, below which every attempt of this writer is over.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,7 +10,7 @@ use tallyfold_ledger::Ledger;
 use tallyfold_model::{Attempt, Result, WriterId};
 use tokio::time::{Instant, sleep};
 
-/// Garbage is in no hurry, and every worker has to hear of each new floor.
+/// Garbage is in no hurry, and every worker has to hear of each new fence.
 const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
 /// Committed attempts can leave garbage too: a copy that arrives after its batch has been fetched.
 const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
@@ -60,27 +60,27 @@ impl Writer {
         while self.id().await.is_err() {
             sleep(FENCE_ABANDONED_EVERY).await;
         }
-        let (mut floor, mut raised) = (0, Instant::now());
+        let (mut fence, mut raised) = (0, Instant::now());
         loop {
             sleep(FENCE_ABANDONED_EVERY).await;
             let is_due = {
                 let serials = self.serials.lock();
-                serials.highest_abandoned >= Some(floor)
-                    || (serials.next > floor && raised.elapsed() >= FENCE_ALL_EVERY)
+                serials.highest_abandoned >= Some(fence)
+                    || (serials.next > fence && raised.elapsed() >= FENCE_ALL_EVERY)
             };
-            if is_due && let Ok(higher) = self.raise_floor().await {
-                (floor, raised) = (higher, Instant::now());
+            if is_due && let Ok(higher) = self.raise_fence().await {
+                (fence, raised) = (higher, Instant::now());
             }
         }
     }
 
-    async fn raise_floor(&self) -> Result<u64> {
+    async fn raise_fence(&self) -> Result<u64> {
         let writer = self.id().await?;
         let serial = {
             let serials = self.serials.lock();
             serials.open.first().copied().unwrap_or(serials.next)
         };
-        self.ledger.raise_floor(Attempt { writer, serial }).await.map(|()| serial)
+        self.ledger.fence_below(Attempt { writer, serial }).await.map(|()| serial)
     }
 
     async fn id(&self) -> Result<WriterId> {

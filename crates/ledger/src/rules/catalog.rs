@@ -20,7 +20,7 @@ impl State {
         floor: Floor,
         if_not_exists: bool,
     ) -> Result<()> {
-        if let Some(id) = self.claim(&spec.name, if_not_exists)?.map(TableId) {
+        if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
             self.catalog_mut(at)
                 .tables
                 .insert(id, Arc::new(Table { id, created: at, spec, floor }));
@@ -46,7 +46,7 @@ impl State {
         if_not_exists: bool,
     ) -> Result<()> {
         self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
-        if let Some(id) = self.claim(&name, if_not_exists)?.map(ViewId) {
+        if let Some(id) = self.id_for(&name, if_not_exists)?.map(ViewId) {
             self.catalog_mut(at).views.insert(id, Arc::new(View { id, name, table, select }));
         }
         Ok(())
@@ -62,7 +62,7 @@ impl State {
     }
 
     /// A new id for the name, or none if the name is taken and that is no error.
-    fn claim(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
+    fn id_for(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
         if self.catalog.table(name).is_err() && self.catalog.view(name).is_none() {
             self.names_made += 1;
             Ok(Some(self.names_made - 1))

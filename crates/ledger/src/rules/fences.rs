@@ -17,7 +17,8 @@ pub struct Fences {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Writer {
     node: NodeId,
-    floor: u64,
+    /// Its attempts with a lower serial are fenced.
+    fence: u64,
 }
 
 impl Fences {
@@ -33,19 +34,19 @@ impl Fences {
     }
 
     pub(super) fn admits(&self, attempt: Attempt) -> bool {
-        self.open.get(&attempt.writer).is_some_and(|writer| attempt.serial >= writer.floor)
+        self.open.get(&attempt.writer).is_some_and(|writer| attempt.serial >= writer.fence)
     }
 
     pub(super) fn open(&mut self, at: Snapshot, node: NodeId) -> WriterId {
         self.close(at, |_, owner| owner == node);
         self.newest.0 += 1;
-        self.open.insert(self.newest, Writer { node, floor: 0 });
+        self.open.insert(self.newest, Writer { node, fence: 0 });
         self.newest
     }
 
-    pub(super) fn raise(&mut self, at: Snapshot, floor: Attempt) {
-        if let Some(writer) = self.open.get_mut(&floor.writer) {
-            writer.floor = writer.floor.max(floor.serial);
+    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt) {
+        if let Some(writer) = self.open.get_mut(&to.writer) {
+            writer.fence = writer.fence.max(to.serial);
             self.version = at;
         }
     }

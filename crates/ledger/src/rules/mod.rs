@@ -45,7 +45,7 @@ const REMEMBERED_CHANGES: usize = 1024;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Commit(Commit),
-    RaiseFloor(Attempt),
+    FenceBelow(Attempt),
     FenceWriter(WriterId),
     Found(Arc<Layout>),
     /// Says that this time has come, for a table's retention.
@@ -139,7 +139,7 @@ impl State {
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
             }
-            Command::RaiseFloor(floor) => Arc::make_mut(&mut self.fences).raise(at, floor),
+            Command::FenceBelow(attempt) => Arc::make_mut(&mut self.fences).raise(at, attempt),
             Command::FenceWriter(writer) => {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }

@@ -108,8 +108,8 @@ fn a_batch_counts_once_and_its_retry_hears_so_even_when_fenced() {
 #[test]
 fn fences_only_rise_and_say_nothing_of_later_writers() {
     let mut story = Story::new();
-    story.apply(Command::RaiseFloor(attempt(1, 5))).unwrap();
-    story.apply(Command::RaiseFloor(attempt(1, 2))).unwrap();
+    story.apply(Command::FenceBelow(attempt(1, 5))).unwrap();
+    story.apply(Command::FenceBelow(attempt(1, 2))).unwrap();
     assert_eq!(story.commit(1, 4, 0), Outcome::Fenced);
     let covered = |story: &Story| {
         [attempt(1, 4), attempt(1, 5), attempt(2, 0)].map(|a| story.state.fences.covers(a))
