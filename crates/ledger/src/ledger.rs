@@ -26,7 +26,8 @@ use crate::{
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
 const FOUNDERS_ASKED_AT_ONCE: usize = 32;
 const REJOIN_EVERY: Duration = Duration::from_secs(1);
-/// A producer's name is part of a key in the index.
+/// A producer's name is part of a key in the index, which takes only so much. The intake holds new
+/// batches to less, but a look-up may come with any name.
 const LONGEST_PRODUCER_BYTES: usize = 1024;
 
 /// This node's replica of the ledger. Cheap to clone.

@@ -98,11 +98,14 @@ impl Folder {
         let appended = log.append(&self.around.host, news, copies);
         let mut holdings = self.holdings.lock();
         if log.files.len() > files && files > 0 {
-            // A disk that fails now and then must not leave ever more small files.
-            holdings.dead_bytes += self.around.config.log_slack_bytes / 8;
+            holdings.dead_bytes += self.around.config.clutter_bytes();
         }
-        let places = appended.inspect_err(|_| holdings.recorded = holdings.recorded.min(recorded));
-        let places = places.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
+        if appended.is_err() {
+            // The entries were not written after all, and must go along with the next append.
+            holdings.recorded = holdings.recorded.min(recorded);
+        }
+        let places =
+            appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
         for ((name, _), place) in copies.iter().zip(places) {
             holdings.add_copy(*name, place);
         }

@@ -62,8 +62,7 @@ impl Folder {
         }
         let mut holdings = self.holdings.lock();
         salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
-        // Each life begins a file, and they must not pile up.
-        let clutter_bytes = log_files * self.around.config.log_slack_bytes / 8;
+        let clutter_bytes = log_files * self.around.config.clutter_bytes();
         holdings.dead_bytes = salvage.bytes - holdings.live_bytes() + clutter_bytes;
 
         let mut segments = Vec::new();

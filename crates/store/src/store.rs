@@ -37,6 +37,14 @@ pub struct StoreConfig {
     pub log_slack_bytes: u64,
 }
 
+impl StoreConfig {
+    /// What each file of a log counts as dead. Every life and every failed write begins one, so
+    /// some eight of them are made to bring on a rewrite.
+    pub(crate) fn clutter_bytes(&self) -> u64 {
+        self.log_slack_bytes / 8
+    }
+}
+
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {

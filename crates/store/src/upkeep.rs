@@ -131,10 +131,8 @@ impl Folder {
         let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();
         let path = Segment::path(&self.path, span);
         let draft = Draft::new(Listing { span, batches }, copies, self.around.config.block_rows);
-        match draft.write(&self.around.host, &path) {
-            Ok(segment) => self.install(segment),
-            Err(error) => return Err(error).inspect_err(|_| self.abandon(span, path)),
-        }
+        let written = draft.write(&self.around.host, &path);
+        self.install(written.inspect_err(|_| self.abandon(span, path))?);
         Ok(true)
     }
 

@@ -75,7 +75,9 @@ impl RaftStateMachine<Types> for Machine {
             self.view = Arc::new(view);
             self.node.publish(self.view.clone(), Some(grown));
             for (responder, answers) in responders.into_iter().zip(answers) {
-                responder.into_iter().zip([answers]).for_each(|(to, answers)| to.send(answers));
+                if let Some(responder) = responder {
+                    responder.send(answers);
+                }
             }
         }
         Ok(())

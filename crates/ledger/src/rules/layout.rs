@@ -35,11 +35,12 @@ impl State {
     }
 
     pub(super) fn found(&mut self, at: Snapshot, layout: Layout) {
-        layout
-            .members
-            .into_iter()
-            .for_each(|(id, member)| drop(self.set_member(at, id, Some(member))));
-        layout.partitions.into_iter().for_each(|(id, it)| self.set_partition(at, id, it));
+        for (id, member) in layout.members {
+            self.set_member(at, id, Some(member));
+        }
+        for (id, partition) in layout.partitions {
+            self.set_partition(at, id, partition);
+        }
     }
 
     pub(super) fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {

@@ -43,11 +43,18 @@ const MESSAGE_BYTES: usize = 256 << 10;
 pub(crate) struct Log {
     host: Host,
     vote_path: Arc<str>,
-    memory: Arc<Mutex<(Entries, Option<Vote>)>>,
+    memory: Arc<Mutex<Memory>>,
     election: Arc<Mutex<Election>>,
     writes: mpsc::Sender<Write>,
     /// The last entry that was synced.
     synced: watch::Receiver<Option<LogId>>,
+}
+
+struct Memory {
+    /// Synced or not.
+    entries: Entries,
+    /// Its ballot is on disk.
+    vote: Option<Vote>,
 }
 
 /// The election that this replica last voted in.
@@ -97,7 +104,7 @@ impl Log {
         let (announce, synced) = watch::channel(entries.last());
         // Whoever won the ballot must prove again that it leads.
         let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
-        let memory = Arc::new(Mutex::new((entries, vote)));
+        let memory = Arc::new(Mutex::new(Memory { entries, vote }));
         let vote_path = format!("{folder}/vote").into();
         let log = Self { host, vote_path, memory, election: Arc::default(), writes, synced };
         (log, segments.write(queue, announce))
@@ -105,7 +112,7 @@ impl Log {
 
     /// The highest ballot on disk.
     pub fn ballot(&self) -> Option<Ballot> {
-        self.memory.lock().1.map(|vote| vote.leader_id)
+        self.memory.lock().vote.map(|vote| vote.leader_id)
     }
 
     /// This replica's vote, if it is for a higher ballot than that one.
@@ -123,12 +130,12 @@ impl Log {
 
     /// The last entry, synced or not.
     pub fn last(&self) -> Option<LogId> {
-        self.memory.lock().0.last()
+        self.memory.lock().entries.last()
     }
 
     /// Waits until the log on disk is at least as good as one that ends in `id`.
     pub async fn synced(&self, id: Option<LogId>) {
-        let purged = self.memory.lock().0.purged;
+        let purged = self.memory.lock().entries.purged;
         if id > purged && self.synced.clone().wait_for(|synced| *synced >= id).await.is_err() {
             std::future::pending().await
         }
@@ -216,7 +223,7 @@ impl RaftLogReader<Types> for Log {
         &mut self,
         range: R,
     ) -> io::Result<Vec<LogEntry>> {
-        let entries = &self.memory.lock().0;
+        let entries = &self.memory.lock().entries;
         let first = match range.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index + 1,
@@ -240,7 +247,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.memory.lock().1)
+        Ok(self.memory.lock().vote)
     }
 }
 
@@ -248,7 +255,7 @@ impl RaftLogStorage<Types> for Log {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let entries = &self.memory.lock().0;
+        let entries = &self.memory.lock().entries;
         Ok(LogState { last_purged_log_id: entries.purged, last_log_id: entries.last() })
     }
 
@@ -270,7 +277,7 @@ impl RaftLogStorage<Types> for Log {
         if vote.committed {
             *self.election.lock() = Election::default();
         }
-        self.memory.lock().1 = Some(*vote);
+        self.memory.lock().vote = Some(*vote);
         Ok(())
     }
 
@@ -279,18 +286,18 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = LogEntry, IntoIter: Send> + Send,
     {
         let run = Run { previous: self.last(), entries: entries.into_iter().collect() };
-        self.memory.lock().0.kept.extend(run.entries.iter().cloned());
+        self.memory.lock().entries.kept.extend(run.entries.iter().cloned());
         self.enqueue(Write::Append(run, callback)).await
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.memory.lock().0.truncate_after(last);
+        self.memory.lock().entries.truncate_after(last);
         Ok(())
     }
 
     async fn purge(&mut self, through: LogId) -> io::Result<()> {
         {
-            let entries = &mut self.memory.lock().0;
+            let entries = &mut self.memory.lock().entries;
             entries.kept.drain(..entries.position(through.index + 1));
             entries.purged = Some(through);
         }

@@ -62,7 +62,7 @@ pub struct Holdings {
     lacking: BTreeSet<Position>,
     copies: BTreeMap<CopyName, Place>,
     cursor: Snapshot,
-    /// None of the above lies below it.
+    /// Batches below it have expired, and are in none of the fields above.
     floor: Floor,
     /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
     pub is_fed: bool,
@@ -108,12 +108,13 @@ impl Holdings {
 
     pub fn status(&self) -> Status {
         let settled_bytes: u64 = self.segments.values().map(|segment| segment.size_bytes).sum();
+        let claimed_copies = self.loose.len() - self.lacking.len();
         Status {
             cursor: self.cursor,
             followed: self.followed(),
             batches: self.count(self.cursor),
             lacking: self.lacking.len() as u64,
-            uncommitted: (self.copies.len() + self.lacking.len() - self.loose.len()) as u64,
+            uncommitted: (self.copies.len() - claimed_copies) as u64,
             disk_bytes: settled_bytes + self.live_bytes() + self.dead_bytes,
         }
     }

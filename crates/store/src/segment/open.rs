@@ -143,7 +143,10 @@ impl OpenSegment {
             end += u64::from(u32::try_from(lengths[at]).map_err(|_| malformed())?);
             let head = match kinds[at] {
                 COPY => None,
-                HEAD => last_head.replace(at).and(None),
+                HEAD => {
+                    last_head = Some(at);
+                    None
+                }
                 PAGE => Some(last_head.ok_or_else(malformed)?),
                 _ => return Err(malformed()),
             };
