@@ -10,6 +10,8 @@ use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Sna
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
 
+use crate::steward::survey::Probe;
+
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
     writer.rows(rows)?;
@@ -104,6 +106,13 @@ impl Fetch {
         holder: NodeId,
         timeout: Duration,
     ) -> Result<Vec<Option<Bytes>>> {
+        // The last timeout has made even a holder that is only slow suspect. Any answer clears it.
+        let clear_its_name = async {
+            if net.is_suspect(holder) {
+                let _ = net.call(holder, &Probe(Vec::new()), timeout).await;
+            }
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             reply = net.call(holder, self, timeout) => match reply? {
@@ -113,6 +122,7 @@ impl Fetch {
             () = until(|| net.is_suspect(holder)) => {
                 Err(Error::unavailable(format!("{holder} does not answer")))
             }
+            never = clear_its_name => never,
         }
     }
 }

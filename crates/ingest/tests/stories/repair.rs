@@ -1,5 +1,7 @@
 //! Workers that come back with less than they should have.
 
+use std::time::Duration;
+
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
@@ -69,4 +71,19 @@ async fn the_scrubber_finds_rot_that_no_query_has_met() {
     }
     cluster.heal().await;
     cluster.assert_holds(30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_holder_that_is_slow_is_waited_for() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..5).await;
+    cluster.heal().await;
+    cluster.kill(4);
+    cluster.kill(5);
+    cluster.machine(3).slow_disk(Duration::from_secs(3));
+
+    let fetched = cluster.intake(1).fetch("t", &batch(0)).await.map(|rows| rows.num_rows());
+    cluster.start(4, MemoryMachine::new(44)).await;
+    seconds(40).await;
+    assert_eq!((fetched, cluster.count(4, held)), (Ok(1), 5));
 }
