@@ -114,6 +114,18 @@ while only a worker was paused. Reads waited for the syncs of writes, and late w
 **`refuse` took 9 s to refuse** (simulation, seed 31001). Finding a partition dark takes over 1.5 s, and every step of a query found it out
 anew, one after another. For 5 s after such a silence, a node now gets 300 ms.
 
+## By reading the lower crates
+
+**A batch whose last holder was slow was never repaired.** A fetch that times out is tried again with a longer timeout, and
+one whose holder is suspect is given up after 400 ms. But the timeout itself made the holder suspect, so the longer try was
+always given up, and the next began short again. With one good copy and a disk that took 3 s, nothing was ever repaired, and
+fetching the batch at a gateway failed too. A second holder hid it, since waiting for that one let the suspicion lapse. A suspect
+holder is now also probed, and any answer clears it. `a_last_holder_that_is_slow_is_waited_for` tests it.
+
+**Four voters could still come about, and not lose a site.** The earlier fix counted the nodes that were willing. But seats were
+never given up, so five voters of which one retired, with no spare to follow it, stayed four. The rule now applies to the voters
+that are chosen. `five_voters_less_one_that_retires_can_still_lose_a_site` tests it.
+
 ## By a review of the shortcuts
 
 **A cancelled scan could make an exact distinct count too high** (found by reading). A lexicon marked values as held while

@@ -3,6 +3,8 @@
 //! There are as many seats as nodes with the role `ledger`, up to six, and a seat that falls free
 //! is filled by any replica that is up to date. Seats are spread over sites, and a dead voter's
 //! never moves to a site that would then have too many: a site that is down will come back.
+//!
+//! Four never vote. Two of them would share one of three sites, and losing it would lose the quorum.
 
 use std::collections::BTreeSet;
 
@@ -26,12 +28,8 @@ pub(crate) fn choose_voters(
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
     let staying = || layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
-    let seats = match staying().filter(|m| m.roles.ledger).count() {
-        // Two of four share a site, and losing it would lose the quorum. The fourth stands by.
-        4 => 3,
-        willing => willing.min(MOST_SEATS),
-    };
-    let seats = seats.max(now.len());
+    let willing = staying().filter(|m| m.roles.ledger).count();
+    let seats = willing.min(MOST_SEATS).max(now.len());
     let seats_in = |voters: &BTreeSet<NodeId>, site: &str| {
         voters.iter().filter(|&&voter| layout.site(voter) == Some(site)).count()
     };
@@ -56,6 +54,17 @@ pub(crate) fn choose_voters(
             voters.insert(heir.id);
         }
     }
+    if voters.len() == 4 {
+        // One of the most crowded site stands by. A sitting voter goes before a newcomer only if dead.
+        let seated = staying().filter(|m| voters.contains(&m.id));
+        let fourth = seated.max_by_key(|m| {
+            let (is_dead, is_lagging) =
+                (health(m.id) == Health::Dead, health(m.id) == Health::Lagging);
+            (seats_in(&voters, &m.site), is_dead, !now.contains(&m.id), is_lagging)
+        });
+        voters.retain(|&voter| Some(voter) != fourth.map(|m| m.id));
+    }
+
     // A change is made only if those who are up could carry on after it.
     let current = voters.iter().filter(|&&voter| health(voter) == Health::Current).count();
     if current > voters.len() / 2 { voters } else { now.clone() }

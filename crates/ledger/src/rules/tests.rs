@@ -188,3 +188,17 @@ fn a_dead_voter_s_seat_stays_in_its_site() {
     assert_eq!(choose(&[0, 3]), [0, 1, 2, 3, 4, 5]);
     assert_eq!(choose(&[4]), [0, 1, 2, 3, 5, 7]);
 }
+
+#[test]
+fn four_voters_become_three_and_stay_so() {
+    let layout = founding_layout(&members(4, 3)).unwrap();
+    let choose = |now: &[u32], ailing: u32, ailment: Health| {
+        let health = |id: NodeId| if id.0 == ailing { ailment } else { Health::Current };
+        let now = now.iter().copied().map(NodeId).collect();
+        Vec::from_iter(choose_voters(&layout, &now, health).iter().map(|id| id.0))
+    };
+    assert_eq!(choose(&[0, 1, 2, 3], 0, Health::Lagging), [1, 2, 3]);
+    assert_eq!(choose(&[1, 2, 3], 3, Health::Lagging), [1, 2, 3]);
+    assert_eq!(choose(&[1, 2, 3], 1, Health::Dead), [1, 2, 3]);
+    assert_eq!(choose(&[1, 2, 3], 3, Health::Dead), [0, 1, 2]);
+}

@@ -89,3 +89,17 @@ async fn a_retired_leader_hands_over_and_can_never_rejoin() {
     cluster.save(3, 0..5).await;
     cluster.check(1..4).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn five_voters_less_one_that_retires_can_still_lose_a_site() {
+    let mut cluster = Cluster::new(7, 5, 5, |_| {}).await;
+    cluster.settle().await;
+    let ledger = cluster.ledger(1);
+    ledger.retire(NodeId(4)).await.unwrap();
+    until(|| !ledger.voters().contains(&NodeId(4))).await;
+
+    cluster.kill(0);
+    cluster.kill(3);
+    cluster.save(1, 0..5).await;
+    cluster.check([1, 2]).await;
+}
