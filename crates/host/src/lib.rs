@@ -29,7 +29,8 @@ pub enum Lane {
     Disk,
     /// Keeps a core busy. Only so many run at once, in order of arrival.
     Compute,
-    /// Keeps a core busy for a long question. It has a queue of its own, and half as many cores.
+    /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
+    /// low priority.
     Background,
 }
 

@@ -11,26 +11,56 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::Semaphore,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Disk, File, Job, Lane, Machine};
+
+/// About a thirtieth of another thread's share of a core.
+const BACKGROUND_NICENESS: i32 = 15;
 
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
     root: PathBuf,
     cores: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
+    /// Only for its threads, which give way to all others. Present until it is dropped.
+    background: Option<Runtime>,
 }
 
 impl LocalMachine {
-    /// Keeps its files under `root`, and runs at most `cores` computations at once.
-    pub fn new(root: impl AsRef<Path>, cores: usize) -> Result<Self> {
+    /// Keeps its files under `root`, and runs at most `cores` computations at once. Threads that
+    /// it starts itself get `stack_bytes`.
+    pub fn new(root: impl AsRef<Path>, cores: usize, stack_bytes: usize) -> Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
         let [cores, background_cores] =
             [cores, cores.div_ceil(2)].map(Semaphore::new).map(Arc::new);
-        Ok(Self { root, cores, background_cores })
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .thread_stack_size(stack_bytes)
+            .on_thread_start(give_way)
+            .build()?;
+        Ok(Self { root, cores, background_cores, background: Some(background) })
+    }
+}
+
+impl Drop for LocalMachine {
+    fn drop(&mut self) {
+        self.background.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Has the calling thread run mostly when no other wants the core, be it of this node or another on
+/// the same machine. It cannot be undone. Only Linux keeps a priority for each thread.
+#[allow(unsafe_code)]
+fn give_way() {
+    if cfg!(target_os = "linux") {
+        // SAFETY: the call touches no memory.
+        unsafe { libc::nice(BACKGROUND_NICENESS) };
     }
 }
 
@@ -48,6 +78,8 @@ impl Machine for LocalMachine {
             Lane::Compute => Some(self.cores.clone()),
             Lane::Background => Some(self.background_cores.clone()),
         };
+        let background = self.background.as_ref().filter(|_| lane == Lane::Background);
+        let background = background.map(|runtime| runtime.handle().clone());
         let work = async move {
             let core = match cores {
                 Some(cores) => cores.acquire_owned().await.ok(),
@@ -57,7 +89,7 @@ impl Machine for LocalMachine {
                 job();
                 drop(core);
             };
-            tokio::task::spawn_blocking(job).await
+            background.unwrap_or_else(Handle::current).spawn_blocking(job).await
         };
         Box::pin(async move {
             // The wait for a core is a task of its own. A caller may put this future aside to await
@@ -154,7 +186,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_job_that_is_put_aside_does_not_keep_a_core() {
-        let machine = LocalMachine::new(std::env::temp_dir(), 1).unwrap();
+        let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
         let only_core = machine.cores.clone().acquire_owned().await.unwrap();
         let host = Host::new(machine);
         let mut put_aside = pin!(host.compute(|| 1));
@@ -167,7 +199,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_job_that_is_dropped_while_it_waits_never_runs() {
-        let machine = LocalMachine::new(std::env::temp_dir(), 1).unwrap();
+        let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
         let _only_core = machine.cores.clone().acquire_owned().await.unwrap();
         let (ran, has_run) = tokio::sync::oneshot::channel();
         let mut job = machine.run(Lane::Compute, Box::new(|| ran.send(()).unwrap()));

@@ -45,7 +45,7 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     let nanos = |time: Duration| time.as_nanos() as f64 / rows;
     println!("  as copies: {:.2} B and {:.0} ns a row", bytes as f64 / rows, nanos(coding));
 
-    let host = Host::new(LocalMachine::new(folder.path(), 1)?);
+    let host = Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?);
     let (store, began) = (Store::open(host.clone(), StoreConfig::default()).await?, Instant::now());
     for (entries, copies) in entries.chunks(64).zip(copies.chunks(64)) {
         let puts = entries.iter().zip(copies);
@@ -62,7 +62,7 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     println!("  settling and merging: {:.0} ns a row", nanos(time_on_cores()? - before));
     host.stop();
 
-    let (host, began) = (Host::new(LocalMachine::new(folder.path(), 1)?), Instant::now());
+    let (host, began) = (Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?), Instant::now());
     let store = Store::open(host, StoreConfig::default()).await?;
     let disk_bytes = store.status(SHARD).map_or(0, |status| status.disk_bytes);
     println!("  starting: {:?}; on disk: {:.2} B a row", began.elapsed(), disk_bytes as f64 / rows);

@@ -30,13 +30,11 @@ const OWNER_FOLDER: &str = "owner";
 const SORTS_FOLDER: &str = "sorts";
 /// Threads that may wait for the disk at once. They exist only while there is such work.
 const DISK_THREADS: usize = 16;
+const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
 /// How long the requests in hand may take to finish once the node is told to stop.
 const GRACE: Duration = Duration::from_secs(5);
 
 pub fn run(args: Args) -> Result<()> {
-    if args.detach {
-        nix::unistd::setsid().context("leaving the terminal's session")?;
-    }
     let settings = args.settings()?;
     if args.check {
         return Ok(());
@@ -44,8 +42,8 @@ pub fn run(args: Args) -> Result<()> {
     crate::log::start(&settings)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
-        .thread_stack_size(Planner::STACK_BYTES + (2 << 20))
-        .max_blocking_threads(settings.cores + settings.cores.div_ceil(2) + DISK_THREADS)
+        .thread_stack_size(STACK_BYTES)
+        .max_blocking_threads(settings.cores + DISK_THREADS)
         .enable_all()
         .build()?;
     runtime.spawn(crate::memory::give_back());
@@ -60,7 +58,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let (me, folder) = (settings.member()?, &settings.data_dir);
     let load = |dir: &Path| certs::load(dir).with_context(|| format!("reading {}", dir.display()));
     let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
-    let machine = LocalMachine::new(folder, settings.cores);
+    let machine = LocalMachine::new(folder, settings.cores, STACK_BYTES);
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;

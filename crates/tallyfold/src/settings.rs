@@ -58,10 +58,6 @@ pub struct Args {
     #[arg(long)]
     #[serde(skip)]
     pub check: bool,
-    /// Leave the terminal's session, so as to outlive it
-    #[arg(long, hide = true)]
-    #[serde(skip)]
-    pub detach: bool,
 }
 
 /// Settings that have no flag of their own.

@@ -11,7 +11,7 @@ use crate::harness::{Writer, check, member, table};
 
 async fn start(network: &MemoryNetwork, folder: &Path, i: u32) -> (Host, Ledger) {
     let folder = folder.join(i.to_string());
-    let host = Host::new(LocalMachine::new(&folder, 1).unwrap());
+    let host = Host::new(LocalMachine::new(&folder, 1, 2 << 20).unwrap());
     let seeds = (0..3).map(|i| member(i, 3).peer).collect();
     let config = Config { checkpoint_entries: 4, ..Config::new(member(i, 3), seeds) };
     let net = network.attach(&config.me, host.clone());

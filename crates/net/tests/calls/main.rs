@@ -38,7 +38,7 @@ fn member(id: u32, peer: impl ToString) -> Member {
 }
 
 fn host() -> Host {
-    Host::new(LocalMachine::new(std::env::temp_dir(), 1).unwrap())
+    Host::new(LocalMachine::new(std::env::temp_dir(), 1, 2 << 20).unwrap())
 }
 
 /// Counts the handlers of [`Wait`] that have begun, and those that have been dropped.

@@ -193,11 +193,11 @@ async fn a_real_folder_keeps_its_copies() {
     let folder = tempfile::tempdir().unwrap();
     let mut copy = Copy::new(0);
     copy.entry.snapshot = Snapshot(1);
-    let host = Host::new(LocalMachine::new(folder.path(), 1).unwrap());
+    let host = Host::new(LocalMachine::new(folder.path(), 1, 2 << 20).unwrap());
     copy.put(&Store::open(host.clone(), tiny()).await.unwrap()).await.unwrap();
     host.stop();
 
-    let host = Host::new(LocalMachine::new(folder.path(), 1).unwrap());
+    let host = Host::new(LocalMachine::new(folder.path(), 1, 2 << 20).unwrap());
     let store = Store::open(host, tiny()).await.unwrap();
     store.follow(SHARD, span(0, 1), &[copy.entry]).unwrap();
     let reader = store.reader(SHARD, Snapshot(1), 1).await.unwrap();

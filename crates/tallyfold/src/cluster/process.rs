@@ -33,7 +33,10 @@ pub fn spawn(folder: &Path, settings: &toml::Table) -> Result<u32> {
     pid_file.lock()?;
 
     let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    command.args(["node", "--detach", "--config"]).arg(config);
+    // A group of its own keeps the terminal's signals away. A session of its own would too, but
+    // Linux shares the cores evenly among sessions, so that a gateway would get no more of them than
+    // each of 200 workers that scan, however low those set their priority.
+    command.args(["node", "--config"]).arg(config).process_group(0);
     command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
     let pid = command.spawn()?.id().context("the process ended at once")?;
     pid_file.write_all(format!("{pid}\n").as_bytes())?;
