@@ -8,7 +8,14 @@ mod follow;
 mod repair;
 mod serve;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +34,8 @@ use crate::{Config, budget::ByteBudget, shelf::Shelf};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
+/// The first round after a start is so many times faster, since the cluster is not whole until it ends.
+const FIRST_SCRUB_HASTE: u64 = 256;
 
 /// The tasks and handlers that keep a worker's store complete.
 pub struct Replica {
@@ -45,6 +54,8 @@ pub struct Replica {
     repair_pages: Semaphore,
     /// When the disk refused a copy, unless it has taken one since.
     disk_failed: Mutex<Option<Instant>>,
+    /// Whether all that was on the disk at the start has been read. It may have rotted meanwhile.
+    is_disk_checked: AtomicBool,
 }
 
 /// The ledger as far as the store has been brought into line with it.
@@ -71,12 +82,13 @@ impl Replica {
             repairing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             disk_failed: Mutex::default(),
+            is_disk_checked: AtomicBool::new(config.scrub_bytes_per_second == 0),
         });
         replica.serve();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
-            host.spawn(keep_scrubbing(replica.store.clone(), config.scrub_bytes_per_second));
+            host.spawn(replica.keep_scrubbing(config.scrub_bytes_per_second));
         }
     }
 
@@ -93,17 +105,24 @@ impl Replica {
         }
         outcome
     }
-}
 
-/// Reads what queries do not, so that rot is found while the other copies are still good.
-async fn keep_scrubbing(store: Store, bytes_per_second: u64) {
-    let mut rest = SCRUB_REST;
-    loop {
-        sleep(rest).await;
-        let step = store.scrub().await;
-        rest = Duration::from_secs_f64(step.bytes as f64 / bytes_per_second as f64);
-        if step.round_ended {
-            rest += SCRUB_REST;
+    /// Reads what queries do not, so that rot is found while the other copies are still good.
+    async fn keep_scrubbing(self: Arc<Self>, bytes_per_second: u64) {
+        self.scrub_round(bytes_per_second.saturating_mul(FIRST_SCRUB_HASTE)).await;
+        self.is_disk_checked.store(true, Relaxed);
+        loop {
+            sleep(SCRUB_REST).await;
+            self.scrub_round(bytes_per_second).await;
+        }
+    }
+
+    async fn scrub_round(&self, bytes_per_second: u64) {
+        loop {
+            let step = self.store.scrub().await;
+            sleep(Duration::from_secs_f64(step.bytes as f64 / bytes_per_second as f64)).await;
+            if step.round_ended {
+                return;
+            }
         }
     }
 }

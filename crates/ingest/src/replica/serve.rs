@@ -1,6 +1,6 @@
 //! What a worker answers: a gateway's new copy, a peer's call for old ones, the steward's probe.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
 use tokio::time::{Instant, sleep, timeout};
@@ -113,6 +113,7 @@ impl Replica {
             self.follower.expect(through);
             return None;
         }
+        self.is_disk_checked.load(Relaxed).then_some(())?;
         let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
         let behind = shards.filter(|&shard| self.store.followed(shard) < through);
         behind.map(|shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0)).sum()

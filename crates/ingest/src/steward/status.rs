@@ -54,7 +54,7 @@ pub struct PartitionStatus {
     pub leaving: Vec<String>,
     /// Its rows, of all tables.
     pub rows: u64,
-    /// How many batches each replica lacks, or `None` if it is down or behind the ledger.
+    /// How many batches each replica lacks, or `None` if it is down, behind the ledger, or checking its disk.
     pub lacking: BTreeMap<String, Option<u64>>,
     /// False only if every replica has just shown that it holds every batch.
     pub under_replicated: bool,

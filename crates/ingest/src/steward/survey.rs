@@ -25,7 +25,8 @@ impl Probe {
 
 #[derive(Serialize, Deserialize)]
 pub struct Report {
-    /// For each partition asked about; `None` if the worker has not followed the ledger so far.
+    /// For each partition asked about; `None` if the worker has not followed the ledger so far,
+    /// or has yet to check its disk.
     pub lacking: Vec<Option<u64>>,
     pub is_disk_failing: bool,
 }

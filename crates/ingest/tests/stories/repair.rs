@@ -87,3 +87,23 @@ async fn a_last_holder_that_is_slow_is_waited_for() {
     seconds(40).await;
     assert_eq!((fetched, cluster.count(4, held)), (Ok(1), 5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_rotted_while_it_was_down_is_not_called_whole_until_it_is() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..64).await;
+    seconds(5).await;
+    let machine = cluster.kill(3);
+    (0..20).for_each(|_| drop(machine.flip_bit("")));
+    cluster.start(3, machine).await;
+    cluster.heal().await;
+
+    for other in [4, 5] {
+        cluster.kill(other);
+    }
+    for other in [4, 5] {
+        cluster.start(other, MemoryMachine::new(7)).await;
+    }
+    cluster.heal().await;
+    cluster.assert_holds(64).await;
+}
