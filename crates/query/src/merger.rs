@@ -17,13 +17,15 @@ use crate::{
 impl Tree {
     /// Pulls a slice from every source, and finishes its groups.
     pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
-        let MergeSlice { ticket, sources, slice, .. } = request;
+        let MergeSlice { ticket, sources, slice, is_patient, .. } = request;
         let _turn = self.memory.merging.take().await;
-        // Only the source has it parked, so there is nobody to hedge with.
+        // Only the source has it parked, so there is nobody to hedge with. But to have it parked again
+        // costs nothing if it was only slow.
+        let hedger = &if *is_patient { self.hedger.clone() } else { self.hedger.hasty() };
         let pull = |at: usize| async move {
             let (partition, _, holder) = sources[at];
             let pull = Pull { ticket: *ticket, partition, slice: slice.clone() };
-            self.hedger.call(&[holder], &pull, &Probe(None)).await
+            hedger.call(&[holder], &pull, Probe(None)).await
         };
         let pulls = stream::iter(0..sources.len()).map(pull).buffered(self.config.fan_in);
         let (mut pulled, mut lost) = (Vec::new(), Vec::new());

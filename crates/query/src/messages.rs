@@ -128,15 +128,27 @@ pub struct Edge {
     pub bytes: u64,
 }
 
-/// Sent while a reply is overdue, to tell a node that is busy from one that is stuck.
-#[derive(Serialize, Deserialize)]
+/// Sent while a reply is overdue, to tell a node that is busy from one that is stuck. It names what
+/// the node should hold, unless it need only merge.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Probe(pub Option<(Shard, Snapshot)>);
 
+/// How fit a node is to answer, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// It does not answer probes in time, or gets nothing done. No node says this of itself.
+    Stalled,
+    /// It lacks some of the batches.
+    Behind,
+    /// It has them all, but has yet to build its rollups, and would scan.
+    Cold,
+    Fit,
+}
+
 /// The reply to a [`Probe`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Pulse {
-    /// Whether the node holds all of the shard that the probe names, if it names one.
-    pub is_caught_up: bool,
+    pub health: Health,
     /// Counts up, and wraps around, while the node gets work done.
     pub progress: u16,
 }
@@ -218,6 +230,8 @@ pub struct MergeSlice {
     /// Each partition, the snapshot that it must be covered through, and who has it parked.
     pub sources: Vec<(PartitionId, Snapshot, NodeId)>,
     pub slice: Slice,
+    /// Whether to wait long for a silent source, since haste has already failed.
+    pub is_patient: bool,
 }
 
 /// The reply to a [`MergeSlice`].

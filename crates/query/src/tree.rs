@@ -3,7 +3,8 @@
 //! No tree is planned ahead. A node that is given more pieces than its fan-in cuts them into that
 //! many shares, and hands each to a worker that holds one of the share's pieces. That worker does
 //! the same. Whatever a share comes back without, the node then fetches for itself, so a merger
-//! that dies costs only its own share.
+//! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
+//! has doubts about, which each merger would otherwise have to find out anew.
 
 use std::{collections::VecDeque, pin::pin, sync::Arc};
 
@@ -11,18 +12,21 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
-use tallyfold_net::Request;
+use tallyfold_net::{Net, Request};
 
 use crate::{
     Memory, QueryConfig,
     hedge::Hedger,
-    messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task},
+    messages::{Edge, Fold, Folded, Health, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
 };
 
 /// How many of a share's workers are tried as its merger.
 const MERGERS_TRIED: usize = 3;
+/// A later wave of a standing question brings only the news, which are small and seldom of the same
+/// groups. A merger would cost it a hop and spare it little, so its fan-in is so many times wider.
+const WAVE_WIDENING: usize = 4;
 
 /// One node's part in the trees of all questions.
 #[derive(Clone)]
@@ -51,6 +55,10 @@ pub fn is_out_of_reach(error: &Error) -> bool {
 }
 
 impl Tree {
+    pub fn new(host: Host, net: Net, config: QueryConfig, memory: Arc<Memory>) -> Self {
+        Self { hedger: Hedger::new(host.clone(), net), host, config, memory }
+    }
+
     pub fn empty_partial(&self, plan: &Plan) -> Result<Partial> {
         Partial::empty(plan, self.config.groups_budget_bytes)
     }
@@ -67,8 +75,8 @@ impl Tree {
         let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
         let (mut rows_scanned, grant) = (0u64, self.memory.grant());
         let ask = |share| async move { (self.ask(task, layout, share).await, share) }.boxed();
-        let shares = pieces.chunks(share_size(pieces.len(), self.config.fan_in));
-        let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
+        let shares = self.share_out(task, layout, pieces);
+        let mut asked: FuturesUnordered<_> = shares.iter().map(Vec::as_slice).map(ask).collect();
         let mut arrived = VecDeque::new();
         while let Some((reply, share)) = match arrived.pop_front() {
             None => asked.next().await,
@@ -105,15 +113,37 @@ impl Tree {
         Ok(Gathered { partial, unreached, unregistered, rows_scanned, edges })
     }
 
+    fn share_out(&self, task: &Task, layout: &Layout, pieces: &[Piece]) -> Vec<Vec<Piece>> {
+        let widening = if let Wording::Numbered(_) = task.fragment { WAVE_WIDENING } else { 1 };
+        let fan_in = self.config.fan_in.saturating_mul(widening);
+        let (mut shares, mut rest) = (Vec::new(), Vec::new());
+        for piece in pieces {
+            let probe = probe_of(task, piece);
+            let is_in_doubt = |&node: &NodeId| {
+                layout.site(node) == layout.site(self.hedger.me())
+                    && self.hedger.health(node, probe) < Health::Fit
+            };
+            let is_kept = pieces.len() > fan_in
+                && shares.len() < fan_in
+                && replicas(layout, piece.partition).iter().any(is_in_doubt);
+            if is_kept { shares.push(vec![piece.clone()]) } else { rest.push(piece.clone()) }
+        }
+        shares.extend(rest.chunks(share_size(rest.len(), fan_in)).map(<[_]>::to_vec));
+        shares
+    }
+
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
         let (mut reply, edge) = if let [piece] = share {
             let shard = Shard { table: task.table, partition: piece.partition };
             let fold = Fold(task.clone(), piece.clone());
             self.ask_holder(layout, shard, piece.span.through, &fold).await?
         } else {
-            let nearest =
-                share.iter().filter_map(|it| self.holders(layout, it.partition).first().copied());
-            let mut mergers = self.hedger.rank(layout, nearest.filter(|&n| n != self.hedger.me()));
+            let best = |piece: &Piece| {
+                let replicas = replicas(layout, piece.partition);
+                self.hedger.rank(layout, replicas, probe_of(task, piece)).first().copied()
+            };
+            let others = share.iter().filter_map(best).filter(|&node| node != self.hedger.me());
+            let mut mergers = self.hedger.rank(layout, &Vec::from_iter(others), Probe(None));
             mergers.truncate(MERGERS_TRIED);
             self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?
         };
@@ -130,16 +160,11 @@ impl Tree {
         through: Snapshot,
         request: &R,
     ) -> Result<(R::Reply, Edge)> {
-        self.call(&self.holders(layout, shard.partition), request, Probe(Some((shard, through))))
-            .await
-    }
-
-    /// A former replica gets no new batches, so it is the last resort.
-    fn holders(&self, layout: &Layout, partition: PartitionId) -> Vec<NodeId> {
-        let Some(partition) = layout.partitions.get(&partition) else { return Vec::new() };
-        let mut holders = self.hedger.rank(layout, partition.replicas.iter().copied());
-        holders.extend(&partition.leaving);
-        holders
+        let probe = Probe(Some((shard, through)));
+        let mut holders = self.hedger.rank(layout, replicas(layout, shard.partition), probe);
+        // A former replica gets no new batches, so it is the last resort.
+        holders.extend(layout.partitions.get(&shard.partition).iter().flat_map(|it| &it.leaving));
+        self.call(&holders, request, probe).await
     }
 
     /// Asks the first of these nodes that answers.
@@ -150,10 +175,18 @@ impl Tree {
         probe: Probe,
     ) -> Result<(R::Reply, Edge)> {
         let (parent, (child, reply)) =
-            (self.hedger.me(), self.hedger.call(nodes, request, &probe).await?);
+            (self.hedger.me(), self.hedger.call(nodes, request, probe).await?);
         let bytes = if child == parent { 0 } else { wire_bytes(request) + wire_bytes(&reply) };
         Ok((reply, Edge { level: 1, parent, child, bytes }))
     }
+}
+
+fn replicas(layout: &Layout, partition: PartitionId) -> &[NodeId] {
+    layout.partitions.get(&partition).map_or(&[], |partition| &partition.replicas)
+}
+
+fn probe_of(task: &Task, piece: &Piece) -> Probe {
+    Probe(Some((Shard { table: task.table, partition: piece.partition }, piece.span.through)))
 }
 
 fn wire_bytes(message: &impl Serialize) -> u64 {

@@ -5,6 +5,7 @@
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
+//! - `frozen` counts the calls that are wasted on a worker that does not answer.
 //! - `shedding` gives a rollup too little memory.
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
@@ -13,6 +14,7 @@
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
+mod frozen;
 mod medley;
 mod random;
 mod rounds;
@@ -43,6 +45,7 @@ fn main() {
         trials.push(trial(format!("shuffles::{name}"), async move || story().await));
     }
     trials.push(trial("shedding".into(), shedding::run));
+    trials.push(trial("frozen".into(), frozen::run));
     for &(name, story) in rounds::STORIES {
         trials.push(trial(format!("rounds::{name}"), async move || story().await));
     }

@@ -155,6 +155,8 @@ impl Grid {
             }
         }
         catch_up().await;
+        // A gateway takes its own censuses on whole seconds, and they are no question's cost.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         Ok(grid)
     }
 

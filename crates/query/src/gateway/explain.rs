@@ -96,7 +96,7 @@ fn steps(
     snapshot: Snapshot,
     fragment: &Fragment,
 ) -> Result<Vec<(&'static str, String)>> {
-    let Ok(plan) = gateway.compile(catalog, snapshot, fragment) else {
+    let Ok((plan, _)) = gateway.compile(catalog, snapshot, fragment) else {
         return Ok(vec![("planned", "once its subqueries have been answered".into())]);
     };
     let scope = Scope::of(gateway, &plan, snapshot, |_| true)?;

@@ -173,7 +173,12 @@ impl Gathering {
         self.held.keys().copied()
     }
 
-    /// If it is cancelled, or fails other than by `Overloaded`, the gathering must be thrown away.
+    /// Whether it can go on after [`Self::reach`] was cancelled or `Overloaded`.
+    pub fn is_intact(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    /// If it fails other than by `Overloaded`, the gathering must be thrown away.
     pub async fn reach(
         &mut self,
         gateway: &Shared,

@@ -21,7 +21,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_sql::{Fragment, Planner, Statement};
@@ -34,7 +34,6 @@ pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{cache::Cache, directory::Directories, run::Run, session::Session};
 use crate::{
     Memory, QueryConfig,
-    hedge::Hedger,
     log::{Log, QueryId},
     messages::{Origin, Recall, Strays},
     plan::Plan,
@@ -45,6 +44,8 @@ use crate::{
 /// A gateway that has not reached most voters by then is cut off, and a client that asked not to
 /// wait is better served by another.
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+/// The pause before a partition that was out of reach is tried again.
+const RETRY: Duration = Duration::from_millis(100);
 const MOST_DETOURS: usize = 2;
 /// Longer than anyone waits, and short enough to add to the clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -86,7 +87,7 @@ impl Gateway {
             // So that ids differ from those of its last life.
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes),
-            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config, memory },
+            tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,
             planner,
         });
@@ -113,6 +114,12 @@ impl Gateway {
     }
 }
 
+/// The fragment without an end to its window, if no row lies beyond that end.
+fn opened(fragment: &Fragment, table: &Table, shards: &[ShardStatus]) -> Fragment {
+    let latest_row = shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max();
+    Fragment { filter: open_ended(&fragment.filter, &table.spec, latest_row), ..fragment.clone() }
+}
+
 impl Shared {
     fn check(&self, origin: Origin) -> Result<()> {
         (origin == self.origin)
@@ -120,34 +127,22 @@ impl Shared {
             .ok_or_else(|| Error::unavailable("the gateway has restarted"))
     }
 
+    /// A fragment's plan at a snapshot, and all the shards of its table then.
     fn compile(
         &self,
         catalog: &Catalog,
         snapshot: Snapshot,
         fragment: &Fragment,
-    ) -> Result<Arc<Plan>> {
+    ) -> Result<(Arc<Plan>, Vec<ShardStatus>)> {
         let table = catalog.tables[&fragment.table].clone();
         if snapshot < table.created {
             let message =
                 format!("there was no table {:?} at snapshot {snapshot}", table.spec.name);
             return Err(Error::new(Code::UnknownTable, message));
         }
-        let fragment = self.open_ended(&table, snapshot, fragment)?;
-        Plan::compile(&self.planner, table, fragment).map(Arc::new)
-    }
-
-    fn open_ended(
-        &self,
-        table: &Table,
-        snapshot: Snapshot,
-        fragment: &Fragment,
-    ) -> Result<Fragment> {
-        let shards = self.shards(table, snapshot)?;
-        let latest_row = shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max();
-        Ok(Fragment {
-            filter: open_ended(&fragment.filter, &table.spec, latest_row),
-            ..fragment.clone()
-        })
+        let shards = self.shards(&table, snapshot)?;
+        let fragment = opened(fragment, &table, &shards);
+        Ok((Arc::new(Plan::compile(&self.planner, table, fragment)?), shards))
     }
 
     async fn ask(self: &Arc<Self>, question: Question, stats: Stats) -> Result<Answer> {

@@ -1,6 +1,6 @@
 //! One query at one snapshot: which pieces it needs, and what to do about those out of reach.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::RecordBatch;
 use datafusion::{
@@ -8,6 +8,7 @@ use datafusion::{
     physical_plan::stream::RecordBatchStreamAdapter,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, Query, error_of};
 use tokio::{
@@ -16,10 +17,12 @@ use tokio::{
 };
 
 use super::{
-    Answer, Missing, OnUnreachable, Question, Shared, Stats,
+    Answer, Missing, OnUnreachable, Question, RETRY, Shared, Stats,
     cache::{Hindrance, Served},
     gathering::{Gathering, Reached, Scope},
+    opened,
     session::Session,
+    shuffle::Rows,
 };
 use crate::{plan::Plan, region::within};
 
@@ -27,8 +30,6 @@ use crate::{plan::Plan, region::within};
 const TEXT_BYTES: usize = 8;
 /// A question about so few is cheap enough to be asked afresh by everyone at once.
 const FEW_PARTITIONS: usize = 8;
-/// The pause before a partition that was out of reach is tried again.
-const RETRY: Duration = Duration::from_millis(100);
 
 /// What all fragments of a query share.
 pub struct Run<'a> {
@@ -134,38 +135,44 @@ impl<'a> Run<'a> {
     }
 
     async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
-        let mut plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
+        let (plan, shards) = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         self.gateway.check_retained(&plan, self.snapshot)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
-        let held = match self.in_rounds(&plan).await.transpose() {
-            None => self.cached(fragment, &plan, is_first).await.transpose(),
-            held => held,
-        };
-        if held.as_ref().is_none_or(Result::is_err) {
-            plan = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
-        }
-        let held = match held {
-            Some(held) => held,
-            None => self.gathered(&plan).await,
-        };
-        let held = match held {
-            Err(error) if error.code == Code::TooLarge => self.by_value(&plan).await?.ok_or(error),
-            held => held,
-        };
-        self.note_covered(&plan)?;
-        let schema = plan.output.clone();
-        let rows = match held {
+        let rows = match self.in_memory(fragment, &plan, is_first).await {
             Err(error) if error.code == Code::TooLarge && plan.groups().is_some() => {
-                self.shuffled(&plan).await?
+                match self.by_value(&plan).await? {
+                    Some(held) => self.present(&plan, held).await?,
+                    None => self.shuffled(&plan).await?,
+                }
             }
-            held => {
-                let rows = self.gateway.tree.host.compute(move || plan.present(&held?)).await?;
-                stream::iter([Ok(rows)]).boxed()
-            }
+            held => self.present(&plan, held?).await?,
         };
+        self.note_covered(&plan, &shards);
         let rows = rows.map_err(|error| DataFusionError::External(error.into()));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.output.clone(), rows)))
+    }
+
+    /// All of a fragment's result at once, by the cheapest way that is open.
+    async fn in_memory(
+        &mut self,
+        fragment: &Fragment,
+        plan: &Arc<Plan>,
+        or_later: bool,
+    ) -> Result<Vec<RecordBatch>> {
+        if let Some(held) = self.in_rounds(plan).await? {
+            return Ok(held);
+        }
+        if let Some(held) = self.cached(fragment, plan, or_later).await? {
+            return Ok(held);
+        }
+        self.gathered(plan).await
+    }
+
+    async fn present(&self, plan: &Arc<Plan>, held: Vec<RecordBatch>) -> Result<Rows> {
+        let plan = plan.clone();
+        let rows = self.gateway.tree.host.compute(move || plan.present(&held)).await?;
+        Ok(stream::iter([Ok(rows)]).boxed())
     }
 
     /// The fragment's groups from a standing question, and from rows where its window cuts a bucket.
@@ -188,9 +195,14 @@ impl<'a> Run<'a> {
         };
         // The end of the window was dropped as idle, which at a later snapshot it may not be.
         let is_opened = plan.fragment.filter.len() < fragment.filter.len();
-        if is_opened && gateway.open_ended(&plan.table, snapshot, fragment)? != plan.fragment {
+        if is_opened
+            && snapshot != self.snapshot
+            && opened(fragment, &plan.table, &gateway.shards(&plan.table, snapshot)?)
+                != plan.fragment
+        {
             return Ok(None);
         }
+        // `plan` holds at either snapshot, so whatever goes wrong below may fall back on it.
         self.snapshot = snapshot;
         self.counted.extend(gateway.ledger.layout().partitions.keys());
         let mut rows = vec![rows];
@@ -199,9 +211,8 @@ impl<'a> Run<'a> {
         {
             let mut fragment = plan.fragment.clone();
             fragment.filter.extend(within(column, edge));
-            rows.extend(
-                self.gathered(&gateway.compile(&self.catalog, snapshot, &fragment)?).await?,
-            );
+            let (plan, _) = gateway.compile(&self.catalog, snapshot, &fragment)?;
+            rows.extend(self.gathered(&plan).await?);
         }
         Ok(Some(rows))
     }
@@ -243,8 +254,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn note_covered(&self, plan: &Plan) -> Result<()> {
-        let shards = self.gateway.ledger.shards(plan.table.id, self.snapshot)?;
+    fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {
         let rows =
             shards.iter().map(|shard| shard.rows as f64 * plan.region.share_of(&shard.extent));
         let rows = rows.sum::<f64>() as u64;
@@ -255,7 +265,6 @@ impl<'a> Run<'a> {
         let mut costs = self.stats.costs();
         (costs.rows_covered, costs.row_bytes) =
             (costs.rows_covered + rows, costs.row_bytes + rows * width as u64);
-        Ok(())
     }
 
     pub async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {

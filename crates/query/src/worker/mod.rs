@@ -11,6 +11,7 @@ mod lexicon;
 mod parked;
 mod passing;
 mod piece;
+mod readiness;
 mod recent;
 mod rollup;
 mod scan;
@@ -34,6 +35,7 @@ use self::{
     lexicon::Lexicons,
     parked::{Lot, Room},
     piece::{Folding, Memo},
+    readiness::Readiness,
     recent::Recent,
     rollup::{Lag, Rollups},
     scan::Scanner,
@@ -41,18 +43,15 @@ use self::{
 };
 use crate::{
     Memory, QueryConfig,
-    hedge::Hedger,
     log::Log,
     messages::{
-        Census, Fold, Folded, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse, Recall,
-        Task, Values, Wording,
+        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse,
+        Recall, Task, Values, Wording,
     },
     plan::Plan,
     tree::{Gathered, Tree},
 };
 
-/// How long a worker that is behind keeps a question waiting. The asker hedges long before.
-const CATCH_UP: Duration = Duration::from_millis(1500);
 const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_PLANS: usize = 512;
 const HOUSEKEEPING: Duration = Duration::from_secs(1);
@@ -65,6 +64,7 @@ pub struct Worker {
     store: Store,
     follower: Follower,
     planner: Arc<Planner>,
+    readiness: Readiness,
     rollups: Rollups,
     lexicons: Lexicons,
     memos: Recent<(Shard, Bytes), Memo>,
@@ -90,6 +90,7 @@ impl Worker {
     ) {
         let scanner = Scanner::new(host.clone());
         let worker = Arc::new(Self {
+            readiness: Readiness::new(store.clone()),
             rollups: Rollups::new(
                 host.clone(),
                 scanner.clone(),
@@ -104,7 +105,7 @@ impl Worker {
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
-            tree: Tree { host: host.clone(), hedger: Hedger::new(net.clone()), config, memory },
+            tree: Tree::new(host.clone(), net.clone(), config, memory),
             net: net.clone(),
             scanner,
             store,
@@ -145,6 +146,7 @@ impl Worker {
             let readers = lag.step(&self.store, &shards);
             self.lexicons.retain(|shard| shards.contains(&shard));
             self.rollups.advance(&self.follower.catalog(), &readers, &self.lexicons).await;
+            self.readiness.note_warm(lag.keeping_up());
             self.memos.forget_idle();
             self.standing.forget_idle();
             self.strays.forget_idle();
@@ -153,9 +155,8 @@ impl Worker {
     }
 
     fn pulse(&self, Probe(shard): Probe) -> Pulse {
-        let is_caught_up =
-            shard.is_none_or(|(shard, through)| self.store.followed(shard) >= through);
-        Pulse { is_caught_up, progress: self.scanner.progress() }
+        let health = shard.map_or(Health::Fit, |(it, through)| self.readiness.health(it, through));
+        Pulse { health, progress: self.scanner.progress() }
     }
 
     fn admit(&self) -> Result<SemaphorePermit<'_>> {
@@ -170,9 +171,7 @@ impl Worker {
 
     async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {
         self.follower.expect(through);
-        let reader =
-            tokio::time::timeout(CATCH_UP, self.store.reader(shard, through, batches)).await;
-        reader.map_err(|_| {
+        self.readiness.reader(shard, through, batches).await.ok_or_else(|| {
             Error::unavailable(format!("{} has not caught up with {shard}", self.net.me()))
         })?
     }

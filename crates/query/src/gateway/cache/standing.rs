@@ -1,7 +1,8 @@
 //! One question whose answer a gateway keeps, and brings up to date when it is next needed.
 
-use std::{sync::Arc, time::Duration};
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyfold_model::{Code, ColumnType, Error, PartitionId, Result, Snapshot, Table};
 use tallyfold_sql::{Fragment, Shape, Sieve};
@@ -13,6 +14,7 @@ use tokio::{
 use super::sheet::Sheet;
 use crate::{
     cell_shape::{Bucket, CellShape},
+    error::met_a_bug,
     fold::{Keys, identifying_column},
     gateway::{
         Shared, Stats,
@@ -188,41 +190,42 @@ impl Standing {
             return Ok(ready());
         }
 
-        let is_first = work.is_none();
         let (standing, shared, stats) = (self.clone(), gateway.clone(), stats.clone());
-        let wave = async move { standing.wave(&shared, &mut work, target, &stats).await };
-        if is_first {
-            return wave.await;
-        }
-        // A wave is short, and goes on if its asker hangs up: to lose it would cost a first asking.
+        // A later wave is short, and goes on for a while if its asker hangs up, for those who wait.
+        let grace = if has_sheet { LONG_WAVE } else { Duration::ZERO };
         let (mut done, sheet) = oneshot::channel();
         gateway.tree.host.spawn(async move {
             let abandoned = async {
                 done.closed().await;
-                sleep(LONG_WAVE).await;
+                sleep(grace).await;
             };
-            tokio::select! {
-                biased;
-                sheet = wave => drop(done.send(sheet)),
-                () = abandoned => {}
-            }
+            let wave = standing.wave(&shared, &mut work, target, &stats, abandoned);
+            let sheet = AssertUnwindSafe(wave).catch_unwind().await;
+            drop(done.send(sheet.unwrap_or_else(|_| Err(met_a_bug()))));
         });
         sheet.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 
+    /// Where it ends early, it keeps what it can: to begin again would cost a first asking.
     async fn wave(
         self: Arc<Self>,
         gateway: &Shared,
         work: &mut Work,
         target: Snapshot,
         stats: &Stats,
+        abandoned: impl Future<Output = ()>,
     ) -> Result<Option<Arc<Sheet>>> {
         let no_keys = || Keys::new(&self.groups.types.keys);
         let (mut gathering, keys) = match work.take() {
             Some(work) => work,
             None => (Gathering::new(gateway, self.plan.clone(), Some(self.number))?, no_keys()?),
         };
-        let (rows, is_anew) = match gathering.reach(gateway, target, |_| true, stats).await {
+        let reached = tokio::select! {
+            biased;
+            reached = gathering.reach(gateway, target, |_| true, stats) => reached,
+            () = abandoned => Err(Error::new(Code::Overloaded, "nobody waits for this wave")),
+        };
+        let (rows, is_anew) = match reached {
             Ok(Reached::Whole { rows, is_anew }) => (rows, is_anew),
             Ok(Reached::Short(unreached)) => {
                 (self.status.lock().troubled, *work) =
@@ -230,7 +233,8 @@ impl Standing {
                 return Ok(None);
             }
             Err(error) => {
-                *work = (error.code == Code::Overloaded).then_some((gathering, keys));
+                let can_go_on = error.code == Code::Overloaded && gathering.is_intact();
+                *work = can_go_on.then_some((gathering, keys));
                 return Err(error);
             }
         };

@@ -31,13 +31,14 @@ impl Lease {
         let (hedger, ticket, holders) = (tree.hedger.clone(), lease.ticket, lease.holders.clone());
         tree.host.spawn(async move {
             // One that does not hear this lets go by itself, and is found out when it is next asked.
-            let tell = |is_wanted| {
-                let nodes: BTreeSet<NodeId> = holders.lock().values().copied().collect();
-                let (hedger, keep) = (&hedger, Keep { ticket, is_wanted });
-                join_all(nodes.into_iter().map(move |node| async move {
-                    hedger.call(&[node], &keep, &Probe(None)).await
-                }))
-            };
+            let tell =
+                |is_wanted| {
+                    let nodes: BTreeSet<NodeId> = holders.lock().values().copied().collect();
+                    let (hedger, keep) = (&hedger, Keep { ticket, is_wanted });
+                    join_all(nodes.into_iter().map(move |node| async move {
+                        hedger.call(&[node], &keep, Probe(None)).await
+                    }))
+                };
             let renew = async {
                 loop {
                     sleep(LEASE / 4).await;

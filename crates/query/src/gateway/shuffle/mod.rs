@@ -11,7 +11,7 @@
 mod lease;
 mod stream;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
 use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
 use crate::{
-    messages::{Outline, Park, Piece, Task, Wording},
+    messages::{Health, Outline, Park, Piece, Probe, Task, Wording},
     plan::Plan,
     slice::{Sample, Slice},
     tree::is_out_of_reach,
@@ -32,7 +32,6 @@ pub use self::stream::Rows;
 const MOST_MERGERS: usize = 100;
 /// The first slice shows where the others are best merged, and must be a small part of the whole.
 const FEWEST_SLICES: usize = 16;
-const RETRY: Duration = Duration::from_millis(100);
 
 struct Shuffle {
     gateway: Arc<Shared>,
@@ -148,6 +147,7 @@ impl Shuffle {
             member.roles.worker && member.id != me && Some(&*member.site) == layout.site(me)
         });
         mergers.extend(near.map(|member| member.id));
+        mergers.retain(|&node| tree.hedger.health(node, Probe(None)) == Health::Fit);
         mergers.sort_by_cached_key(|_| tree.host.random());
         mergers.truncate(MOST_MERGERS);
 

@@ -19,12 +19,15 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{RETRY, Shuffle};
+use super::Shuffle;
 use crate::{
     Edge,
+    error::met_a_bug,
+    gateway::RETRY,
     merger::read_rows,
     messages::{MergeSlice, Merged, Piece, Probe},
     slice::Slice,
+    tree::Tree,
 };
 
 /// How many slices are under way at once, if mergers have them and if the gateway has.
@@ -104,7 +107,7 @@ impl Outflow {
             };
             drop(done.send(match outcome {
                 Ok(Ok(outcome)) => outcome,
-                Ok(Err(_)) => Err(Error::new(Code::Internal, "the query met a bug")),
+                Ok(Err(_)) => Err(met_a_bug()),
                 Err(_) => Err(Error::new(Code::Timeout, "the rows were not all ready in time")),
             }));
         });
@@ -116,9 +119,10 @@ impl Shuffle {
     /// One slice, by the nth merger or else here. A failure costs another try at this slice only.
     async fn finish(&self, slice: Slice, mut nth: Option<usize>) -> Result<Finished> {
         let (tree, ticket) = (&self.gateway.tree, self.lease.ticket);
-        let mut request =
-            MergeSlice { ticket, task: self.task.clone(), sources: Vec::new(), slice };
-        let mut has_lost_before = false;
+        let (task, sources) = (self.task.clone(), Vec::new());
+        let mut request = MergeSlice { ticket, task, sources, slice, is_patient: false };
+        // Any other node can merge the slice, and at worst this one does.
+        let hasty = Tree { hedger: tree.hedger.hasty(), ..tree.clone() };
         loop {
             let holders = self.lease.holders.lock().clone();
             let source = |it: &Piece| (it.partition, it.span.through, holders[&it.partition]);
@@ -126,7 +130,7 @@ impl Shuffle {
             let merger = nth.and_then(|nth| self.merger(nth));
             let merged = match merger {
                 None => tree.merge_slice(self.plan.clone(), &request).await?,
-                Some(merger) => match tree.call(&[merger], &request, Probe(None)).await {
+                Some(merger) => match hasty.call(&[merger], &request, Probe(None)).await {
                     Ok((merged, edge)) => {
                         self.stats.costs().edges.push(edge);
                         merged
@@ -150,7 +154,7 @@ impl Shuffle {
                 }
             }
             // If it goes on, the merger may be cut off from a worker that the gateway can reach.
-            if std::mem::replace(&mut has_lost_before, true) {
+            if std::mem::replace(&mut request.is_patient, true) {
                 nth = None;
                 sleep(RETRY).await;
             }

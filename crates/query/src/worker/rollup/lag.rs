@@ -2,35 +2,57 @@
 //!
 //! A question cannot use a rollup that is past its snapshot, and scans instead. Were the lag short,
 //! a busy moment would turn every delayed question into a scan, and those would delay the next. So a
-//! rollup stays well behind while batches keep coming, and catches up once they stop.
+//! rollup stays well behind while batches keep coming, and catches up once they stop. A shard that is
+//! itself still catching up is asked by nobody, and its rollups take in all that it has.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallyfold_model::Shard;
+use tallyfold_model::{Shard, Snapshot};
 use tallyfold_store::{ShardReader, Store};
 
 /// Both in steps, which are about a second apart.
 const BEHIND: usize = 12;
 const QUIET: usize = 2;
 
-/// Each shard as it was at the last few steps, oldest first.
 #[derive(Default)]
-pub struct Lag(BTreeMap<Shard, VecDeque<ShardReader>>);
+pub struct Lag(BTreeMap<Shard, Past>);
+
+#[derive(Default)]
+struct Past {
+    /// The shard at the last few steps at which it had all that was due, oldest first.
+    readers: VecDeque<ShardReader>,
+    /// How far its entries were known at the last step.
+    due: Snapshot,
+}
 
 impl Lag {
     /// For each shard, a reader of what its rollups may now take in.
     pub fn step(&mut self, store: &Store, shards: &[Shard]) -> Vec<(Shard, ShardReader)> {
         self.0.retain(|shard, _| shards.contains(shard));
         let step = |&shard: &Shard| {
-            let (now, past) = (store.local_reader(shard).ok()?, self.0.entry(shard).or_default());
-            // What was read under another floor can be read no more.
-            past.retain(|then| then.floor() == now.floor());
-            let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();
-            past.push_back(now);
-            let kept = if unchanged >= QUIET { unchanged } else { BEHIND };
-            past.drain(..past.len().saturating_sub(kept.min(BEHIND)));
-            Some((shard, past.front()?.clone()))
+            let now = store.local_reader(shard).ok()?;
+            Some((shard, self.0.entry(shard).or_default().step(now, store.cursor(shard))))
         };
         shards.iter().filter_map(step).collect()
+    }
+
+    /// The shards whose readers, at the last step, were only as far behind as they were meant to be.
+    pub fn keeping_up(&self) -> impl Iterator<Item = Shard> {
+        self.0.iter().filter(|(_, past)| !past.readers.is_empty()).map(|(shard, _)| *shard)
+    }
+}
+
+impl Past {
+    fn step(&mut self, now: ShardReader, cursor: Snapshot) -> ShardReader {
+        let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
+        // What was read under another floor can be read no more.
+        past.retain(|then| then.floor() == now.floor());
+        if Snapshot::EMPTY < due && due <= now.through() {
+            let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();
+            past.push_back(now.clone());
+            let kept = if unchanged >= QUIET { unchanged } else { BEHIND };
+            past.drain(..past.len().saturating_sub(kept.min(BEHIND)));
+        }
+        past.front().cloned().unwrap_or(now)
     }
 }

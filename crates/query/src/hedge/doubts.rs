@@ -1,0 +1,75 @@
+//! Which nodes have let a call down.
+//!
+//! A doubt does not wear off, or every few seconds some wave would try a frozen worker again, and all
+//! of a gateway's dashboards would wait with it. Only a probe lifts it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_model::{NodeId, Shard};
+use tokio::time::Instant;
+
+use crate::messages::{Health, Probe};
+
+/// Between two probes of a node in doubt. Longer than one can take.
+const PROBE_GAP: Duration = Duration::from_secs(2);
+/// A doubt that has mattered to no call for this long is of a node or a shard that has gone.
+const FORGOTTEN: Duration = Duration::from_secs(600);
+/// One question may meet the same dead node at a census, a wave, a merger and a fold, and should
+/// wait out its silence only once.
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Doubts {
+    /// A stall is of the whole node, and has no shard.
+    doubts: Mutex<BTreeMap<(NodeId, Option<Shard>), Doubt>>,
+    silences: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+struct Doubt {
+    health: Health,
+    /// What was last asked of it. A fit node may lack a question's newest batch, but has these by now.
+    probe: Probe,
+    probed: Instant,
+}
+
+impl Doubts {
+    pub fn health(&self, node: NodeId, probe: Probe) -> Health {
+        let doubts = self.doubts.lock();
+        let doubt = doubts.get(&(node, None)).or_else(|| doubts.get(&(node, probe.shard())));
+        doubt.map_or(Health::Fit, |doubt| doubt.health)
+    }
+
+    pub fn note(&self, node: NodeId, probe: Probe, health: Health) {
+        let mut doubts = self.doubts.lock();
+        doubts.retain(|_, doubt| doubt.probed.elapsed() < FORGOTTEN);
+        doubts.remove(&(node, None));
+        doubts.remove(&(node, probe.shard()));
+        if health < Health::Fit {
+            let shard = probe.shard().filter(|_| health > Health::Stalled);
+            doubts.insert((node, shard), Doubt { health, probe, probed: Instant::now() });
+        }
+    }
+
+    /// The probe to send now, if the node is in doubt and one is due.
+    pub fn take_due(&self, node: NodeId, newest: Probe) -> Option<Probe> {
+        let mut doubts = self.doubts.lock();
+        let shard = newest.shard().filter(|_| !doubts.contains_key(&(node, None)));
+        let doubt = doubts.get_mut(&(node, shard)).filter(|it| it.probed.elapsed() >= PROBE_GAP)?;
+        let last = std::mem::replace(&mut doubt.probe, newest);
+        doubt.probed = Instant::now();
+        Some(if last.shard() == newest.shard() { last } else { newest })
+    }
+
+    pub fn was_silent(&self, node: NodeId) -> bool {
+        self.silences.lock().get(&node).is_some_and(|at| at.elapsed() < SILENCE_REMEMBERED)
+    }
+
+    pub fn silent(&self, node: NodeId) {
+        self.silences.lock().insert(node, Instant::now());
+    }
+
+    pub fn heard(&self, node: NodeId) {
+        self.silences.lock().remove(&node);
+    }
+}

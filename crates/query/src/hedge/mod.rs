@@ -1,0 +1,189 @@
+//! Asks one of several nodes that could each answer, and turns to another that is in better shape.
+//!
+//! Hedging after a fixed delay would run every long scan twice, and on a busy cluster, where all
+//! are late, would multiply the very work that makes them late. So an overdue node is probed, for a
+//! few bytes. If it is not [fit](Health), the others are probed too, and one of them is asked only if
+//! it is fitter than all that have been. The first reply wins and the other calls are cancelled.
+
+mod doubts;
+mod race;
+
+use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, Layout, NodeId, Result, Shard};
+use tallyfold_net::{Net, Request};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use self::{
+    doubts::Doubts,
+    race::{Race, Step},
+};
+use crate::messages::{Health, Probe, Pulse};
+
+/// A reply is overdue after this long, and so is the reply to a probe.
+const OVERDUE: Duration = Duration::from_millis(60);
+/// The gap between probes doubles up to this.
+const LONGEST_GAP: Duration = Duration::from_millis(480);
+/// A node that leaves a probe unanswered for this long is out of reach.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// The same, for one that has just been silent, or for a caller who loses little by a mistake.
+const SHORT_SILENCE: Duration = Duration::from_millis(300);
+/// The probes decide when to give up, and the question's own timeout cancels everything.
+const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Makes hedged calls, and remembers who let them down.
+#[derive(Clone)]
+pub struct Hedger {
+    host: Host,
+    net: Net,
+    doubts: Arc<Doubts>,
+    silence: Duration,
+}
+
+impl Hedger {
+    pub fn new(host: Host, net: Net) -> Self {
+        Self { host, net, doubts: Arc::default(), silence: SILENCE }
+    }
+
+    /// The same, but quick to take a silent node for lost.
+    pub fn hasty(&self) -> Self {
+        Self { silence: SHORT_SILENCE, ..self.clone() }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.net.me()
+    }
+
+    /// How fit a node is thought to be for what a probe asks about. A node in doubt is probed now and
+    /// then as a result, where no question waits for it.
+    pub fn health(&self, node: NodeId, probe: Probe) -> Health {
+        if let Some(probe) = self.doubts.take_due(node, probe) {
+            let hedger = self.clone();
+            self.host.spawn(async move {
+                let health = hedger.probe(node, probe).await.map(|pulse| pulse.health);
+                hedger.doubts.note(node, probe, health.unwrap_or(Health::Stalled));
+            });
+        }
+        match self.net.is_suspect(node) {
+            true => Health::Stalled,
+            false => self.doubts.health(node, probe),
+        }
+    }
+
+    /// Puts nodes in the order to ask them: the fittest first, and among those the nearest.
+    pub fn rank(&self, layout: &Layout, nodes: &[NodeId], probe: Probe) -> Vec<NodeId> {
+        let (me, mut nodes) = (self.me(), nodes.to_vec());
+        nodes.sort_by_cached_key(|&node| {
+            (Reverse(self.health(node, probe)), layout.site(node) != layout.site(me), node != me)
+        });
+        nodes
+    }
+
+    /// The first reply from any of `nodes`, which are in order of preference, and who gave it.
+    pub async fn call<R: Request>(
+        &self,
+        nodes: &[NodeId],
+        request: &R,
+        probe: Probe,
+    ) -> Result<(NodeId, R::Reply)> {
+        let (tell, mut pulses) = mpsc::channel(nodes.len().max(1));
+        let (mut calls, mut watches) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut race = Race::new(nodes.len(), probe.shard().is_some());
+        let mut failure = Error::unavailable("no node holds it");
+        let ask =
+            |at: usize| async move { (at, self.net.call(nodes[at], request, NO_TIMEOUT).await) };
+        while !race.is_over() {
+            while let Some(step) = race.next_step() {
+                match step {
+                    Step::Ask(at) => calls.push(ask(at)),
+                    Step::Watch { at, is_asked } => {
+                        watches.push(self.watch((at, nodes[at]), probe, is_asked, &tell));
+                    }
+                }
+            }
+            let (at, error) = tokio::select! {
+                biased;
+                Some((at, outcome)) = calls.next() => match outcome {
+                    Ok(reply) => {
+                        self.doubts.heard(nodes[at]);
+                        race.outrun_by(at).for_each(|(at, it)| self.doubts.note(nodes[at], probe, it));
+                        return Ok((nodes[at], reply));
+                    }
+                    Err(error) if !error.code.is_retryable() => return Err(error),
+                    Err(error) => (at, error),
+                },
+                Some(silence) = watches.next() => silence,
+                Some((at, pulse)) = pulses.recv() => {
+                    race.note(at, pulse);
+                    continue;
+                }
+            };
+            race.drop_out(at);
+            if error.code != Code::Overloaded {
+                let is_away = self.net.is_suspect(nodes[at]);
+                self.doubts.note(
+                    nodes[at],
+                    probe,
+                    if is_away { Health::Stalled } else { Health::Behind },
+                );
+            }
+            // A node that is merely busy is not out of reach, whatever the others are.
+            if failure.code != Code::Overloaded {
+                failure = error;
+            }
+        }
+        Err(failure)
+    }
+
+    /// Probes a node until it falls silent, and tells of each pulse, or that it is overdue.
+    async fn watch(
+        &self,
+        (at, node): (usize, NodeId),
+        probe: Probe,
+        is_asked: bool,
+        tell: &mpsc::Sender<(usize, Option<Pulse>)>,
+    ) -> (usize, Error) {
+        let mut gap = if is_asked { OVERDUE } else { Duration::ZERO };
+        loop {
+            sleep(gap).await;
+            let mut call = pin!(self.probe(node, probe));
+            let pulse = match timeout(OVERDUE, &mut call).await {
+                Ok(pulse) => pulse,
+                Err(_) => {
+                    tell.send((at, None)).await.ok();
+                    call.await
+                }
+            };
+            match pulse {
+                Ok(pulse) => tell.send((at, Some(pulse))).await.ok(),
+                Err(error) => return (at, error),
+            };
+            gap = (gap * 2).clamp(OVERDUE, LONGEST_GAP);
+        }
+    }
+
+    async fn probe(&self, node: NodeId, probe: Probe) -> Result<Pulse> {
+        let limit = if self.doubts.was_silent(node) { SHORT_SILENCE } else { self.silence };
+        let pulse = self.net.call(node, &probe, limit).await;
+        match &pulse {
+            Ok(_) => self.doubts.heard(node),
+            // A short wait proves too little to be remembered: the node may only be slow.
+            Err(error) if error.code == Code::Timeout && limit == SILENCE => {
+                self.doubts.silent(node)
+            }
+            Err(_) => {}
+        }
+        pulse
+    }
+}
+
+impl Probe {
+    fn shard(self) -> Option<Shard> {
+        self.0.map(|(shard, _)| shard)
+    }
+}
