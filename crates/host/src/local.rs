@@ -147,7 +147,10 @@ impl Disk for LocalMachine {
     }
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
-        fs::File::open(self.root.join(folder))?.sync_all()
+        // Whoever made the folders above it may have been killed before syncing them.
+        let path = self.root.join(folder);
+        let mut folders = path.ancestors().take_while(|it| it.starts_with(&self.root));
+        folders.try_for_each(|folder| fs::File::open(folder)?.sync_all())
     }
 }
 
