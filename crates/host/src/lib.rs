@@ -32,6 +32,8 @@ pub enum Lane {
     /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
+    /// Needs both, for long, and nobody waits for it. It has a low priority and no queue.
+    Chore,
 }
 
 /// A real or simulated machine.
@@ -95,6 +97,11 @@ impl Host {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.run_in(Lane::Background, work).await
+    }
+
+    /// Runs long work that nobody waits for. The caller bounds how much of it runs at once.
+    pub async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_in(Lane::Chore, work).await
     }
 
     async fn run_in<T: Send + 'static>(

@@ -74,11 +74,12 @@ fn make_folder(folder: &Path) -> Result<()> {
 impl Machine for LocalMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
         let cores = match lane {
-            Lane::Disk => None,
+            Lane::Disk | Lane::Chore => None,
             Lane::Compute => Some(self.cores.clone()),
             Lane::Background => Some(self.background_cores.clone()),
         };
-        let background = self.background.as_ref().filter(|_| lane == Lane::Background);
+        let gives_way = matches!(lane, Lane::Background | Lane::Chore);
+        let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
         let work = async move {
             let core = match cores {
@@ -117,7 +118,7 @@ impl Machine for LocalMachine {
 impl Disk for LocalMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
         let path = self.root.join(path);
-        make_folder(path.parent().unwrap_or(&self.root))?;
+        fs::create_dir_all(path.parent().unwrap_or(&self.root))?;
         let mut options = fs::File::options();
         Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(path)?))
     }

@@ -11,8 +11,9 @@ use tallyfold_model::{KeySet, Result, Snapshot, Span};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::{
+    StoreConfig,
     batch::{CopyName, Listing},
-    folder::{Folder, Selection},
+    folder::{Folder, Selection, Surroundings},
     piece,
     segment::{Draft, Segment},
 };
@@ -65,13 +66,15 @@ async fn keep_up(folder: &Arc<Folder>) {
         tokio::time::sleep(REST).await;
     };
     let (mut was_failing, mut last_commit) = (false, Snapshot::EMPTY);
+    let mut config = staggered(folder);
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.holdings.lock().changed(Snapshot(u64::MAX));
         let is_quiet = std::mem::replace(&mut last_commit, commit) == commit;
-        if !is_quiet {
-            folder.may_need_upkeep.notify_one();
+        match is_quiet {
+            true => config = staggered(folder),
+            false => folder.may_need_upkeep.notify_one(),
         }
-        let outcome = do_chores(folder, is_quiet).await;
+        let outcome = do_chores(folder, &mut config, is_quiet).await;
         if let Err(error) = &outcome {
             if !was_failing {
                 tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
@@ -82,37 +85,39 @@ async fn keep_up(folder: &Arc<Folder>) {
     }
 }
 
-async fn do_chores(folder: &Arc<Folder>, is_quiet: bool) -> Result<()> {
+/// The sizes for a shard's first segment after a lull. It is cut short at random, since under an even
+/// load all the shards of a cluster would otherwise settle in the same second, again and again.
+fn staggered(folder: &Folder) -> StoreConfig {
+    let Surroundings { host, config, .. } = &*folder.around;
+    let spared_bytes = host.random() % (config.segment_bytes / 8 * 7).max(1);
+    StoreConfig { segment_bytes: config.segment_bytes - spared_bytes, ..config.clone() }
+}
+
+async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: bool) -> Result<()> {
+    let Surroundings { host, settling, config: usual, .. } = &*folder.around;
     loop {
-        let turn = folder.around.settling.lock().await;
-        let settled = run(folder, move |folder| folder.settle(is_quiet)).await;
+        let (turn, job) = (settling.lock().await, folder.clone());
+        let sizes = if is_quiet { usual } else { &*config }.clone();
+        let settled = host.chore(move || job.settle(&sizes, is_quiet)).await;
         drop(turn);
         // The log is freed even if settling failed, since that may have been for want of space.
-        run(folder, Folder::tidy_log).await?;
+        let job = folder.clone();
+        host.io(move || job.tidy_log()).await?;
         if !settled? || folder.removed.is_cancelled() {
             return Ok(());
+        }
+        if !is_quiet {
+            config.clone_from(usual);
         }
     }
 }
 
-async fn run<T: Send + 'static>(
-    folder: &Arc<Folder>,
-    chore: impl FnOnce(&Arc<Folder>) -> T + Send + 'static,
-) -> T {
-    let job = folder.clone();
-    folder.around.host.io(move || chore(&job)).await
-}
-
 impl Folder {
     /// Writes one segment, and says whether there was one to write.
-    fn settle(self: &Arc<Self>, is_quiet: bool) -> Result<bool> {
+    fn settle(self: &Arc<Self>, config: &StoreConfig, is_quiet: bool) -> Result<bool> {
         let (trash, ripe, floor) = {
             let holdings = self.holdings.lock();
-            (
-                holdings.trash.clone(),
-                holdings.ripe_span(&self.around.config, is_quiet),
-                holdings.floor(),
-            )
+            (holdings.trash.clone(), holdings.ripe_span(config, is_quiet), holdings.floor())
         };
         if !trash.is_empty() {
             // What took their place may have been left by a killed process, with no durable name.
