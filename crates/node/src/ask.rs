@@ -11,9 +11,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{Facts, Front, system};
 
-/// As long as the gateway will wait for anything.
-const LONGEST: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
-
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
 /// Few enough that writing one piece does not hold up other tasks.
@@ -38,10 +35,6 @@ pub struct Caller {
     pub settings: Vec<(String, String)>,
 }
 
-fn deadline(question: &Question) -> Instant {
-    Instant::now() + question.timeout.min(LONGEST)
-}
-
 async fn before<T>(deadline: Instant, work: impl Future<Output = Result<T>>) -> Result<T> {
     let late = |_| Error::new(Code::Timeout, "no answer in the time allowed");
     timeout_at(deadline, work).await.map_err(late)?
@@ -53,7 +46,7 @@ impl Front {
     pub async fn ask(&self, question: Question, caller: Caller) -> Result<(Answer, Option<Facts>)> {
         let listed =
             self.running.list(&question.sql, caller.protocol, self.host.wall_clock_micros());
-        let deadline = deadline(&question);
+        let deadline = question.deadline();
         let (mut answer, facts) = match before(deadline, self.subject(&question.sql)).await? {
             Subject::Data { sql, facts: wanted } => {
                 let mut answer = self.gateway.ask(Question { sql, ..question }).await?;
@@ -91,16 +84,16 @@ impl Front {
             let now_micros = self.host.wall_clock_micros();
             Ok(match self.host.compute(move || planner.plan(&sql, &catalog, now_micros)).await? {
                 Statement::Query(query) => query.columns,
-                Statement::Explain { .. } => vec![OutputColumn::of_text("QUERY PLAN")],
+                Statement::Explain { .. } => vec![OutputColumn::of_explain()],
                 _ => Vec::new(),
             })
         };
-        before(deadline(&question), planning).await
+        before(question.deadline(), planning).await
     }
 
     /// The type of each `$n`, where its place in the question shows one.
     pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
-        let (planner, deadline) = (self.planner.clone(), deadline(&question));
+        let (planner, deadline) = (self.planner.clone(), question.deadline());
         let catalog = before(deadline, self.catalog()).await?;
         before(
             deadline,

@@ -47,7 +47,12 @@ pub struct OutputColumn {
 }
 
 impl OutputColumn {
-    /// A column of a statement that explains or shows something.
+    /// The one column of an `EXPLAIN`.
+    pub fn of_explain() -> Self {
+        Self::of_text("QUERY PLAN")
+    }
+
+    /// A column of a statement that shows something.
     pub fn of_text(name: &str) -> Self {
         Self { name: name.into(), data_type: DataType::Utf8, bound: Accuracy::Exact }
     }

@@ -2,13 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::{
-    array::{RecordBatch, StringArray},
-    datatypes::DataType,
-};
+use arrow::array::{RecordBatch, StringArray};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Result, Snapshot};
-use tallyfold_sql::{Accuracy, Fragment, OutputColumn, Query};
+use tallyfold_sql::{Fragment, OutputColumn, Query};
 use tokio::time::timeout_at;
 
 use super::{Answer, Question, Shared, Stats, gathering::Scope, run::Run, session::Session};
@@ -37,10 +34,9 @@ impl Run<'_> {
             let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
             lines.extend(costs(&answer.stats, rows));
         }
-        let (name, data_type) = ("QUERY PLAN", DataType::Utf8);
-        let lines = RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(lines)) as _)]);
-        answer.columns =
-            vec![OutputColumn { name: name.into(), data_type, bound: Accuracy::Exact }];
+        answer.columns = vec![OutputColumn::of_explain()];
+        let lines = Arc::new(StringArray::from(lines)) as _;
+        let lines = RecordBatch::try_from_iter([(&answer.columns[0].name, lines)]);
         answer.rows = stream::iter([lines.or_model()]).boxed();
         Ok(answer)
     }

@@ -25,10 +25,7 @@ use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_sql::{Fragment, Planner, Statement};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout_at},
-};
+use tokio::{sync::Semaphore, time::timeout_at};
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{cache::Cache, directory::Directories, run::Run, session::Session};
@@ -47,8 +44,6 @@ const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 /// The pause before a partition that was out of reach is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 const MOST_DETOURS: usize = 2;
-/// Longer than anyone waits, and short enough to add to the clock.
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Answers clients' questions. Cheap to clone.
 #[derive(Clone)]
@@ -149,7 +144,7 @@ impl Shared {
         question.rights.require(Right::Read)?;
         let full = |_| Error::new(Code::Overloaded, "this gateway is running too many queries");
         let running = self.running.clone().try_acquire_owned().map_err(full)?;
-        let deadline = Instant::now() + question.timeout.min(LONGEST_TIMEOUT);
+        let deadline = question.deadline();
         let session: Session =
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
 

@@ -8,9 +8,12 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
 use tallyfold_sql::OutputColumn;
+use tokio::time::Instant;
 
-use crate::Edge;
-use crate::QueryId;
+use crate::{Edge, QueryId};
+
+/// Longer than anyone waits, and short enough to add to the clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// One SQL statement, and how to run it.
 #[derive(Clone, Debug)]
@@ -33,6 +36,11 @@ pub struct Question {
 }
 
 impl Question {
+    /// When its time is up, if it is asked now.
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
+    }
+
     pub(crate) fn too_late(&self) -> Error {
         Error::new(Code::Timeout, format!("no answer within {} ms", self.timeout.as_millis()))
     }
