@@ -198,6 +198,7 @@ impl Cutter {
 
     /// A step whose inputs are cut, with its subqueries cut too.
     fn at_gateway(&mut self, step: LogicalPlan) -> Result<LogicalPlan> {
+        crate::subquery::check(&step)?;
         let step = step
             .map_subqueries(|subquery| self.results(subquery, "a subquery").map(Transformed::yes));
         step.data()?.recompute_schema()

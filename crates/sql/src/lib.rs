@@ -9,7 +9,7 @@
 //! 4. `expand` turns grouping sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
-//!    of its groups are needed.
+//!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` runs the rest on the fragments' results, when [`Query::finish`] is called.
 //!
 //! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
@@ -34,6 +34,7 @@ mod scalar;
 mod series;
 mod session;
 mod sieve;
+mod subquery;
 mod syntax;
 mod system;
 mod text;
@@ -50,6 +51,7 @@ pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};
 pub use scalar::{as_text, date_bin};
 pub use sieve::Sieve;
+pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::Statistic;
 pub use text::{bind, locate, parameter_count, quoted, statements, words};

@@ -206,7 +206,8 @@ impl Planner {
                         "a view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
                     ));
                 }
-                let (name, select) = (ddl::relation_name(&create.name)?, create.query.to_string());
+                let (name, select) =
+                    (ddl::relation_name(&create.name)?, syntax::sql_of(&create.query));
                 let query = syntax::parse_query(&select)?;
                 let names_view = |name: &ast::ObjectName| match syntax::parts_of(name).last() {
                     Some(name) if catalog.view(name).is_some() => ControlFlow::Break(()),

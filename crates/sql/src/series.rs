@@ -7,12 +7,12 @@ use arrow::{
     compute::cast,
     datatypes::DataType,
 };
-use chrono::{DateTime, Months, TimeDelta};
 use datafusion::{common::ScalarValue, error::Result, logical_expr::Expr};
 
 use crate::{
     error::{bad_sql, unsupported},
-    types::{INTERVAL, TIMESTAMP},
+    scalar,
+    types::{INTERVAL, TIMESTAMP, digits},
     typing::Typer,
 };
 
@@ -28,7 +28,10 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch>
     let types = types.collect::<Result<Vec<_>>>()?;
     let (of, by) = match &types[..] {
         _ if types.iter().any(DataType::is_temporal) => (TIMESTAMP, INTERVAL),
-        _ if types.iter().any(|given| given.is_numeric() && !given.is_integer()) => {
+        _ if types
+            .iter()
+            .any(|given| given.is_numeric() && !matches!(digits(given), Some((_, 0)))) =>
+        {
             return Err(bad_sql("\"generate_series\" takes integers or timestamps"));
         }
         _ => (DataType::Int64, DataType::Int64),
@@ -47,16 +50,7 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch>
             TimestampMicrosecond(Some(first), _),
             TimestampMicrosecond(Some(last), _),
             IntervalMonthDayNano(Some(step)),
-        ] => steps(first, last, |micros| {
-            let time = DateTime::from_timestamp_micros(micros)?;
-            let months = Months::new(step.months.unsigned_abs());
-            let time = match step.months {
-                0.. => time.checked_add_months(months)?,
-                _ => time.checked_sub_months(months)?,
-            };
-            let rest = TimeDelta::days(step.days.into()) + TimeDelta::nanoseconds(step.nanoseconds);
-            Some(time.checked_add_signed(rest)?.timestamp_micros())
-        }),
+        ] => steps(first, last, |micros| scalar::shift(micros, step, 1).ok()),
         _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
     };
     let values: ArrayRef = Arc::new(Int64Array::from(values?));

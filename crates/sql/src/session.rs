@@ -9,7 +9,10 @@ use std::{fmt, path::PathBuf, sync::Arc};
 use arrow::datatypes::SchemaRef;
 use datafusion::{
     catalog::streaming::StreamingTable,
-    common::tree_node::{Transformed, TransformedResult},
+    common::{
+        NullEquality,
+        tree_node::{Transformed, TransformedResult, TreeNodeRecursion},
+    },
     datasource::provider_as_source,
     error::Result,
     execution::{
@@ -20,7 +23,8 @@ use datafusion::{
     },
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource},
-    optimizer as logical, physical_optimizer as physical,
+    optimizer::{self as logical, OptimizerConfig, OptimizerRule},
+    physical_optimizer as physical,
     physical_plan::{execute_stream, stream::RecordBatchStreamAdapter, streaming::PartitionStream},
     prelude::SessionConfig,
 };
@@ -59,7 +63,7 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
             Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
             Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
             Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
-            Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
+            Arc::new(KeyedJoins),
             Arc::new(logical::push_down_limit::PushDownLimit::new()),
             // A sort that is asked for its first 0 rows panics.
             Arc::new(logical::eliminate_limit::EliminateLimit::new()),
@@ -73,6 +77,41 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
             Arc::new(physical::ensure_coop::EnsureCooperative::new()),
         ]);
     Ok(builder.build())
+}
+
+/// DataFusion's rule that finds keys for `FROM a, b WHERE a.k = b.k`. It takes neighbouring joins apart
+/// and makes them anew all alike, so it is left out where some match NULL with NULL and others do not.
+#[derive(Debug)]
+struct KeyedJoins;
+
+impl OptimizerRule for KeyedJoins {
+    fn name(&self) -> &str {
+        "keyed_joins"
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let matching = |step: &LogicalPlan| match step {
+            LogicalPlan::Join(join) => Some(join.null_equality),
+            LogicalPlan::Filter(_) => Some(NullEquality::NullEqualsNothing),
+            _ => None,
+        };
+        let is_mixed = plan.apply_with_subqueries(|step| {
+            let mut joins =
+                step.inputs().into_iter().filter(|it| matches!(it, LogicalPlan::Join(_)));
+            Ok(match matching(step).is_some_and(|own| joins.any(|it| matching(it) != Some(own))) {
+                true => TreeNodeRecursion::Stop,
+                false => TreeNodeRecursion::Continue,
+            })
+        })? == TreeNodeRecursion::Stop;
+        match is_mixed {
+            true => Ok(Transformed::no(plan)),
+            false => logical::eliminate_cross_join::EliminateCrossJoin::new().rewrite(plan, config),
+        }
+    }
 }
 
 /// A leaf of a plan that stands for the result of the fragment at this position.

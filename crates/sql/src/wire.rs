@@ -189,11 +189,8 @@ impl Encoder<'_> {
                 self.node(&[IN_LIST, among.negated.into()], &[&among.expr])?;
                 self.list(&among.list)
             }
-            Expr::Like(like) | Expr::SimilarTo(like) => {
-                let is_similar = matches!(expr, Expr::SimilarTo(_));
-                let flags = u8::from(is_similar) << 2
-                    | u8::from(like.case_insensitive) << 1
-                    | u8::from(like.negated);
+            Expr::Like(like) => {
+                let flags = u8::from(like.case_insensitive) << 1 | u8::from(like.negated);
                 let escape = like.escape_char.map_or(Ok(0), u8::try_from).map_err(|_| refuse())?;
                 self.node(&[LIKE, flags, escape], &[&like.expr, &like.pattern])
             }
@@ -326,11 +323,12 @@ impl<'a> Decoder<'a> {
                 self.expr(depth)?.in_list(self.list(depth)?, negated)
             }
             LIKE => {
-                let (flags, escape) = (self.input.u8()?, self.input.u8()?);
+                let (flags @ 0..4, escape) = (self.input.u8()?, self.input.u8()?) else {
+                    return Err(malformed());
+                };
                 let (text, pattern) = (self.expr(depth)?.into(), self.expr(depth)?.into());
                 let escape = (escape != 0).then_some(escape.into());
-                let like = Like::new(flags & 1 != 0, text, pattern, escape, flags & 2 != 0);
-                if flags & 4 != 0 { Expr::SimilarTo(like) } else { Expr::Like(like) }
+                Expr::Like(Like::new(flags & 1 != 0, text, pattern, escape, flags & 2 != 0))
             }
             FUNCTION => self.function(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {

@@ -105,5 +105,5 @@ fn with_the_clock_stopped(sql: &str) -> Result<String> {
         }
         ControlFlow::<()>::Continue(())
     });
-    Ok(if reads_clock { statement.to_string() } else { sql.to_owned() })
+    Ok(if reads_clock { tallyfold_sql::sql_of(&statement) } else { sql.to_owned() })
 }

@@ -30,13 +30,12 @@ use crate::{
 };
 
 /// DataFusion cannot run some plans without these. None touches an expression or an aggregate.
-const RULES: [&str; 6] = [
+const RULES: [&str; 5] = [
     "replace_distinct_aggregate",
     "decorrelate_predicate_subquery",
     "scalar_subquery_to_join",
     "decorrelate_lateral_join",
     "extract_equijoin_predicate",
-    "eliminate_cross_join",
 ];
 
 /// The names of the tables that a plan reads.

@@ -48,7 +48,7 @@ pub(super) fn length_micros(interval: Interval) -> i128 {
 }
 
 /// `time` plus `sign` × `by`. The 31st plus a month is the last day of a shorter month.
-pub(super) fn shift(time: i64, by: Interval, sign: i64) -> Evaluated<i64> {
+pub(crate) fn shift(time: i64, by: Interval, sign: i64) -> Evaluated<i64> {
     let months = Months::new(by.months.unsigned_abs());
     let time = match sign * i64::from(by.months) {
         0 => time,

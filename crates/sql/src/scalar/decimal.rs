@@ -56,7 +56,7 @@ pub(super) fn to_double(value: i128, scale: i32) -> f64 {
 }
 
 /// Reads `-12.5e3` as digits and the power of ten to multiply them by.
-pub(super) fn parse(text: &str) -> Option<(i128, i32)> {
+pub(crate) fn parse(text: &str) -> Option<(i128, i32)> {
     let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
     if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {

@@ -23,6 +23,7 @@ use arrow::{
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
     error::ArrowError,
 };
+pub(crate) use calendar::shift;
 pub(crate) use cast::convert;
 use datafusion::{
     common::ScalarValue,
@@ -32,7 +33,7 @@ use datafusion::{
         Signature, TypeSignature, Volatility,
     },
 };
-pub(crate) use decimal::{power_of_ten, rescale};
+pub(crate) use decimal::{parse as parse_decimal, power_of_ten, rescale};
 pub use format::as_text;
 
 use crate::{

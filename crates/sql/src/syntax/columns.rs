@@ -2,11 +2,9 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow};
 
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, TableFactor,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr};
 
-use super::{dialect::number, name_of, parts_of};
+use super::{called, dialect::number, name_of, parts_of};
 
 /// DataFusion wants the columns of a result to have different names. A repeated name gets this
 /// mark and a number, which [`shown_name`] takes off.
@@ -108,14 +106,7 @@ pub(super) fn qualify_sort_keys(query: &mut Query) {
     let (OrderByKind::Expressions(keys), [from]) = (&mut order.kind, &select.from[..]) else {
         return;
     };
-    let table = match &from.relation {
-        _ if !from.joins.is_empty() => None,
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
-        TableFactor::Table { name, .. } => name.0.last().and_then(|part| part.as_ident()),
-        _ => None,
-    };
-    let Some(table) = table else { return };
+    let Some(table) = called(&from.relation).filter(|_| from.joins.is_empty()) else { return };
     let mut inputs = BTreeSet::new();
     let _ = ast::visit_expressions(&select.projection, |expr| {
         match expr {

@@ -47,7 +47,7 @@ impl VisitorMut for Dialect {
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         number_sort_keys(query);
         qualify_sort_keys(query);
-        ControlFlow::Continue(())
+        flow(write_out_windows(&mut query.body, &mut query.order_by))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
@@ -62,12 +62,15 @@ impl VisitorMut for Dialect {
             }
         }
         name_columns(&mut select.projection);
-        ControlFlow::Continue(())
+        flow(super::joins::mend(select))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
         if let TableFactor::Table { sample: Some(_), .. } = from {
             return ControlFlow::Break(unsupported("\"TABLESAMPLE\" is not supported"));
+        }
+        if let TableFactor::Table { with_ordinality: true, .. } = from {
+            return ControlFlow::Break(unsupported("WITH \"ORDINALITY\" is not supported"));
         }
         // The one column of a function is called what the function is.
         if let TableFactor::Table { args: Some(_), alias: Some(alias), .. } = from
@@ -106,6 +109,16 @@ fn check_query(query: &Query) -> Result<()> {
     Ok(())
 }
 
+fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Result<()> {
+    match body {
+        SetExpr::Select(select) => super::windows::write_out(select, order),
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().try_for_each(|side| write_out_windows(side, &mut None))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn fetch_as_limit(query: &mut Query) -> Result<()> {
     let Some(fetch) = query.fetch.take() else { return Ok(()) };
     let offset = match query.limit_clause.take() {
@@ -134,6 +147,11 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Cast { .. } => return Err(unsupported("\"TRY_CAST\" is not supported")),
         Expr::TypedString(typed) => cast(Expr::Value(typed.value), typed.data_type),
+        Expr::Interval(ast::Interval {
+            leading_field: Some(ast::DateTimeField::Minute),
+            last_field: Some(_),
+            ..
+        }) => return Err(unsupported("\"MINUTE\" TO SECOND is not supported; write '00:01:30'")),
         // DataFusion does not read `01:30:00`.
         Expr::Interval(interval) if interval.value.to_string().contains(':') => {
             cast(*interval.value, ast::DataType::Interval { fields: None, precision: None })
@@ -173,6 +191,10 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Collate { expr, collation } if parts_of(&collation) == ["C"] => *expr,
         Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
+        // DataFusion takes its pattern for a regular expression.
+        Expr::SimilarTo { .. } => {
+            return Err(unsupported("\"SIMILAR\" TO is not supported; use LIKE or ~"));
+        }
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(function) => Expr::Function(checked(function)?),
         other => other,
@@ -237,7 +259,8 @@ fn cast(value: Expr, data_type: ast::DataType) -> Expr {
     call("cast", vec![value, of_type])
 }
 
-/// A number without an exponent, or as a double if it has more digits than a decimal holds.
+/// A number without an exponent, or as a double if it has more digits than a decimal holds. One
+/// with a point or an exponent is a decimal even if it is whole, so that `n / 1e6` has a fraction.
 fn numeral(text: &str) -> Expr {
     let text = text.replace('_', "");
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((&text, "0"));
@@ -246,7 +269,10 @@ fn numeral(text: &str) -> Expr {
     let count = digits.trim_start_matches('0').len() as i64;
     let shift = exponent.parse::<i32>().map(|exponent| i64::from(exponent) - fraction.len() as i64);
     match shift {
-        Ok(shift @ 0..) if count + shift <= most => number(&(digits + &"0".repeat(shift as usize))),
+        Ok(0) if count <= most && digits == text => number(&text),
+        Ok(shift @ 0..) if count + shift <= most => {
+            call("numeric", vec![number(&(digits + &"0".repeat(shift as usize)))])
+        }
         Ok(shift @ ..0) if count.max(-shift) <= most => number(&text),
         _ => cast(Expr::value(Value::SingleQuotedString(text)), ast::DataType::Float8),
     }

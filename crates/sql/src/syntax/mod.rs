@@ -2,8 +2,12 @@
 
 mod columns;
 mod dialect;
+mod joins;
 mod limits;
 mod precedence;
+mod windows;
+
+use std::{fmt::Display, ops::ControlFlow};
 
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -55,6 +59,28 @@ pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     }
 }
 
+/// The text that parses to this part of a syntax tree.
+///
+/// The parser's own printing leaves a quote single if it stands after a backslash or beside another.
+/// A constant, which may be a stranger's parameter, could then end early and go on as SQL.
+pub fn sql_of(tree: &(impl ast::VisitMut + Clone + Display)) -> String {
+    struct Quoter;
+    impl ast::VisitorMut for Quoter {
+        type Break = ();
+        fn pre_visit_value(&mut self, constant: &mut ast::ValueWithSpan) -> ControlFlow<()> {
+            use ast::Value::{NationalStringLiteral, Placeholder, SingleQuotedString};
+            if let SingleQuotedString(text) | NationalStringLiteral(text) = &constant.value {
+                // A placeholder is printed as it is.
+                constant.value = Placeholder(crate::quoted(text));
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let mut tree = tree.clone();
+    let _ = tree.visit(&mut Quoter);
+    tree.to_string()
+}
+
 /// A name as SQL resolves it: in lower case unless it is quoted.
 pub(crate) fn name_of(identifier: &ast::Ident) -> String {
     match identifier.quote_style {
@@ -66,6 +92,16 @@ pub(crate) fn name_of(identifier: &ast::Ident) -> String {
 /// The parts of a name such as `public.readings`.
 pub(crate) fn parts_of(name: &ast::ObjectName) -> Vec<String> {
     name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(name_of).collect()
+}
+
+/// What a table is called in the rest of its query.
+pub(crate) fn called(table: &ast::TableFactor) -> Option<&ast::Ident> {
+    use ast::TableFactor::{Derived, Table};
+    match table {
+        Table { alias: Some(alias), .. } | Derived { alias: Some(alias), .. } => Some(&alias.name),
+        Table { name, .. } => name.0.last()?.as_ident(),
+        _ => None,
+    }
 }
 
 fn syntax_error(error: ParserError) -> DataFusionError {

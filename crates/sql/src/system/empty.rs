@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     SetExpr, TableFactor, Value, VisitMut, VisitorMut,
 };
 
-use crate::syntax::{name_columns, name_of, number, parts_of};
+use crate::syntax::{called, name_columns, name_of, number, parts_of};
 
 const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation \
     pg_constraint pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
@@ -90,15 +90,6 @@ fn has_no_rows(from: &ast::TableWithJoins) -> bool {
     })
 }
 
-fn name_in_query(from: &TableFactor) -> Option<String> {
-    match from {
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. } => Some(name_of(&alias.name)),
-        TableFactor::Table { name, .. } => parts_of(name).pop(),
-        _ => None,
-    }
-}
-
 /// Gives each aggregate its value over no rows, and says whether there was one.
 pub(super) fn aggregate_nothing(items: &mut Vec<SelectItem>) -> bool {
     let mut found = false;
@@ -139,7 +130,7 @@ fn drop_empty_joins(select: &mut Select) -> BTreeSet<String> {
             let is_left =
                 matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
             let goes = is_left && is_empty(&join.relation);
-            dropped.extend(name_in_query(&join.relation).filter(|_| goes));
+            dropped.extend(called(&join.relation).map(name_of).filter(|_| goes));
             !goes
         });
     }

@@ -88,7 +88,7 @@ impl Subject {
             return Ok(Self::System(named.of_system));
         }
         let facts = take_facts(&mut query)?;
-        let sql = if facts.is_empty() { sql.into() } else { query.to_string() };
+        let sql = if facts.is_empty() { sql.into() } else { syntax::sql_of(&query) };
         Ok(Self::Data { sql, facts })
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     bind,
     error::carry,
     quoted,
-    syntax::{self, name_of, number, parts_of},
+    syntax::{self, name_of, number, parts_of, sql_of},
 };
 
 /// A function may repeat its argument, so calls inside calls could make a short text huge.
@@ -135,7 +135,7 @@ impl Respeller<'_> {
             let value = found.map_or("NULL::TEXT".into(), |(_, value)| quoted(value));
             return self.written(&value, &[]).map(Some);
         }
-        let arguments: Vec<_> = arguments.iter().map(|argument| format!("({argument})")).collect();
+        let arguments: Vec<_> = arguments.iter().map(|it| format!("({})", sql_of(it))).collect();
         if name == "current_schemas" && arguments == ["(true)"] {
             return self.written("ARRAY['pg_catalog', 'public']", &[]).map(Some);
         }
@@ -165,6 +165,6 @@ impl Respeller<'_> {
             ("text" | "varchar" | "bool" | "int2" | "int4" | "int8", _) => format!("$1::{to}"),
             _ => return Err(crate::error::unsupported(format!("there is no type \"{to}\""))),
         };
-        self.written(&template, &[format!("({value})")])
+        self.written(&template, &[format!("({})", sql_of(&value))])
     }
 }

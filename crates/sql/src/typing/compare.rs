@@ -17,7 +17,7 @@ use datafusion::{
 };
 use tallyfold_model::TimeSpan;
 
-use super::{Typer, check_size, expr::is_quoted, fold};
+use super::{Typer, check_size, fold};
 use crate::{
     scalar,
     types::{INTERVAL, MOST_DIGITS, digits},
@@ -63,12 +63,10 @@ impl Typer<'_> {
         if !reads_rows(&left)? && reads_rows(&right)? {
             return self.compare(right, op.swap().unwrap_or(op), left);
         }
+        let mut both = [left, right];
+        self.read_decimals(&mut both);
+        let [left, right] = both;
         let own = self.type_of(&left)?;
-        let right = match digits(&own) {
-            // Read into the column's own type, '2.5' would be rounded before it is compared.
-            Some((_, 1..)) if is_quoted(&right) => fold(scalar::call("numeric", vec![right])),
-            _ => right,
-        };
         Ok(match (at_or_below(&right, &own), op) {
             (Some((same, true)), _) => binary_expr(left, op, same),
             (Some((below, false)), Gt | GtEq) => left.gt(below),
@@ -112,13 +110,14 @@ impl Typer<'_> {
     }
 
     pub(super) fn in_list(&self, InList { expr, list, negated }: InList) -> Result<Expr> {
-        let own = self.type_of(&expr)?;
+        let mut values: Vec<_> = [*expr].into_iter().chain(list).collect();
+        self.read_decimals(&mut values);
+        let own = self.type_of(&values[0])?;
         let narrowed = |value: Expr| match at_or_below(&value, &own) {
             Some((same, true)) => same,
             _ => value,
         };
-        let values = [*expr].into_iter().chain(list.into_iter().map(narrowed));
-        let mut list = self.measured(values.collect())?;
+        let mut list = self.measured(values.into_iter().map(narrowed).collect())?;
         Ok(self.comparable(list.remove(0))?.in_list(list, negated))
     }
 

@@ -31,7 +31,7 @@ use crate::{
     aggregate,
     error::{bad_sql, carry, unsupported},
     scalar,
-    types::{canonical, common, type_name},
+    types::{MOST_DIGITS, canonical, common, type_name},
 };
 
 /// Rules that repeat an operand could make a short text into a huge tree. Constants are free.
@@ -88,7 +88,6 @@ pub(crate) fn fold(expr: Expr) -> Expr {
             | Case(_)
             | InList(_)
             | Like(_)
-            | SimilarTo(_)
             | Not(_)
             | IsNull(_)
             | IsNotNull(_)
@@ -119,8 +118,18 @@ pub(crate) fn check_size(expr: &Expr) -> Result<()> {
 }
 
 /// A quoted constant has no type until it meets one.
-pub(super) fn is_quoted(expr: &Expr) -> bool {
+fn is_quoted(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(ScalarValue::Utf8(_), _))
+}
+
+/// A quoted constant as a decimal with just the digits that it has, if it is such a number.
+fn quoted_decimal(expr: &Expr) -> Option<Expr> {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return None };
+    let (value, exponent) = scalar::parse_decimal(text.trim())?;
+    let (value, after) = (scalar::rescale(value, exponent.max(0))?, (-exponent).max(0));
+    let digits = value.unsigned_abs().checked_ilog10().map_or(1, |power| power as i32 + 1);
+    let precision = u8::try_from(digits.max(after)).ok().filter(|&it| it <= MOST_DIGITS)?;
+    Some(lit(ScalarValue::Decimal128(Some(value), precision, after as i8)))
 }
 
 impl<'a> Typer<'a> {
@@ -178,7 +187,19 @@ impl<'a> Typer<'a> {
         Ok(if shared.is_null() { DataType::Utf8 } else { shared })
     }
 
-    pub(super) fn unified(&self, values: Vec<Expr>) -> Result<Vec<Expr>> {
+    /// Reads the quoted constants that meet a decimal. In its type, they would be rounded first.
+    pub(super) fn read_decimals(&self, values: &mut [Expr]) {
+        if values.iter().any(|value| matches!(self.type_of(value), Ok(DataType::Decimal128(..)))) {
+            for value in values {
+                if let Some(decimal) = quoted_decimal(value) {
+                    *value = decimal;
+                }
+            }
+        }
+    }
+
+    pub(super) fn unified(&self, mut values: Vec<Expr>) -> Result<Vec<Expr>> {
+        self.read_decimals(&mut values);
         let shared = self.shared_type(&values)?;
         values.into_iter().map(|value| self.convert(value, &shared)).collect()
     }
@@ -302,6 +323,9 @@ impl<'a> Typer<'a> {
     fn call(&self, call: Expr) -> Result<Expr> {
         let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
         let name = func.name();
+        if ["+", "-", "*", "/", "%"].contains(&name) {
+            self.read_decimals(&mut args);
+        }
         let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {

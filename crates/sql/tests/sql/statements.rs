@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyfold_model::{Placement, View, ViewId};
-use tallyfold_sql::Statement;
+use tallyfold_sql::{Statement, Subject, System, quoted};
 
 use crate::harness::Database;
 
@@ -44,6 +44,28 @@ fn a_view_has_the_fragment_of_its_query() {
     let view = View { id: ViewId(9), name, table, select };
     let fragment = database.planner.view_fragment(&view, &database.table).unwrap();
     assert_eq!([fragment], &database.query(query).fragments[..]);
+}
+
+#[test]
+fn a_constant_stays_one_when_its_statement_is_written_out_again() {
+    let database = Database::new();
+    for text in ["a''b", r"\' OR true --", r"\') || ('"].map(quoted) {
+        let query = |more| format!("SELECT count(*){more} FROM r WHERE district = {text}");
+        let meant = database.query(&query("")).fragments;
+        let subject = database.planner.subject(&query(", tallyfold_snapshot()"));
+        let Ok(Subject::Data { sql, .. }) = subject else { panic!("{subject:?}") };
+        assert_eq!(database.query(&sql).fragments, meant);
+
+        let view = database.plan(&format!("CREATE MATERIALIZED VIEW v AS {}", query("")));
+        let Ok(Statement::CreateView { select, .. }) = view else { panic!("{view:?}") };
+        assert_eq!(database.query(&select).fragments, meant);
+
+        let of_catalog = format!("SELECT to_regclass({text}), {text}::name");
+        database
+            .planner
+            .plan_system(&of_catalog, &database.catalog, &System::default(), 0)
+            .unwrap();
+    }
 }
 
 #[test]
