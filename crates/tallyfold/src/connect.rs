@@ -1,10 +1,9 @@
 //! How the shell and the loader find a cluster, and what it tells them about its tables.
 
 use anyhow::{Context, Result, anyhow};
-use serde::Deserialize;
 use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
 use tallyfold_workload::{
-    client::{Client, Failure},
+    client::{Client, Failure, Table, TableColumn},
     credentials::Credentials,
 };
 
@@ -23,30 +22,6 @@ pub struct Args {
 /// The gateways that the user named.
 pub struct Connection {
     pub clients: Vec<Client>,
-}
-
-/// A table, as `GET /v1/tables` describes it.
-#[derive(Deserialize)]
-pub struct Table {
-    pub name: String,
-    pub columns: Vec<TableColumn>,
-    pub time_column: Option<String>,
-    pub cluster_by: Option<String>,
-    pub views: Vec<View>,
-}
-
-#[derive(Deserialize)]
-pub struct TableColumn {
-    pub name: String,
-    #[serde(rename = "type")]
-    pub sql_type: String,
-    pub nullable: bool,
-}
-
-#[derive(Deserialize)]
-pub struct View {
-    pub name: String,
-    pub select: String,
 }
 
 impl Connection {
@@ -71,25 +46,18 @@ impl Connection {
     }
 
     pub async fn tables(&self) -> Result<Vec<Table>> {
-        #[derive(Deserialize)]
-        struct Catalog {
-            tables: Vec<Table>,
-        }
-        let json = self.request(async |client| client.get("/v1/tables").await).await?;
-        Ok(serde_json::from_slice::<Catalog>(&json).context("reading the list of tables")?.tables)
+        self.request(async |client| client.tables().await).await
     }
 }
 
-impl Table {
-    /// As much of the table's declaration as checking rows needs.
-    pub fn spec(&self) -> Result<TableSpec> {
-        let column = |TableColumn { name, sql_type, nullable }: &TableColumn| {
-            let column_type = type_named(sql_type);
-            let column_type = column_type.with_context(|| format!("unknown type {sql_type}"))?;
-            Ok(Column { name: name.clone(), column_type, nullable: *nullable })
-        };
-        Ok(plain_table(&self.name, self.columns.iter().map(column).collect::<Result<_>>()?))
-    }
+/// As much of a table's declaration as checking rows needs.
+pub fn spec_of(table: &Table) -> Result<TableSpec> {
+    let column = |TableColumn { name, sql_type, nullable }: &TableColumn| {
+        let column_type = type_named(sql_type);
+        let column_type = column_type.with_context(|| format!("unknown type {sql_type}"))?;
+        Ok(Column { name: name.clone(), column_type, nullable: *nullable })
+    };
+    Ok(plain_table(&table.name, table.columns.iter().map(column).collect::<Result<_>>()?))
 }
 
 /// A table with no options.

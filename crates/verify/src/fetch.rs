@@ -6,47 +6,20 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use serde::Deserialize;
 use tallyfold_model::{Catalog, Snapshot, Table, TableId, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
-use tallyfold_workload::client::{Answer, Client, Listed, Missing};
+use tallyfold_workload::client::{self, Answer, Client, Listed, Missing};
 
 const FETCHES_AT_ONCE: usize = 16;
 
 /// Each table's batches, by the table's name.
 pub type Rows = BTreeMap<String, Vec<RecordBatch>>;
 
-#[derive(Deserialize)]
-struct Listing {
-    tables: Vec<ListedTable>,
-}
-
-#[derive(Deserialize)]
-struct ListedTable {
-    name: String,
-    columns: Vec<ListedColumn>,
-    views: Vec<ListedView>,
-}
-
-#[derive(Deserialize)]
-struct ListedColumn {
-    name: String,
-    #[serde(rename = "type")]
-    sql_type: String,
-}
-
-#[derive(Deserialize)]
-struct ListedView {
-    name: String,
-    select: String,
-}
-
 pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
-    let listing = client.get("/v1/tables").await.with_context(|| client.url().to_owned())?;
-    let listing: Listing = serde_json::from_slice(&listing)?;
+    let tables = client.tables().await.with_context(|| client.url().to_owned())?;
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let mut catalog = Catalog::default();
-    for (id, table) in (0..).map(TableId).zip(listing.tables) {
+    for (id, table) in (0..).map(TableId).zip(tables) {
         let columns: Vec<_> =
             table.columns.iter().map(|c| format!("{} {}", quoted(&c.name), c.sql_type)).collect();
         let sql = format!("CREATE TABLE {} ({})", quoted(&table.name), columns.join(", "));
@@ -57,7 +30,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
             id,
             Arc::new(Table { id, created: Snapshot::EMPTY, spec, floor: Default::default() }),
         );
-        for ListedView { name, select } in table.views {
+        for client::View { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));
         }
@@ -65,16 +38,18 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
     Ok(catalog)
 }
 
-/// Whether an answer that lacks what is `missing` still holds this batch.
-pub fn is_covered(batch: &Listed, missing: &[Missing]) -> bool {
-    !missing.iter().any(|gap| gap.partition == batch.partition && batch.snapshot > gap.after)
+/// Whether an answer that lacks what is `missing` still holds this batch of a table.
+pub fn is_covered(table: &str, batch: &Listed, missing: &[Missing]) -> bool {
+    let mut gaps =
+        missing.iter().filter(|gap| gap.extent.get("table").is_some_and(|of| of == table));
+    !gaps.any(|gap| gap.partition == batch.partition && batch.snapshot > gap.after)
 }
 
 pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result<Rows> {
     let mut rows = Rows::new();
     for table in tables {
-        let mut listed = client.batches(&escaped(table), 0, answer.snapshot).await?;
-        listed.retain(|batch| is_covered(batch, &answer.missing));
+        let mut listed = client.batches(table, 0, answer.snapshot).await?;
+        listed.retain(|batch| is_covered(table, batch, &answer.missing));
         let progress = ProgressBar::new(listed.len() as u64);
         let fetches = futures::stream::iter(&listed).map(|batch| async {
             let fetched = one_batch(client, table, batch).await;
@@ -88,9 +63,7 @@ pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result
 }
 
 async fn one_batch(client: &Client, table: &str, batch: &Listed) -> Result<RecordBatch> {
-    let path =
-        format!("/v1/tables/{}/batches/{}/{}", escaped(table), escaped(&batch.producer), batch.seq);
-    let body = client.get(&path).await?;
+    let body = client.fetch(table, &batch.producer, batch.seq).await?;
     let reader = StreamReader::try_new(&body[..], None)?;
     let rows =
         arrow::compute::concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;
@@ -101,13 +74,4 @@ async fn one_batch(client: &Client, table: &str, batch: &Listed) -> Result<Recor
         batch.rows
     );
     Ok(rows)
-}
-
-/// A name as one step of a path.
-fn escaped(name: &str) -> String {
-    let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
-        true => char::from(byte).to_string(),
-        false => format!("%{byte:02X}"),
-    };
-    name.bytes().map(escape).collect()
 }

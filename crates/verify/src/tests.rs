@@ -109,13 +109,15 @@ async fn what_rests_on_an_estimate_is_not_called_verified() {
 
 #[test]
 fn a_partial_answer_lacks_only_later_batches_of_its_missing_partitions() {
-    let missing = [Missing { partition: 3, after: 10, extent: Default::default() }];
+    let extent = [("table".into(), json!("t"))].into_iter().collect();
+    let missing = [Missing { partition: 3, after: 10, extent }];
     let batch =
         |partition, snapshot| Listed { producer: "p".into(), seq: 0, rows: 1, snapshot, partition };
     assert_eq!(
-        [batch(3, 10), batch(3, 11), batch(4, 11)].map(|b| is_covered(&b, &missing)),
+        [batch(3, 10), batch(3, 11), batch(4, 11)].map(|b| is_covered("t", &b, &missing)),
         [true, false, true]
     );
+    assert!(is_covered("another", &batch(3, 11), &missing));
 }
 
 #[test]

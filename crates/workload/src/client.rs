@@ -56,7 +56,7 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt, Failure> {
-        let url = format!("{}/v1/tables/{table}/batches/{producer}/{seq}", self.url);
+        let url = format!("{}{}", self.url, batch_path(table, producer, seq));
         let request = self.http.put(url).header("content-type", format.content_type()).body(body);
         parse(&self.send(request).await?)
     }
@@ -73,6 +73,25 @@ impl Client {
         send(request.timeout(self.timeout.or(allowed).unwrap_or(DEFAULT_TIMEOUT))).await
     }
 
+    /// A saved batch's rows, as an Arrow stream.
+    pub async fn fetch(&self, table: &str, producer: &str, seq: u64) -> Result<Bytes, Failure> {
+        self.get(&batch_path(table, producer, seq)).await
+    }
+
+    /// The tables, with their columns and views.
+    pub async fn tables(&self) -> Result<Vec<Table>, Failure> {
+        #[derive(Deserialize)]
+        struct Catalog {
+            tables: Vec<Table>,
+        }
+        parse(&self.get("/v1/tables").await?).map(|catalog: Catalog| catalog.tables)
+    }
+
+    /// The batches of the newest snapshot.
+    pub async fn all_batches(&self, table: &str) -> Result<Vec<Listed>, Failure> {
+        self.list(table, "").await
+    }
+
     /// The batches first held by the snapshots in `(after, snapshot]`.
     pub async fn batches(
         &self,
@@ -80,8 +99,11 @@ impl Client {
         after: u64,
         snapshot: u64,
     ) -> Result<Vec<Listed>, Failure> {
-        let path = format!("/v1/tables/{table}/batches?snapshot={snapshot}&after={after}");
-        let lines = self.get(&path).await?;
+        self.list(table, &format!("?snapshot={snapshot}&after={after}")).await
+    }
+
+    async fn list(&self, table: &str, query: &str) -> Result<Vec<Listed>, Failure> {
+        let lines = self.get(&format!("/v1/tables/{}/batches{query}", escaped(table))).await?;
         lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(parse).collect()
     }
 
@@ -108,6 +130,19 @@ impl Client {
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
         send(request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await
     }
+}
+
+fn batch_path(table: &str, producer: &str, seq: u64) -> String {
+    format!("/v1/tables/{}/batches/{}/{seq}", escaped(table), escaped(producer))
+}
+
+/// A name as one step of a path.
+fn escaped(name: &str) -> String {
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"-._~".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    name.bytes().map(escape).collect()
 }
 
 async fn send(request: RequestBuilder) -> Result<Bytes, Failure> {
@@ -321,6 +356,42 @@ pub struct Stats {
     pub row_bytes: u64,
     /// Time at the gateway.
     pub elapsed_ms: f64,
+}
+
+/// A table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Table {
+    /// Its name.
+    pub name: String,
+    /// Its columns, in order.
+    pub columns: Vec<TableColumn>,
+    /// The name of its column of times.
+    pub time_column: Option<String>,
+    /// The name of the column whose equal values are kept together.
+    pub cluster_by: Option<String>,
+    /// Its materialized views.
+    pub views: Vec<View>,
+}
+
+/// One column of a table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct TableColumn {
+    /// Its name.
+    pub name: String,
+    /// Its SQL type.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+    /// Whether it may hold NULL.
+    pub nullable: bool,
+}
+
+/// A materialized view.
+#[derive(Clone, Debug, Deserialize)]
+pub struct View {
+    /// Its name.
+    pub name: String,
+    /// The query that it stands for.
+    pub select: String,
 }
 
 /// One batch of a snapshot.

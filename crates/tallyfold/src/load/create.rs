@@ -21,7 +21,7 @@ use super::{
     piece::Rows,
     text::Text,
 };
-use crate::connect::{Connection, plain_table};
+use crate::connect::{Connection, plain_table, spec_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -40,6 +40,9 @@ pub struct Args {
     types: Vec<String>,
 }
 
+/// Holds any integer of 64 bits, such as a hash, which a double would round.
+const UNSIGNED: ColumnType = ColumnType::Decimal { precision: 20, scale: 0 };
+
 /// Each column's name and type, or `None` while it has had only NULLs.
 type Guesses = Vec<(String, Option<ColumnType>)>;
 
@@ -52,7 +55,7 @@ pub async fn table(
     let find = async || -> Result<_> {
         let tables = connection.tables().await?;
         let named = |name: &str| tables.iter().find(|table| table.name == name);
-        named(name).or_else(|| named(&name.to_lowercase())).map(|table| table.spec()).transpose()
+        named(name).or_else(|| named(&name.to_lowercase())).map(spec_of).transpose()
     };
     if let Some(table) = find().await? {
         return Ok(table);
@@ -109,7 +112,7 @@ fn stated(field: &FieldRef) -> Result<(String, Option<ColumnType>)> {
     let column_type = match field.data_type() {
         Int8 | Int16 | UInt8 | UInt16 => ColumnType::Int,
         UInt32 => ColumnType::BigInt,
-        UInt64 => ColumnType::Decimal { precision: 20, scale: 0 },
+        UInt64 => UNSIGNED,
         Float16 | Float32 => ColumnType::Double,
         Null | Binary => ColumnType::Text,
         Timestamp(..) => ColumnType::Timestamp,
@@ -160,6 +163,7 @@ fn guess_ndjson(opening: &[u8]) -> Guesses {
                 Value::Null => None,
                 Value::Bool(_) => Some(ColumnType::Boolean),
                 Value::Number(number) if number.is_i64() => Some(ColumnType::BigInt),
+                Value::Number(number) if number.is_u64() => Some(UNSIGNED),
                 Value::Number(_) => Some(ColumnType::Double),
                 Value::String(text) => Some(of_time(&text)),
                 _ => Some(ColumnType::Text),
@@ -203,7 +207,8 @@ fn wider(one: ColumnType, other: ColumnType) -> ColumnType {
     use ColumnType::{BigInt, Date, Double, Text, Timestamp};
     match (one, other) {
         _ if one == other => one,
-        (BigInt | Double, BigInt | Double) => Double,
+        (BigInt | UNSIGNED, BigInt | UNSIGNED) => UNSIGNED,
+        (BigInt | UNSIGNED | Double, BigInt | UNSIGNED | Double) => Double,
         (Date | Timestamp, Date | Timestamp) => Timestamp,
         _ => Text,
     }
@@ -236,5 +241,7 @@ mod tests {
             spelled(guess_ndjson(ndjson.as_bytes())),
             "z (Double), a (Text), at (Timestamp)"
         );
+        let hashes = format!("{{\"id\": -1}}\n{{\"id\": {}}}\n", u64::MAX);
+        assert_eq!(guess_ndjson(hashes.as_bytes()), [("id".into(), Some(UNSIGNED))]);
     }
 }

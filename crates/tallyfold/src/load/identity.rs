@@ -70,12 +70,10 @@ pub struct Saved {
 
 impl Saved {
     pub async fn list(connection: &Connection, table: &str) -> Result<Self> {
-        let path = format!("/v1/tables/{table}/batches");
-        let lines =
-            connection.request(async |to| to.with_timeout(LISTING_TIMEOUT).get(&path).await);
+        let listing = connection
+            .request(async |to| to.with_timeout(LISTING_TIMEOUT).all_batches(table).await);
         let mut saved = Self::default();
-        for batch in serde_json::Deserializer::from_slice(&lines.await?).into_iter() {
-            let Listed { producer, seq, rows, .. } = batch.context("listing the batches")?;
+        for Listed { producer, seq, rows, .. } in listing.await.context("listing the batches")? {
             if let Some(source) = Source::of_producer(&producer) {
                 saved.add(&source, seq..seq.saturating_add(rows));
             }

@@ -4,9 +4,9 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
+use tallyfold_workload::client::Table;
 
 use super::{Format, Next, Shell, show};
-use crate::connect::Table;
 
 const HELP: &str = r"End a statement with a semicolon. Tab completes names, and Ctrl-C cancels.
 

@@ -7,10 +7,10 @@ use rustyline::{
     CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
     highlight::Highlighter, hint::Hinter, history::FileHistory, validate::Validator,
 };
+use tallyfold_workload::client::Table;
 use tokio::task::block_in_place;
 
 use super::{Next, Shell, show, statements};
-use crate::connect::Table;
 
 const SHOWN_ROWS: usize = 100;
 const WORDS: &str = "SELECT FROM WHERE GROUP ORDER HAVING LIMIT DISTINCT FILTER WITHIN BETWEEN \

@@ -40,8 +40,18 @@ async fn holds_once_each(cluster: &Cluster, rows: u64) {
 }
 
 async fn batches(cluster: &Cluster) -> Vec<Listed> {
-    let snapshot = cluster.ask("SELECT count(*) FROM t").await.snapshot;
-    cluster.client(0).batches("t", 0, snapshot).await.unwrap()
+    cluster.client(0).all_batches("t").await.unwrap()
+}
+
+#[tokio::test]
+async fn rows_go_to_the_table_that_was_named_whatever_its_name_means_in_a_url() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT, s TEXT)").await;
+    for table in ["%74", "sales #1/2?"] {
+        let run = cluster.run(&["load", "--create", table], csv(0..3).as_bytes());
+        assert!(run.status.success(), "{}", text(&run.stderr));
+        assert_eq!(cluster.rows(&format!("SELECT count(*) FROM \"{table}\"")).await, json!([[3]]));
+    }
 }
 
 #[tokio::test]

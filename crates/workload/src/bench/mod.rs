@@ -27,7 +27,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 pub use self::args::{Args, Phase};
-use self::load::{Driver, question};
+use self::load::Driver;
 use self::phases::Run;
 use self::query::Mix;
 use self::report::{History, Report};
@@ -115,7 +115,5 @@ async fn benchmark(args: &Args) -> Result<Report> {
 /// The batches of the newest snapshot.
 async fn list_batches(feed: &Feed) -> Result<Vec<Listed>> {
     const UNHURRIED: Duration = Duration::from_secs(300);
-    let gateway = feed.gateways().any().with_timeout(UNHURRIED);
-    let newest = gateway.ask(&question("SELECT 1".into(), true, UNHURRIED)).await?.snapshot;
-    Ok(gateway.batches(feed.table(), 0, newest).await?)
+    Ok(feed.gateways().any().with_timeout(UNHURRIED).all_batches(feed.table()).await?)
 }
