@@ -36,7 +36,8 @@ pub fn csv(answer: Answer) -> impl Stream<Item = Result<Vec<u8>>> + Send {
     stream::iter(header).chain(in_pieces(answer.rows).map(move |batch| lines(batch?)))
 }
 
-fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
+/// One row of CSV. Empty text is quoted, which is all that tells it from NULL.
+pub fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
     let field = |value: &Value| {
         let text = match value {
             Value::Null => return String::new(),

@@ -63,6 +63,14 @@ impl Node {
     pub fn client(&self) -> Client {
         self.credentials.client(&self.http.to_string())
     }
+
+    /// The most memory that its process has had resident, as Linux tells.
+    pub fn peak_resident_bytes(&self) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid));
+        let status = status.unwrap_or_default();
+        let kibibytes = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
+        Ok(kibibytes.with_context(|| format!("{} has died", self.id))?.parse::<u64>()? << 10)
+    }
 }
 
 /// The nodes of the cluster that lives in `dir`.

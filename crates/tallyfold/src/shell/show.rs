@@ -74,21 +74,12 @@ fn cell(value: &Value) -> String {
     }
 }
 
-/// Quotes empty text, which is all that tells it from NULL.
+/// As a gateway writes it.
 pub fn csv(answer: &Answer) -> String {
-    let text = |text: &str| match text.is_empty() || text.contains(['"', ',', '\n', '\r']) {
-        true => format!("\"{}\"", text.replace('"', "\"\"")),
-        false => text.into(),
-    };
-    let field = |value: &Value| match value {
-        Value::Null => String::new(),
-        Value::String(string) => text(string),
-        other => text(&other.to_string()),
-    };
-    let header: Vec<_> = answer.columns.iter().map(|column| text(&column.name)).collect();
-    let rows = answer.rows.iter().map(|row| row.iter().map(field).collect::<Vec<_>>());
-    let lines = [header].into_iter().chain(rows).filter(|fields| !fields.is_empty());
-    lines.map(|fields| fields.join(",") + "\n").collect()
+    let names: Vec<Value> =
+        answer.columns.iter().map(|column| column.name.clone().into()).collect();
+    let lines = [&names].into_iter().chain(&answer.rows).filter(|values| !values.is_empty());
+    lines.map(|values| tallyfold_node::tabular::line(values.iter())).collect()
 }
 
 /// What an answer rests on, what it cost, what it promises and what it lacks.

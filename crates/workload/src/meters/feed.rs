@@ -52,11 +52,6 @@ impl Feed {
         Arc::new(Self { fleet, schedule: schedule.into(), gateways, table: table.into() })
     }
 
-    /// Whose readings these are.
-    pub fn fleet(&self) -> &Arc<Fleet> {
-        &self.fleet
-    }
-
     /// Where the next batch comes from.
     pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
         self.schedule.lock()

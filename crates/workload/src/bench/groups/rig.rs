@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::bench::{Args, load::question, target::Target};
-use crate::cluster::LocalCluster;
+use crate::cluster::{LocalCluster, Node};
 use crate::gateways::Gateways;
 
 const UNHURRIED: Duration = Duration::from_secs(1800);
@@ -107,14 +107,9 @@ impl Rig {
         Ok((answer?, Cost { bytes, most_received_bytes, seconds }))
     }
 
-    /// The most that any node has had resident since it started, as Linux tells.
+    /// The most that any node has had resident since it started.
     pub fn peak_memory_mib(&self) -> Result<u64> {
-        let peak_kib = |pid: u32| {
-            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-            status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
-        };
-        let peaks = self.cluster.nodes()?.into_iter().map(|node| peak_kib(node.pid));
-        let peaks: Vec<u64> = peaks.collect::<Option<_>>().context("a node has died")?;
-        Ok(peaks.into_iter().max().unwrap_or(0) >> 10)
+        let highest = |peak: u64, node: &Node| Ok(peak.max(node.peak_resident_bytes()? >> 20));
+        self.cluster.nodes()?.iter().try_fold(0, highest)
     }
 }

@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::{
     task::JoinSet,
@@ -102,9 +102,8 @@ pub async fn overload(stage: &Stage, time: Duration) -> Result<Overload> {
             Err(failure) => return Err(failure.clone().into()),
         }
     }
-    let members = stage.members()?;
-    for peak in join_all(members.values().map(|node| peak_resident_bytes(node.pid))).await {
-        report.peak_resident_bytes = report.peak_resident_bytes.max(peak?);
+    for node in stage.members()?.values() {
+        report.peak_resident_bytes = report.peak_resident_bytes.max(node.peak_resident_bytes()?);
     }
     ensure!(report.peak_resident_bytes <= MOST_RESIDENT_BYTES, "memory is not bounded; {report}");
     ensure!(report.shed > 0 || report.failed == 0, "requests failed, but none was shed; {report}");
@@ -119,11 +118,4 @@ pub async fn overload(stage: &Stage, time: Duration) -> Result<Overload> {
     ensure!(due.contains(&counted), "the flood left {counted} rows, not {due:?}");
     ask("DROP TABLE flood").await?;
     Ok(report)
-}
-
-async fn peak_resident_bytes(pid: u32) -> Result<u64> {
-    let status = tokio::fs::read_to_string(format!("/proc/{pid}/status")).await?;
-    let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
-    let kibibytes = words.nth(1).ok_or_else(|| anyhow::anyhow!("process {pid} has died"))?;
-    Ok(kibibytes.parse::<u64>()? << 10)
 }

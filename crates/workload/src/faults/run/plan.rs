@@ -44,7 +44,7 @@ pub enum Harm {
     Tear,
     /// Killed, and restarted with bits flipped in their files.
     Rot,
-    /// Wiped and restarted just as one other voter goes down and another has fallen behind.
+    /// Wiped and restarted just as some other voters go down, and the rest have fallen behind.
     Ambush,
     /// Their clocks jump by days, forwards and then back.
     Timeshift,
