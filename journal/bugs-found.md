@@ -149,3 +149,32 @@ Its usual four caught each of four planted faults: three ways of overlooking a n
 | The independent check no longer kills a gateway among two replicas. | Yes: a dead gateway's own requests must fail. | Yes, now that it fails if it finds fewer than two others to kill. Gateways are killed in faults of their own. |
 | A store that counts fewer batches than the asker says `Unavailable`, not `Corrupt`, and one that counts more waits. | Yes: with retention either side may have heard of an expiry first, and neither is damaged. | Yes: rows are still read only at equal counts, and both errors lead to another replica. That a surplus never gives a reader is now tested too. A lasting mismatch is no longer called damage, and a dropped entry could be masked by an equal lag in expiry. |
 | It waits for whole partitions, not `healthy`, while a voter is dead. | Yes: `healthy` rightly needs every voter. | Yes: it demands `healthy` once the voter is back. |
+
+## By a second reading
+
+All of the SQL, the PostgreSQL wire, HTTP, the loader, the console, `verify` and the benchmark were read by someone who had not written
+them. Each doubt about SQL became a query, and about 300 of those were put to both Tallyfold and PostgreSQL. The random queries had missed
+these because they write each construct in one way. `tallyfold verify` could not see them either, since it shares the dialect.
+
+**A parameter could become SQL.** A statement that asks for `tallyfold_snapshot()`, a view's `SELECT` and the arguments of catalog functions
+are parsed, printed and parsed again. The parser's printer does not double a quote that follows a backslash. So in
+`WHERE k = $1` the value `\' OR true --` counted every row, and `a''b` matched none. Constants are now quoted by us.
+
+| query | gave | cause | now |
+| --- | --- | --- | --- |
+| `count(*) / 1e1` of 6 rows | 0 | a whole number with an exponent or a point was taken for an integer | 0.6 |
+| `d * '0.001'` of a `DECIMAL(9,2)`, as a driver sends an untyped parameter | 0 | the constant was rounded to the column's type first; so too in `+`, `IN` and `coalesce`, and beside a sum of `BIGINT` | it keeps its digits |
+| `SELECT * FROM z LEFT JOIN a USING (k)` | NULL for `k` where `a` has no row | DataFusion shows the key of the table that is first in the alphabet | the left one |
+| `RIGHT` or `FULL JOIN … USING (k)` | NULL for `k` where the left has no row | it never merges the two keys | refused |
+| `sum(n) OVER (w ORDER BY n)` | a sum over all partitions | the named window was ignored | it is inherited |
+| a join by `=` beside one by `IS NOT DISTINCT FROM` | NULL matched NULL in both, or in neither | an optimizer rule rebuilds neighbouring joins all alike | the rule is skipped there |
+| `NOT IN (SELECT …)` over results: under `OR`, of a constant, or correlated | rows too many or too few, given a NULL | the join that it becomes has no third truth value | refused |
+| a correlated `EXISTS` with an aggregate, a window or an `OFFSET` | the wrong rows | those were applied once, not for each outer row | refused |
+| `SIMILAR TO 'a%'` | no match | the pattern was read as a regular expression | refused |
+| `INTERVAL '1:30' MINUTE TO SECOND`, `WITH ORDINALITY` | 90 minutes; no such column | the clause was ignored | refused |
+
+**The loader could fill another table.** It put the table's name into a URL as it was, so rows for `%74` went to `t`.
+
+**The loader rounded 64-bit ids.** In NDJSON one integer above 2⁶³, as half of all hashes are, made `--create` choose a double. It now chooses `DECIMAL(20,0)`.
+
+**`verify` applied one table's gap to all tables** of a partial answer. No right answer was seen to fail by it, since so far a partition is left out of all alike.
