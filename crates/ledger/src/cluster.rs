@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
-use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::{
     sync::{Mutex as AsyncMutex, SetOnce},
     time::sleep,
@@ -38,13 +38,23 @@ impl ClusterId {
 pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const METHOD: Method;
+
+    /// See [`Request::linger`].
+    fn linger(&self) -> Linger {
+        Linger::default()
+    }
+
+    /// See [`Request::is_pressing`].
+    fn is_pressing(_reply: &Self::Reply) -> bool {
+        false
+    }
 }
 
 macro_rules! message {
-    ($name:ty => $reply:ty, $id:literal, $purpose:ident) => {
-        $crate::cluster::message!($name => $reply, $id, $purpose, cancellable: false);
+    ($name:ty => $reply:ty, $id:literal, $purpose:ident $(, { $($more:item)* })?) => {
+        $crate::cluster::message!($name => $reply, $id, $purpose, cancellable: false $(, { $($more)* })?);
     };
-    ($name:ty => $reply:ty, $id:literal, $purpose:ident, cancellable: $cancellable:literal) => {
+    ($name:ty => $reply:ty, $id:literal, $purpose:ident, cancellable: $cancellable:literal $(, { $($more:item)* })?) => {
         impl $crate::cluster::Message for $name {
             type Reply = $reply;
             const METHOD: tallyfold_net::Method = tallyfold_net::Method {
@@ -52,6 +62,7 @@ macro_rules! message {
                 purpose: tallyfold_net::Purpose::$purpose,
                 cancellable: $cancellable,
             };
+            $($($more)*)?
         }
     };
 }
@@ -63,6 +74,14 @@ pub(crate) struct Stamped<M>(pub ClusterId, pub M);
 impl<M: Message> Request for Stamped<M> {
     type Reply = M::Reply;
     const METHOD: Method = M::METHOD;
+
+    fn linger(&self) -> Linger {
+        self.1.linger()
+    }
+
+    fn is_pressing(reply: &M::Reply) -> bool {
+        M::is_pressing(reply)
+    }
 }
 
 /// A cluster and the replicas known of it.

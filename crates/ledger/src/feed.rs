@@ -2,6 +2,10 @@
 //!
 //! The poll says how far the worker has come, so the replica remembers nothing and any other can
 //! answer the next one.
+//!
+//! News of a batch matters only once a question needs it, and that question most often comes from
+//! the very gateway that is polled. So a page lingers until something else goes to the worker, and
+//! the next poll leaves with the worker's answer: the feed then sends no packets of its own.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot, Span, TableId,
 };
+use tallyfold_net::Linger;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout, timeout_at},
@@ -22,6 +27,10 @@ pub(crate) const HOLD: Duration = Duration::from_secs(2);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
 const PAGE_ENTRIES: usize = 4096;
+/// After 40 ms a packet would leave anyway, to acknowledge the page. A page's lingering is how much
+/// later a replica may learn that it has missed a copy.
+const LINGER: Linger =
+    Linger { request: Duration::from_millis(30), reply: Duration::from_millis(400) };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Follow {
@@ -30,8 +39,18 @@ pub(crate) struct Follow {
     pub cursor: Cursor,
     /// Whether to wait for news.
     pub hold: bool,
+    /// Whether this poll and its page may wait for a lift.
+    pub may_linger: bool,
 }
-message!(Follow => Page, 8, Feed, cancellable: true);
+message!(Follow => Page, 8, Feed, cancellable: true, {
+    fn linger(&self) -> Linger {
+        if self.may_linger { LINGER } else { Linger::default() }
+    }
+
+    fn is_pressing(page: &Page) -> bool {
+        page.catalog.is_some() || page.layout.is_some() || page.news.values().any(|news| news.cut.is_some())
+    }
+});
 
 /// The catalog, layout and fences are left out unless they have changed since the last page.
 #[derive(Serialize, Deserialize)]

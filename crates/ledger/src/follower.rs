@@ -2,6 +2,10 @@
 //!
 //! It polls a gateway, since those hear of a commit first, and in its own site if there is one. A
 //! replica that fails a poll is asked last for a while.
+//!
+//! News lingers on its way, and is hurried when someone waits for it. That takes a round trip, so a
+//! worker has it sent at once if the gateway is in another site, or if its questions keep coming from
+//! elsewhere, as they do in a deep merge tree.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,6 +32,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
 /// How long a snapshot that someone waits for may take to arrive, before another replica is asked.
 const PATIENCE: Duration = Duration::from_millis(150);
+/// After so many polls in a row had to be hurried, none lingers for a while.
+const HURRIES_IN_A_ROW: u32 = 4;
+const EAGER_FOR: Duration = Duration::from_secs(20);
 
 /// How far a worker has followed each partition. One that is absent is fed from its start.
 pub type Cursor = BTreeMap<PartitionId, Snapshot>;
@@ -69,6 +76,22 @@ struct Inner {
     changed: Notify,
     expected: watch::Sender<Snapshot>,
     shunned: Mutex<BTreeMap<NodeId, Instant>>,
+    hurries: Mutex<Hurries>,
+}
+
+#[derive(Default)]
+struct Hurries {
+    in_a_row: u32,
+    eager_until: Option<Instant>,
+}
+
+impl Hurries {
+    fn note(&mut self, was_hurried: bool) {
+        self.in_a_row = if was_hurried { self.in_a_row + 1 } else { 0 };
+        if self.in_a_row >= HURRIES_IN_A_ROW {
+            *self = Self { in_a_row: 0, eager_until: Some(Instant::now() + EAGER_FOR) };
+        }
+    }
 }
 
 #[derive(Default)]
@@ -92,6 +115,7 @@ impl Follower {
             changed: Notify::new(),
             expected: watch::Sender::default(),
             shunned: Mutex::default(),
+            hurries: Mutex::default(),
         })))
     }
 
@@ -115,8 +139,8 @@ impl Follower {
         self.0.cluster.refusal.wait().await.clone()
     }
 
-    /// Says that someone is waiting for a snapshot. If it does not come soon, another replica is
-    /// asked.
+    /// Says that someone is waiting for a snapshot. It is hurried, and if it still does not come soon,
+    /// another replica is asked.
     pub fn expect(&self, snapshot: Snapshot) {
         if Some(snapshot) > self.0.known.lock().seen {
             self.0.expected.send_modify(|expected| *expected = snapshot.max(*expected));
@@ -193,18 +217,36 @@ impl Follower {
         if !self.layout().members.contains_key(&cluster.me.id) {
             cluster.join_through(source).await?;
         }
-        let follow = Follow { seen, cursor: cursor.clone(), hold };
+        let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
+        let may_linger = hold && is_level && self.can_wait(source, seen);
+        let follow = Follow { seen, cursor: cursor.clone(), hold, may_linger };
+        let mut was_hurried = false;
         let limit = REPLY_TIMEOUT + if hold { HOLD } else { Duration::ZERO };
         let overdue = async {
             let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
+            if may_linger {
+                cluster.net.hurry(source);
+                was_hurried = true;
+            }
             sleep(PATIENCE).await;
             self.0.expected.send_replace(Snapshot::EMPTY);
         };
-        tokio::select! {
+        let page = tokio::select! {
             biased;
-            page = cluster.call(source, follow, limit) => Ok(Some(self.take(page?, cursor))),
-            () = overdue, if hold && seen.is_some() => Ok(None),
+            page = cluster.call(source, follow, limit) => page?,
+            () = overdue, if hold && seen.is_some() => return Ok(None),
+        };
+        if may_linger {
+            self.0.hurries.lock().note(was_hurried);
         }
+        Ok(Some(self.take(page, cursor)))
+    }
+
+    fn can_wait(&self, source: NodeId, seen: Option<Snapshot>) -> bool {
+        let is_awaited = Some(*self.0.expected.borrow()) > seen;
+        let is_near = self.layout().site(source) == Some(&self.0.cluster.me.site);
+        let is_eager = self.0.hurries.lock().eager_until > Some(Instant::now());
+        is_near && !is_awaited && !is_eager
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {

@@ -8,7 +8,10 @@ use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{Error, Member, NodeId, Result};
 
-use crate::{Method, Purpose, Traffic, request::refusal};
+use crate::{
+    Method, Purpose, Traffic,
+    request::{Letter, refusal},
+};
 
 /// Where a call is to go.
 #[derive(Clone, Debug)]
@@ -23,7 +26,15 @@ pub(crate) struct Destination {
 pub(crate) trait Transport: Send + Sync + 'static {
     /// `Ok` means that the other node was heard, even if what it said is an error. The future may
     /// never end; dropping it gives up the call.
-    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>>;
+    fn call(
+        &self,
+        to: Destination,
+        method: Method,
+        request: Letter,
+    ) -> BoxFuture<'_, Result<Bytes>>;
+
+    /// Ends the lingering of the calls to a node that are open now, there and back.
+    fn hurry(&self, node: NodeId);
 
     /// Whether the node has gone silent while it owes an answer.
     fn is_stalled(&self, _node: NodeId) -> bool {
@@ -35,7 +46,7 @@ pub(crate) trait Transport: Send + Sync + 'static {
 }
 
 /// Turns an encoded request into its encoded reply.
-pub(crate) type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+pub(crate) type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Letter> + Send + Sync>;
 
 pub(crate) struct Endpoint {
     pub id: NodeId,
@@ -70,7 +81,12 @@ impl Endpoint {
     }
 
     /// The work that answers a request. Nothing is done until it is polled.
-    pub fn handle(&self, from: NodeId, id: u8, body: Bytes) -> (Method, BoxFuture<'static, Bytes>) {
+    pub fn handle(
+        &self,
+        from: NodeId,
+        id: u8,
+        body: Bytes,
+    ) -> (Method, BoxFuture<'static, Letter>) {
         let Some((method, handler)) = self.handlers.read().get(&id).cloned() else {
             // A node listens before all of its roles have started, so this is worth a retry.
             let error = Error::unavailable(format!("{} does not serve method {id}", self.id));

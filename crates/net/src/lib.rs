@@ -15,5 +15,5 @@ mod tcp;
 pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};
 pub use net::Net;
-pub use request::{MAX_MESSAGE_BYTES, Method, Purpose, Request};
+pub use request::{Linger, MAX_MESSAGE_BYTES, Method, Purpose, Request};
 pub use tcp::{PeerTls, crypto, listen};

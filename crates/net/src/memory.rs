@@ -17,12 +17,13 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::Host;
 use tallyfold_model::{Error, Member, NodeId, Result};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Method, Net, Purpose, Traffic,
     endpoint::{Destination, Endpoint, Transport},
+    request::Letter,
 };
 
 /// About what TCP's framing adds to a message, so that byte budgets mean the same on both.
@@ -54,6 +55,8 @@ impl Default for Weather {
 #[derive(Clone)]
 pub struct MemoryNetwork(Arc<Mutex<Wires>>);
 
+type Signals = BTreeMap<(NodeId, NodeId), CancellationToken>;
+
 struct Wires {
     chance: SmallRng,
     weather: Weather,
@@ -63,6 +66,10 @@ struct Wires {
     isolated: BTreeSet<NodeId>,
     /// Each token is cancelled when its node resumes.
     paused: BTreeMap<NodeId, CancellationToken>,
+    /// Cancelled when the next message leaves the one node for the other.
+    departures: Signals,
+    /// Cancelled when the one node hurries its calls to the other.
+    hurries: Signals,
     traffic: Traffic,
     messages: u64,
 }
@@ -95,6 +102,8 @@ impl MemoryNetwork {
             cuts: BTreeSet::new(),
             isolated: BTreeSet::new(),
             paused: BTreeMap::new(),
+            departures: Signals::new(),
+            hurries: Signals::new(),
             traffic: Traffic::default(),
             messages: 0,
         })))
@@ -165,7 +174,8 @@ impl MemoryNetwork {
         self.0.lock().traffic.clone()
     }
 
-    /// How many requests and replies that was. On a real network each would bring its headers.
+    /// How many requests and replies that was, but for those that got a lift from another. On a real
+    /// network each would bring its headers.
     pub fn messages(&self) -> u64 {
         self.0.lock().messages
     }
@@ -174,7 +184,20 @@ impl MemoryNetwork {
         from.traffic.lock().count(purpose, &to.site, body_bytes + FRAMING_BYTES);
         let mut wires = self.0.lock();
         wires.traffic.count(purpose, &to.site, body_bytes + FRAMING_BYTES);
+    }
+
+    /// Holds a message until another leaves the same way, or it has to go by itself.
+    async fn depart(&self, way: (NodeId, NodeId), linger: Duration, hurried: impl Future) {
+        if !linger.is_zero() {
+            let lift = self.0.lock().departures.entry(way).or_default().clone();
+            tokio::select! { biased;
+                () = lift.cancelled() => return,
+                _ = timeout(linger, hurried) => {}
+            }
+        }
+        let mut wires = self.0.lock();
         wires.messages += 1;
+        wires.departures.remove(&way).inspect(|lift| lift.cancel());
     }
 
     async fn awake(&self, node: NodeId) {
@@ -223,7 +246,12 @@ struct Plug {
 }
 
 impl Transport for Plug {
-    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>> {
+    fn call(
+        &self,
+        to: Destination,
+        method: Method,
+        request: Letter,
+    ) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
             let (callee, doubled) = {
                 let wires = &mut *self.network.0.lock();
@@ -234,7 +262,15 @@ impl Transport for Plug {
                 .filter(|life| to.node.is_none_or(|node| node == life.endpoint.id))
                 .filter(|_| !self.life.has_ended())
                 .ok_or_else(|| Error::unavailable("connection refused"))?;
-            self.network.count(&self.life.endpoint, &callee.endpoint, method.purpose, body.len());
+            self.network.count(
+                &self.life.endpoint,
+                &callee.endpoint,
+                method.purpose,
+                request.body.len(),
+            );
+            let way = (self.life.endpoint.id, callee.endpoint.id);
+            let hurried = self.network.0.lock().hurries.entry(way).or_default().clone();
+            self.network.depart(way, request.linger, hurried.cancelled()).await;
 
             let (replies, mut first_reply) = mpsc::channel(1);
             let abandoned = CancellationToken::new();
@@ -245,8 +281,9 @@ impl Transport for Plug {
                     caller: self.life.clone(),
                     callee: callee.clone(),
                     abandoned: abandoned.clone(),
+                    hurried: hurried.clone(),
                 };
-                let (body, replies) = (body.clone(), replies.clone());
+                let (body, replies) = (request.body.clone(), replies.clone());
                 // A message on the wire outlives its sender, so this task belongs to neither host.
                 tokio::spawn(async move {
                     if let Some(reply) = exchange.run(method, body).await {
@@ -260,6 +297,11 @@ impl Transport for Plug {
         })
     }
 
+    fn hurry(&self, node: NodeId) {
+        let hurried = self.network.0.lock().hurries.remove(&(self.life.endpoint.id, node));
+        hurried.inspect(|hurried| hurried.cancel());
+    }
+
     fn traffic(&self) -> Traffic {
         self.life.endpoint.traffic.lock().clone()
     }
@@ -271,6 +313,7 @@ struct Exchange {
     caller: Life,
     callee: Life,
     abandoned: CancellationToken,
+    hurried: CancellationToken,
 }
 
 impl Exchange {
@@ -283,9 +326,21 @@ impl Exchange {
             self.abandoned.cancelled().await;
             network.travel(from.id, to.id).await
         };
+        let hurried = async {
+            self.hurried.cancelled().await;
+            network.depart((from.id, to.id), Duration::ZERO, async {}).await;
+            if !network.travel(from.id, to.id).await {
+                std::future::pending().await
+            }
+        };
+        let answer = async {
+            let Letter { body, linger } = to.handle(from.id, method.id, meddle(body)).1.await;
+            network.depart((to.id, from.id), linger, hurried).await;
+            meddle(body)
+        };
         let reply = tokio::select! { biased;
             () = self.callee.ended() => Err(Error::unavailable("connection reset")),
-            reply = to.handle(from.id, method.id, meddle(body)).1 => Ok(meddle(reply)),
+            reply = answer => Ok(reply),
             true = cancelled, if method.cancellable => return None,
         };
         if let Ok(reply) = &reply {

@@ -11,7 +11,7 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     Method, Purpose, Request, Traffic,
     endpoint::{Destination, Endpoint, Transport},
-    request::{decode, encode, refusal},
+    request::{Letter, decode, encode, refusal},
 };
 
 /// How long a failed call is held against a node that is not heard from again.
@@ -52,9 +52,16 @@ impl Net {
         self.endpoint.register(
             R::METHOD,
             Arc::new(move |from, body| {
-                let work = decode(&body).map(|request| handler(from, request));
+                let work =
+                    decode(&body).map(|request: R| (request.linger(), handler(from, request)));
                 Box::pin(async move {
-                    let reply = async { encode(&work?.await) };
+                    let reply = async {
+                        let (linger, work) = work?;
+                        let reply = work.await;
+                        let is_pressing = reply.as_ref().map_or(true, R::is_pressing);
+                        let linger = if is_pressing { Duration::ZERO } else { linger.reply };
+                        Ok(Letter { body: encode(&reply)?, linger })
+                    };
                     if R::METHOD.purpose != Purpose::Query {
                         return reply.await.unwrap_or_else(refusal);
                     }
@@ -76,7 +83,7 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body) = (self.clone(), encode(request));
+        let (net, body, linger) = (self.clone(), encode(request), request.linger().request);
         async move {
             let body = body?;
             if to == net.me() {
@@ -85,7 +92,8 @@ impl Net {
             let address = net.endpoint.addresses.read().get(&to).cloned();
             let address =
                 address.ok_or_else(|| Error::unavailable(format!("{to} has no known address")))?;
-            let call = net.transport.call(Destination { address, node: Some(to) }, R::METHOD, body);
+            let destination = Destination { address, node: Some(to) };
+            let call = net.transport.call(destination, R::METHOD, Letter { body, linger });
             let reply = within(timeout, to, call).await;
             match reply {
                 Ok(_) => net.last_failures.lock().remove(&to),
@@ -105,8 +113,15 @@ impl Net {
         let (net, body, address) = (self.clone(), encode(request), Arc::<str>::from(address));
         async move {
             let to = Destination { address: address.clone(), node: None };
-            decode(&within(timeout, address, net.transport.call(to, R::METHOD, body?)).await?)?
+            let request = Letter { body: body?, linger: Duration::ZERO };
+            decode(&within(timeout, address, net.transport.call(to, R::METHOD, request)).await?)?
         }
+    }
+
+    /// Says that someone has begun to wait for the calls to this node that are open now. Neither
+    /// they nor their replies linger any longer.
+    pub fn hurry(&self, node: NodeId) {
+        self.transport.hurry(node);
     }
 
     /// Whether the node's last calls failed or have stalled. Only a hint for whom to ask first,
@@ -124,10 +139,10 @@ impl Net {
     async fn call_self(&self, method: Method, body: Bytes) -> Result<Bytes> {
         let (_, work) = self.endpoint.handle(self.me(), method.id, body);
         if method.cancellable {
-            return Ok(work.await);
+            return Ok(work.await.body);
         }
         let (done, reply) = oneshot::channel();
-        self.endpoint.host.spawn(async move { drop(done.send(work.await)) });
+        self.endpoint.host.spawn(async move { drop(done.send(work.await.body)) });
         reply.await.map_err(|_| Error::unavailable("this node is stopping"))
     }
 }

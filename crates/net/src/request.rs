@@ -1,5 +1,7 @@
 //! What a message must declare in order to be sent.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_model::{Code, Error, Result};
@@ -49,12 +51,40 @@ pub struct Method {
     pub cancellable: bool,
 }
 
+/// How long the two messages of a call may wait for a packet that is going their way anyhow. A
+/// packet's headers outweigh a small message, so one that gets such a lift costs a fraction. See also
+/// [`Net::hurry`](crate::Net::hurry).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Linger {
+    /// On the way there.
+    pub request: Duration,
+    /// On the way back. An error never lingers.
+    pub reply: Duration,
+}
+
+/// An encoded request or reply, and how long it may linger.
+#[derive(Clone, Default)]
+pub(crate) struct Letter {
+    pub body: Bytes,
+    pub linger: Duration,
+}
+
 /// A message that asks for a reply.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// How it travels.
     const METHOD: Method;
+
+    /// How long this call may wait for company.
+    fn linger(&self) -> Linger {
+        Linger::default()
+    }
+
+    /// Whether a reply goes at once even though its request let it linger.
+    fn is_pressing(_reply: &Self::Reply) -> bool {
+        false
+    }
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
@@ -76,6 +106,6 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// An error as the reply to any request: replies are `Result`s, whose `Err`s all look alike.
-pub(crate) fn refusal(error: Error) -> Bytes {
-    encode(&Err::<(), _>(error)).unwrap_or_default()
+pub(crate) fn refusal(error: Error) -> Letter {
+    Letter { body: encode(&Err::<(), _>(error)).unwrap_or_default(), linger: Duration::ZERO }
 }

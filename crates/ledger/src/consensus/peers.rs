@@ -19,6 +19,7 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
+use tallyfold_net::Linger;
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -33,7 +34,11 @@ use super::{
 use crate::{cluster::message, node::Node, storage::Log};
 
 /// Appends on their way to one follower at once, so that a tick need not wait for a round trip.
-const APPENDS_IN_FLIGHT: usize = 4;
+const APPENDS_IN_FLIGHT: usize = 8;
+/// Word of a commit leaves with the answer to the gateway's own tick, which is a moment behind. Its
+/// reply, which nobody needs, leaves with the gateway's next tick.
+const NOTICE: Linger =
+    Linger { request: Duration::from_millis(2), reply: Duration::from_millis(30) };
 /// How long an append that has overtaken the one before waits for it.
 const OVERTAKEN_WAIT: Duration = Duration::from_millis(30);
 const SLOWEST_SYNC: Duration = Duration::from_secs(8);
@@ -42,8 +47,16 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_MS: usize = 128;
 
 #[derive(Serialize, Deserialize)]
-struct Append(AppendEntriesRequest<Types>);
-message!(Append => Appended, 2, Ledger);
+struct Append {
+    /// Whether its only news is how far the log is committed.
+    is_notice: bool,
+    request: AppendEntriesRequest<Types>,
+}
+message!(Append => Appended, 2, Ledger, {
+    fn linger(&self) -> Linger {
+        if self.is_notice { NOTICE } else { Linger::default() }
+    }
+});
 
 #[derive(Serialize, Deserialize)]
 enum Appended {
@@ -61,7 +74,7 @@ struct AskVote {
 message!(AskVote => VoteResponse<Types>, 3, Ledger);
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Append(request)| async move {
+    node.serve(|node, _, Append { request, .. }| async move {
         let life = node.life()?;
         // Even a suspect may refuse. Otherwise one that took a ballot which no other did would wait
         // for ever for the rest to take it too, and they would never leave their leader.
@@ -128,7 +141,11 @@ fn unreachable(error: Error) -> Unreachable<Types> {
 }
 
 impl Peer {
-    async fn append(&self, request: AppendEntriesRequest<Types>) -> Called<AppendResult<Types>> {
+    async fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        is_notice: bool,
+    ) -> Called<AppendResult<Types>> {
         let Peers { node, log, .. } = &self.peers;
         let last = request.last_log_id();
         let sizes = request.entries.iter().map(|entry| match &entry.payload {
@@ -143,7 +160,8 @@ impl Peer {
         let synced = || async { timeout(limit, log.synced(last)).await.map_err(unavailable) };
         self.insist(limit, synced).await?;
         let sent = Instant::now();
-        let call = || node.cluster.call(self.to, Append(request.clone()), limit);
+        let call =
+            || node.cluster.call(self.to, Append { is_notice, request: request.clone() }, limit);
         let reply = self.insist(limit, call).await?;
         if has_entries {
             node.rivals.compare(self.to, sent - start, sent.elapsed());
@@ -218,7 +236,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Called<AppendResult<Types>> {
-        self.append(request).await
+        self.append(request, false).await
     }
 
     fn stream_append<'s, S>(
@@ -231,11 +249,14 @@ impl RaftNetworkV2<Types> for Peer {
     {
         let (peer, mut sent) = (&*self, None);
         // Only a gateway needs to hear of a commit at once. Others hear with the next message.
-        let needed = requests.filter(move |request| {
+        let needed = requests.filter_map(move |request| {
             let last = Some(request.last_log_id());
-            future::ready(std::mem::replace(&mut sent, last) != last || peer.is_gateway)
+            let is_notice = std::mem::replace(&mut sent, last) == last;
+            future::ready((!is_notice || peer.is_gateway).then_some((request, is_notice)))
         });
-        let results = needed.map(|request| peer.append(request)).buffered(APPENDS_IN_FLIGHT);
+        let results = needed
+            .map(|(request, is_notice)| peer.append(request, is_notice))
+            .buffered(APPENDS_IN_FLIGHT);
         let until_failure = stream::unfold(Some(results), |mut results| async move {
             let result = results.as_mut()?.next().await?;
             let rest = results.filter(|_| matches!(result, Ok(Ok(_))));

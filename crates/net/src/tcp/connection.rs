@@ -8,16 +8,21 @@ use tallyfold_model::{Code, Error, NodeId, Result};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     sync::{Notify, oneshot},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 use super::{
     frame::{CallId, Frame, Leg, Packets},
     inbox::{Inbox, Message},
     session::Session,
+    socket::Gauge,
     tls::{Stream, overhead_of},
 };
-use crate::{Method, Purpose, endpoint::Endpoint, request::refusal};
+use crate::{
+    Method, Purpose,
+    endpoint::Endpoint,
+    request::{Letter, refusal},
+};
 
 /// Enough for a burst of small packets. Larger ones are read past it, into memory of their own.
 const READ_BUFFER_BYTES: usize = 2048;
@@ -37,8 +42,8 @@ impl Connection {
         Arc::new(Self { peer, session, wrote: Notify::new(), may_write: Notify::new() })
     }
 
-    pub async fn call(&self, method: Method, body: Bytes) -> Result<Bytes> {
-        let (id, reply) = self.send(|session| session.call(method, body, Instant::now()))?;
+    pub async fn call(&self, method: Method, request: Letter) -> Result<Bytes> {
+        let (id, reply) = self.send(|session| session.call(method, request, Instant::now()))?;
         let mut call = OpenCall { connection: self, id, method, reply };
         (&mut call.reply).await.unwrap_or_else(|_| Err(Error::unavailable("connection closed")))
     }
@@ -54,14 +59,17 @@ impl Connection {
     pub async fn run(
         self: &Arc<Self>,
         stream: &mut Stream,
+        gauge: Gauge,
         endpoint: &Endpoint,
         site: &Arc<str>,
         inbox: Inbox,
     ) -> io::Error {
         let overhead = overhead_of(stream);
         let (reader, writer) = tokio::io::split(stream);
-        let (writing, reading) =
-            (self.write(writer, overhead, endpoint, site), self.read(reader, endpoint, inbox));
+        let (writing, reading) = (
+            self.write(writer, gauge, overhead, endpoint, site),
+            self.read(reader, endpoint, inbox),
+        );
         let Err(why) = futures::future::try_join(writing, reading).await;
         why
     }
@@ -69,17 +77,16 @@ impl Connection {
     async fn write(
         &self,
         mut stream: impl AsyncWrite + Unpin,
+        gauge: Gauge,
         overhead: fn(usize) -> usize,
         endpoint: &Endpoint,
         site: &Arc<str>,
     ) -> io::Result<Infallible> {
         let mut packets = Packets::default();
         loop {
+            self.until_due().await;
             let (frames, mut sizes) = self.session.lock().next_packet();
             if frames.is_empty() {
-                self.may_write.notified().await;
-                // Tasks that are about to send too get into this packet, and share its headers.
-                tokio::task::yield_now().await;
                 continue;
             }
             let packet = packets.seal(&frames);
@@ -87,9 +94,23 @@ impl Connection {
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }
+            gauge.delay_acknowledgement();
             stream.write_all(&packet).await?;
             stream.flush().await?;
             self.wrote.notify_one();
+        }
+    }
+
+    async fn until_due(&self) {
+        loop {
+            let due = self.session.lock().due();
+            match due {
+                Some(due) if due <= Instant::now() => return,
+                Some(due) => drop(timeout_at(due, self.may_write.notified()).await),
+                None => self.may_write.notified().await,
+            }
+            // Tasks that are about to send too get into this packet, and share its headers.
+            tokio::task::yield_now().await;
         }
     }
 
@@ -105,7 +126,8 @@ impl Connection {
             let mut packet = packets.read(&mut stream).await?;
             self.session.lock().pulse.heard(Instant::now());
             while !packet.is_empty() {
-                match Frame::read(&mut packet)? {
+                let frame = self.session.lock().read(&mut packet)?;
+                match frame {
                     Frame::Piece { call, leg, body, last } => {
                         let Some(message) = inbox.add((call, leg), body, last)? else { continue };
                         match leg {
@@ -118,6 +140,7 @@ impl Connection {
                     Frame::Cancel(call) => self.session.lock().cancel_serving(call),
                     Frame::Ping => self.send(Session::pong),
                     Frame::Pong => {}
+                    Frame::Hurry => self.send(Session::be_hurried),
                 }
             }
         }
@@ -130,7 +153,7 @@ impl Connection {
         method: u8,
         mut request: Result<Message>,
     ) -> io::Result<()> {
-        let cancelled = self.session.lock().begin_serving(id)?;
+        let cancelled = self.session.lock().begin_serving(id, method)?;
         if self.session.lock().is_backed_up() {
             request = Err(Error::new(Code::Overloaded, "too many replies are waiting to be sent"));
         }
@@ -141,7 +164,7 @@ impl Connection {
                 let connection = self.clone();
                 endpoint.host.spawn(async move {
                     let reply = tokio::select! { biased;
-                        _ = cancelled, if method.cancellable => Bytes::new(),
+                        _ = cancelled, if method.cancellable => Letter::default(),
                         reply = work => reply,
                     };
                     drop(charge);

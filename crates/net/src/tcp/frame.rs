@@ -6,17 +6,22 @@
 //! ```
 //!
 //! Each checksum continues the one before, so a packet that is lost or repeated is caught as surely
-//! as one that is damaged. A small call costs 8 bytes of framing there and 7 back.
+//! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length
+//! is the body's own; a small one is written as an [echo](super::echo) of earlier ones.
 
 use std::io::{Error, ErrorKind, Result};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::echo::{Echoes, Kind, MAX_GROWTH_BYTES};
+
 /// The most that the frames of one packet may take. It fits one segment of a loopback interface.
 pub const MAX_PACKET_BYTES: usize = 59_000;
 /// The most that one frame adds to its body.
-pub const MAX_FRAME_OVERHEAD_BYTES: usize = 8;
+pub const MAX_FRAME_OVERHEAD_BYTES: usize = 8 + MAX_GROWTH_BYTES;
+/// Messages up to this size are never cut.
+pub const SMALL_BYTES: usize = 16 << 10;
 /// Calls that one side may have open on a connection.
 pub const MAX_CALLS: usize = 4096;
 
@@ -28,6 +33,16 @@ pub type CallId = u16;
 pub enum Leg {
     Request { method: u8 },
     Reply,
+}
+
+impl Leg {
+    /// A reply does not name its method, which both ends know.
+    fn kind(self, answers: impl FnOnce() -> Option<u8>) -> Kind {
+        match self {
+            Self::Request { method } => (method, false),
+            Self::Reply => (answers().unwrap_or(0), true),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,10 +58,18 @@ pub enum Frame {
     Cancel(CallId),
     Ping,
     Pong,
+    /// Replies to the calls that are open now must not linger.
+    Hurry,
 }
 
 impl Frame {
-    pub fn write(&self, out: &mut Vec<u8>) {
+    /// `method_of` knows the other side's open calls.
+    pub fn write(
+        &self,
+        said: &mut Echoes,
+        method_of: impl FnOnce(CallId) -> Option<u8>,
+        out: &mut Vec<u8>,
+    ) {
         let mut head = |call: CallId, kind: usize| put_varint(out, usize::from(call) << 3 | kind);
         match *self {
             Self::Piece { call, leg, ref body, last } => {
@@ -55,16 +78,24 @@ impl Frame {
                     out.push(method);
                 }
                 put_varint(out, body.len());
-                out.extend_from_slice(body);
+                match body.len() {
+                    1..=SMALL_BYTES => said.write(leg.kind(|| method_of(call)), body, out),
+                    _ => out.extend_from_slice(body),
+                }
             }
             Self::Cancel(call) => head(call, 4),
             Self::Ping => head(0, 5),
             Self::Pong => head(0, 6),
+            Self::Hurry => head(0, 7),
         }
     }
 
-    /// Takes the next frame off the front of a packet.
-    pub fn read(packet: &mut Bytes) -> Result<Self> {
+    /// Takes the next frame off the front of a packet. `method_of` knows this side's open calls.
+    pub fn read(
+        heard: &mut Echoes,
+        method_of: impl FnOnce(CallId) -> Option<u8>,
+        packet: &mut Bytes,
+    ) -> Result<Self> {
         let head = take_varint(packet)?;
         if head >> 3 >= MAX_CALLS {
             return Err(violation("a call's number is too large"));
@@ -76,13 +107,14 @@ impl Frame {
             4 => return Ok(Self::Cancel(call)),
             5 => return Ok(Self::Ping),
             6 => return Ok(Self::Pong),
-            _ => return Err(violation("a frame is of an unknown kind")),
+            _ => return Ok(Self::Hurry),
         };
-        let length = take_varint(packet)?;
-        if length > packet.len() {
-            return Err(violation("a frame is longer than its packet"));
-        }
-        Ok(Self::Piece { call, leg, body: packet.split_to(length), last: head & 1 == 0 })
+        let body = match take_varint(packet)? {
+            length @ 1..=SMALL_BYTES => heard.read(leg.kind(|| method_of(call)), length, packet)?,
+            length if length <= packet.len() => packet.split_to(length),
+            _ => return Err(violation("a frame is longer than its packet")),
+        };
+        Ok(Self::Piece { call, leg, body, last: head & 1 == 0 })
     }
 }
 
@@ -176,10 +208,12 @@ mod tests {
         #[test]
         fn whatever_is_read_survives_a_round_trip(noise: Vec<u8>) {
             let mut packet = Bytes::from(noise);
-            while let Ok(frame) = Frame::read(&mut packet) {
+            let [mut first, mut said, mut heard] = [(); 3].map(|()| Echoes::default());
+            while let Ok(frame) = Frame::read(&mut first, |_| None, &mut packet) {
                 let mut bytes = Vec::new();
-                frame.write(&mut bytes);
-                prop_assert_eq!(Frame::read(&mut bytes.into()).unwrap(), frame);
+                frame.write(&mut said, |_| None, &mut bytes);
+                let read = Frame::read(&mut heard, |_| None, &mut bytes.into());
+                prop_assert_eq!(read.unwrap(), frame);
             }
         }
     }

@@ -7,11 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::frame::{CallId, Frame, Leg, MAX_FRAME_OVERHEAD_BYTES, MAX_PACKET_BYTES};
+use super::frame::{CallId, Frame, Leg, MAX_FRAME_OVERHEAD_BYTES, MAX_PACKET_BYTES, SMALL_BYTES};
 use crate::Purpose;
 
-/// Messages up to this size are never cut.
-pub const SMALL_BYTES: usize = 16 << 10;
 /// Large messages that may be under way at once, and so half-received by the other side.
 pub const MAX_UNDER_WAY: usize = 8;
 
@@ -34,6 +32,10 @@ struct Large {
 impl Outbox {
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.small.is_empty() && self.large.is_empty()
     }
 
     pub fn push(&mut self, call: CallId, leg: Leg, purpose: Purpose, body: Bytes) {

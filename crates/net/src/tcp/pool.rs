@@ -24,12 +24,14 @@ use super::{
     hello::Hello,
     inbox::Inbox,
     pulse::PATIENCE,
+    session::Session,
     socket::{self, Gauge},
     tls::{End, PeerTls, Stream, socket_of},
 };
 use crate::{
     Method, Purpose, Traffic,
     endpoint::{Destination, Endpoint, Transport},
+    request::Letter,
 };
 
 /// The time allowed to connect and exchange hellos.
@@ -199,7 +201,7 @@ impl Pool {
         }
         let inbox = Inbox::new(self.inbox_budget.clone());
         let why = tokio::select! { biased;
-            why = connection.run(&mut stream, &self.endpoint, &site, inbox) => why,
+            why = connection.run(&mut stream, gauge, &self.endpoint, &site, inbox) => why,
             why = self.watch(&connection, gauge) => why,
         };
         if why.kind() == io::ErrorKind::TimedOut {
@@ -283,20 +285,31 @@ fn add_link(links: &mut Vec<Link>, peer: NodeId, dialled_by: NodeId) -> Arc<Conn
 }
 
 impl Transport for Arc<Pool> {
-    fn call(&self, to: Destination, method: Method, body: Bytes) -> BoxFuture<'_, Result<Bytes>> {
+    fn call(
+        &self,
+        to: Destination,
+        method: Method,
+        request: Letter,
+    ) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
             if let Some(node) = to.node {
-                return self.connection(node, to.address).call(method, body).await;
+                return self.connection(node, to.address).call(method, request).await;
             }
             let known = self.seeds.lock().remove(&to.address);
             let node = match known {
                 Some(node) => node,
                 None => self.identify(&to.address).await?,
             };
-            let reply = self.connection(node, to.address.clone()).call(method, body).await?;
+            let reply = self.connection(node, to.address.clone()).call(method, request).await?;
             self.seeds.lock().insert(to.address, node);
             Ok(reply)
         })
+    }
+
+    fn hurry(&self, node: NodeId) {
+        for link in self.links.lock().get(&node).into_iter().flatten() {
+            link.connection.send(Session::hurry);
+        }
     }
 
     fn is_stalled(&self, node: NodeId) -> bool {

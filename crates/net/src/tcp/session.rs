@@ -2,35 +2,51 @@
 //!
 //! Every request that is sent gets exactly one reply, even if it is cancelled. Only then is its
 //! number free again, so a late reply can never be taken for another call's.
+//!
+//! A message that may [linger](crate::Linger) is queued like any other, and only puts off the moment
+//! at which the queue is due. So the order of messages never depends on who lingers.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_model::{Code, Error, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    frame::{CallId, Frame, Leg, MAX_CALLS, violation},
-    outbox::{Outbox, SMALL_BYTES},
+    echo::Echoes,
+    frame::{CallId, Frame, Leg, MAX_CALLS, SMALL_BYTES, violation},
+    outbox::Outbox,
     pulse::Pulse,
 };
-use crate::{MAX_MESSAGE_BYTES, Method, Purpose};
+use crate::{MAX_MESSAGE_BYTES, Method, Purpose, request::Letter};
 
 pub struct Session {
     pub pulse: Pulse,
     outbox: Outbox,
+    /// When the outbox must be written, if it holds anything.
+    due: Option<Instant>,
+    said: Echoes,
+    heard: Echoes,
     /// Our calls, by their numbers.
     calls: Vec<Option<Call>>,
     /// How many of them should be answered soon.
     urgent_calls: usize,
-    /// Their calls, until the reply is written. Dropping the sender cancels the handler.
-    serving: BTreeMap<CallId, Option<oneshot::Sender<()>>>,
+    /// Their calls, until the reply is written.
+    serving: BTreeMap<CallId, Served>,
     ended: Option<Error>,
 }
 
 struct Call {
+    method: u8,
     reply: oneshot::Sender<Result<Bytes>>,
     urgent: bool,
+}
+
+struct Served {
+    method: u8,
+    /// Dropping it cancels the handler.
+    cancel: Option<oneshot::Sender<()>>,
+    is_hurried: bool,
 }
 
 impl Session {
@@ -38,6 +54,9 @@ impl Session {
         Self {
             pulse: Pulse::new(now),
             outbox: Outbox::default(),
+            due: None,
+            said: Echoes::default(),
+            heard: Echoes::default(),
             calls: Vec::new(),
             urgent_calls: 0,
             serving: BTreeMap::new(),
@@ -48,7 +67,7 @@ impl Session {
     pub fn call(
         &mut self,
         method: Method,
-        body: Bytes,
+        Letter { body, linger }: Letter,
         now: Instant,
     ) -> Result<(CallId, oneshot::Receiver<Result<Bytes>>)> {
         if let Some(why) = &self.ended {
@@ -60,9 +79,10 @@ impl Session {
         }
         let (reply, receiver) = oneshot::channel();
         self.calls.resize_with(self.calls.len().max(id + 1), || None);
-        self.calls[id] = Some(Call { reply, urgent: false });
+        self.calls[id] = Some(Call { method: method.id, reply, urgent: false });
         let id = id as CallId;
         self.outbox.push(id, Leg::Request { method: method.id }, method.purpose, body);
+        self.send_within(linger);
         if method.purpose != Purpose::Feed {
             self.expect_soon(id, now);
         }
@@ -73,10 +93,11 @@ impl Session {
     pub fn abandon(&mut self, id: CallId, method: Method, now: Instant) {
         if self.outbox.withdraw(id) {
             self.close_call(id);
+            self.due = self.due.filter(|_| !self.outbox.is_empty());
             return;
         }
         if method.cancellable {
-            self.outbox.signal(method.purpose, Frame::Cancel(id));
+            self.signal(method.purpose, Frame::Cancel(id));
         }
         self.expect_soon(id, now);
     }
@@ -88,45 +109,71 @@ impl Session {
     }
 
     /// Takes on a request of theirs. The receiver fires if they cancel it or the connection ends.
-    pub fn begin_serving(&mut self, id: CallId) -> io::Result<oneshot::Receiver<()>> {
+    pub fn begin_serving(&mut self, id: CallId, method: u8) -> io::Result<oneshot::Receiver<()>> {
         let (cancel, cancelled) = oneshot::channel();
-        match self.serving.insert(id, Some(cancel)) {
+        match self.serving.insert(id, Served { method, cancel: Some(cancel), is_hurried: false }) {
             None => Ok(cancelled),
             Some(_) => Err(violation("two open calls have one number")),
         }
     }
 
     pub fn cancel_serving(&mut self, id: CallId) {
-        self.serving.entry(id).and_modify(|cancel| *cancel = None);
+        self.serving.entry(id).and_modify(|served| served.cancel = None);
     }
 
-    pub fn reply(&mut self, id: CallId, purpose: Purpose, body: Bytes) {
-        if self.ended.is_none() {
+    pub fn reply(&mut self, id: CallId, purpose: Purpose, Letter { body, linger }: Letter) {
+        if let Some(&Served { is_hurried, .. }) = self.serving.get(&id) {
             self.outbox.push(id, Leg::Reply, purpose, body);
+            self.send_within(if is_hurried { Duration::ZERO } else { linger });
         }
+    }
+
+    /// Ends the lingering of our open calls, there and back.
+    pub fn hurry(&mut self) {
+        if self.calls.iter().any(Option::is_some) {
+            self.signal(Purpose::Upkeep, Frame::Hurry);
+        }
+    }
+
+    /// Ends the lingering of replies to their open calls.
+    pub fn be_hurried(&mut self) {
+        self.serving.values_mut().for_each(|served| served.is_hurried = true);
+        self.send_within(Duration::ZERO);
     }
 
     pub fn ping(&mut self, now: Instant) {
         if self.pulse.ping(now) {
-            self.outbox.signal(Purpose::Upkeep, Frame::Ping);
+            self.signal(Purpose::Upkeep, Frame::Ping);
         }
     }
 
     pub fn pong(&mut self) {
-        self.outbox.signal(Purpose::Upkeep, Frame::Pong);
+        self.signal(Purpose::Upkeep, Frame::Pong);
+    }
+
+    /// When the next packet should leave, if there is anything to put in it.
+    pub fn due(&self) -> Option<Instant> {
+        self.due
+    }
+
+    /// Takes the next frame off the front of a packet.
+    pub fn read(&mut self, packet: &mut Bytes) -> io::Result<Frame> {
+        let method_of = |id| Some(self.calls.get(usize::from(id))?.as_ref()?.method);
+        Frame::read(&mut self.heard, method_of, packet)
     }
 
     /// The frames of the next packet, and what each of them is for and takes.
     pub fn next_packet(&mut self) -> (Vec<u8>, Vec<(Purpose, usize)>) {
         let (mut frames, mut sizes) = (Vec::new(), Vec::new());
         while let Some((purpose, frame)) = self.outbox.pop(frames.len()) {
+            let start = frames.len();
+            frame.write(&mut self.said, |id| Some(self.serving.get(&id)?.method), &mut frames);
+            sizes.push((purpose, frames.len() - start));
             if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
                 self.serving.remove(&call);
             }
-            let start = frames.len();
-            frame.write(&mut frames);
-            sizes.push((purpose, frames.len() - start));
         }
+        self.due = self.due.filter(|_| !self.outbox.is_empty());
         (frames, sizes)
     }
 
@@ -149,6 +196,17 @@ impl Session {
             call.reply.send(Err(why.clone())).ok();
         }
         *self = Self { ended: Some(why), ..Self::new(self.pulse.heard_at) };
+    }
+
+    fn signal(&mut self, purpose: Purpose, frame: Frame) {
+        self.outbox.signal(purpose, frame);
+        self.send_within(Duration::ZERO);
+    }
+
+    fn send_within(&mut self, linger: Duration) {
+        let latest = Instant::now() + linger;
+        self.due =
+            (!self.outbox.is_empty()).then(|| self.due.map_or(latest, |due| due.min(latest)));
     }
 
     fn expect_soon(&mut self, id: CallId, now: Instant) {

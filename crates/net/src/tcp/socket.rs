@@ -81,6 +81,19 @@ impl Gauge {
         }
     }
 
+    /// Has the kernel hold back its next acknowledgement, in case there is data for it to ride on.
+    /// Left alone, Linux stops doing that whenever it has once waited in vain.
+    #[allow(unsafe_code)]
+    pub fn delay_acknowledgement(self) {
+        #[cfg(target_os = "linux")]
+        {
+            let (off, length) = (0 as libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
+            let off = std::ptr::from_ref(&off).cast();
+            // SAFETY: the kernel only reads `length` bytes.
+            unsafe { libc::setsockopt(self.0, libc::SOL_TCP, libc::TCP_QUICKACK, off, length) };
+        }
+    }
+
     #[allow(unsafe_code)]
     fn tcp_info(self) -> [u8; 208] {
         let mut info = [0; 208];

@@ -1,0 +1,146 @@
+//! An arithmetic coder for single bits: a likely bit takes far less than a bit of the wire.
+//!
+//! Both ends narrow the same interval in the same way. So the decoder knows where the encoder
+//! stopped, and coded bytes need no length and may be followed by anything.
+
+/// How often a bit has been set lately, in 65,536ths.
+#[derive(Clone, Copy)]
+pub struct Odds(u16);
+
+impl Odds {
+    pub const EVEN: Self = Self(1 << 15);
+
+    /// Steps get too small to make before either end of the scale is reached.
+    fn learn(&mut self, bit: bool) {
+        if bit { self.0 += (u16::MAX - self.0) >> 5 } else { self.0 -= self.0 >> 5 }
+    }
+}
+
+/// Either end. What is written once against this trait cannot be understood in two ways.
+pub trait Coder {
+    /// An encoder is given the bit and returns it. A decoder ignores it, and returns the true one.
+    fn bit(&mut self, odds: Odds, bit: bool) -> bool;
+
+    /// How many bytes all the bits so far have filled.
+    fn filled_bytes(&self) -> usize;
+
+    /// A bit whose odds are learnt as they go.
+    fn flag(&mut self, odds: &mut Odds, bit: bool) -> bool {
+        let bit = self.bit(*odds, bit);
+        odds.learn(bit);
+        bit
+    }
+
+    /// A number below `odds.len()`, a power of two, whose odds are learnt as they go.
+    fn choice(&mut self, odds: &mut [Odds], number: u8) -> u8 {
+        let mut node = 1;
+        for place in (0..odds.len().ilog2()).rev() {
+            node = node << 1 | usize::from(self.flag(&mut odds[node], number >> place & 1 == 1));
+        }
+        (node - odds.len()) as u8
+    }
+
+    /// A byte of which nothing is known.
+    fn noise(&mut self, byte: u8) -> u8 {
+        let bit = |place: u8| u8::from(self.bit(Odds::EVEN, byte >> place & 1 == 1)) << place;
+        (0..8).map(bit).sum()
+    }
+}
+
+/// What the next four bytes may still be, both ends included.
+struct Interval {
+    low: u32,
+    high: u32,
+    filled_bytes: usize,
+}
+
+impl Interval {
+    const WHOLE: Self = Self { low: 0, high: u32::MAX, filled_bytes: 0 };
+
+    /// The highest value that stands for a set bit.
+    fn divide(&self, odds: Odds) -> u32 {
+        self.low + ((u64::from(self.high - self.low) * u64::from(odds.0)) >> 16) as u32
+    }
+
+    /// Keeps the bit's share, and hands over the leading bytes that this settles.
+    fn narrow(&mut self, divide: u32, bit: bool, mut settled: impl FnMut(u8)) {
+        (self.low, self.high) = if bit { (self.low, divide) } else { (divide + 1, self.high) };
+        while self.low >> 24 == self.high >> 24 {
+            settled((self.low >> 24) as u8);
+            (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
+            self.filled_bytes += 1;
+        }
+    }
+
+    /// The fewest bytes that lie within, whatever follows them.
+    fn ending(&self) -> impl Iterator<Item = u8> {
+        let within = |bytes: usize| {
+            let step = 1u64 << (32 - 8 * bytes);
+            let first = u64::from(self.low).next_multiple_of(step);
+            (first + step - 1 <= self.high.into()).then_some((first as u32, bytes))
+        };
+        let (value, bytes) = (0..4).find_map(within).unwrap_or((self.low, 4));
+        value.to_be_bytes().into_iter().take(bytes)
+    }
+}
+
+pub struct Encoder<'a> {
+    interval: Interval,
+    out: &'a mut Vec<u8>,
+}
+
+impl<'a> Encoder<'a> {
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        Self { interval: Interval::WHOLE, out }
+    }
+
+    pub fn finish(self) {
+        self.out.extend(self.interval.ending());
+    }
+}
+
+impl Coder for Encoder<'_> {
+    fn bit(&mut self, odds: Odds, bit: bool) -> bool {
+        self.interval.narrow(self.interval.divide(odds), bit, |byte| self.out.push(byte));
+        bit
+    }
+
+    fn filled_bytes(&self) -> usize {
+        self.interval.filled_bytes
+    }
+}
+
+/// Reads zeros past the end of its input.
+pub struct Decoder<'a> {
+    interval: Interval,
+    value: u32,
+    ahead: std::slice::Iter<'a, u8>,
+}
+
+impl<'a> Decoder<'a> {
+    pub fn new(input: &'a [u8]) -> Self {
+        let mut ahead = input.iter();
+        let value = u32::from_be_bytes([(); 4].map(|()| *ahead.next().unwrap_or(&0)));
+        Self { interval: Interval::WHOLE, value, ahead }
+    }
+
+    /// How many bytes the encoder wrote.
+    pub fn finish(self) -> usize {
+        self.interval.filled_bytes + self.interval.ending().count()
+    }
+}
+
+impl Coder for Decoder<'_> {
+    fn bit(&mut self, odds: Odds, _: bool) -> bool {
+        let divide = self.interval.divide(odds);
+        let bit = self.value <= divide;
+        self.interval.narrow(divide, bit, |_| {
+            self.value = self.value << 8 | u32::from(*self.ahead.next().unwrap_or(&0));
+        });
+        bit
+    }
+
+    fn filled_bytes(&self) -> usize {
+        self.interval.filled_bytes
+    }
+}
