@@ -24,20 +24,26 @@ fn seqs(update: &Update) -> Vec<u64> {
 // Of nine nodes, n8 holds only partition 0, which gets every third batch; it follows n2.
 
 #[tokio::test(start_paused = true)]
-async fn a_poll_wakes_at_once_for_its_own_partition_and_for_no_other() {
+async fn a_poll_wakes_for_its_own_partition_alone_and_at_once_if_someone_waits() {
     let cluster = Cluster::new(1, 9, 6, |_| {}).await;
     let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());
     let writer = Writer::open(cluster.ledger(0)).await;
     assert!(step(follower, &mut cursor).await.catalog.table("t").is_ok());
     let saves = async {
-        for seq in 1..=3 {
+        for seq in 1..=2 {
             writer.save(seq).await.unwrap();
         }
+        follower.expect(writer.save(3).await.unwrap());
         Instant::now()
     };
     let (update, saved) = tokio::join!(step(follower, &mut cursor), saves);
     assert_eq!(seqs(&update), [3]);
     assert!(saved.elapsed() < ms(50));
+
+    writer.save(6).await.unwrap();
+    let saved = Instant::now();
+    assert_eq!(seqs(&step(follower, &mut cursor).await), [6]);
+    assert!((ms(50)..ms(500)).contains(&saved.elapsed()), "nobody waits, so it lingers");
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,6 +21,8 @@ pub struct Hello {
     pub cluster: String,
     pub node: NodeId,
     pub site: String,
+    /// Counts up with each connection of the sender's, and wraps around.
+    pub serial: u8,
 }
 
 impl Hello {
@@ -63,7 +65,8 @@ mod tests {
 
     #[test]
     fn a_mutated_hello_is_refused_unless_it_names_our_cluster() {
-        let ours = Hello { cluster: "ours".into(), node: NodeId(300), site: "north".into() };
+        let ours =
+            Hello { cluster: "ours".into(), node: NodeId(300), site: "north".into(), serial: 0 };
         let body = encode(&ours).unwrap();
         let say = |body: &[u8]| [&MAGIC[..], &[VERSION], &Packets::default().seal(body)].concat();
         let hear = |said: Vec<u8>| {

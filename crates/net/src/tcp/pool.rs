@@ -48,7 +48,7 @@ const INBOX_BUDGET_BYTES: usize = 512 << 20;
 
 pub struct Pool {
     endpoint: Arc<Endpoint>,
-    hello: Hello,
+    hello: Mutex<Hello>,
     tls: Option<PeerTls>,
     inbox_budget: Arc<Semaphore>,
     links: Mutex<BTreeMap<NodeId, Vec<Link>>>,
@@ -60,6 +60,8 @@ pub struct Pool {
 struct Link {
     connection: Arc<Connection>,
     dialled_by: NodeId,
+    /// The serial in that node's hello.
+    serial: u8,
     /// When it opened, or while it has not, when it was dialled.
     since: Instant,
     /// The other node's site and the socket, once the hellos are done.
@@ -82,6 +84,8 @@ struct Greeted {
     gauge: Gauge,
     peer: NodeId,
     site: Arc<str>,
+    /// That of the end which dialled.
+    serial: u8,
 }
 
 impl Pool {
@@ -93,7 +97,7 @@ impl Pool {
     ) -> Arc<Self> {
         let site = endpoint.site.to_string();
         let pool = Arc::new(Self {
-            hello: Hello { cluster: cluster.into(), node: endpoint.id, site },
+            hello: Hello { cluster: cluster.into(), node: endpoint.id, site, serial: 0 }.into(),
             endpoint,
             tls,
             inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
@@ -130,18 +134,27 @@ impl Pool {
     ) -> io::Result<Greeted> {
         let greeting = async {
             let socket = stream.await?;
+            let is_dialling = matches!(end, End::Dialling);
             let gauge = socket::prepare(&socket)?;
             let mut stream = match &self.tls {
                 // Boxed, or every connection's task would be as large as a handshake.
                 Some(tls) => Box::pin(tls.handshake(socket, end)).await?,
                 None => Stream::Left(socket),
             };
-            let (theirs, sent_bytes) = self.hello.exchange(&mut stream).await?;
+            let ours = self.next_hello();
+            let (theirs, sent_bytes) = ours.exchange(&mut stream).await?;
+            let serial = if is_dialling { ours.serial } else { theirs.serial };
             let site = theirs.site.into();
             self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
-            Ok(Greeted { stream, gauge, peer: theirs.node, site })
+            Ok(Greeted { stream, gauge, peer: theirs.node, site, serial })
         };
         timeout(OPENING, greeting).await?
+    }
+
+    fn next_hello(&self) -> Hello {
+        let mut hello = self.hello.lock();
+        hello.serial = hello.serial.wrapping_add(1);
+        hello.clone()
     }
 
     fn add(&self, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
@@ -153,9 +166,10 @@ impl Pool {
         let connection = {
             let (now, mut links) = (Instant::now(), self.links.lock());
             let links = links.entry(peer).or_default();
-            // If both dialled at once, both choose the same, and the other one idles out.
+            // Of several, both ends choose the same, or they could share no packets. The rest idle out.
             let usable = links.iter().filter(|link| !link.is_stalled(now));
-            if let Some(best) = usable.min_by_key(|link| (link.open.is_none(), link.dialled_by)) {
+            let rank = |link: &&Link| (link.open.is_none(), link.dialled_by, link.serial);
+            if let Some(best) = usable.min_by_key(rank) {
                 return best.connection.clone();
             }
             add_link(links, peer, self.endpoint.id)
@@ -188,12 +202,12 @@ impl Pool {
 
     /// Runs a connection to its end.
     async fn carry(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
-        let Greeted { mut stream, gauge, site, .. } = greeted;
+        let Greeted { mut stream, gauge, site, serial, .. } = greeted;
         let now = Instant::now();
         connection.session.lock().pulse.heard(now);
         for link in self.links.lock().get_mut(&connection.peer).into_iter().flatten() {
             if Arc::ptr_eq(&link.connection, &connection) {
-                (link.since, link.open) = (now, Some((site.clone(), gauge)));
+                (link.since, link.serial, link.open) = (now, serial, Some((site.clone(), gauge)));
             } else if link.open.is_some() {
                 // The other side may know the older one to be dead while a long poll waits on it.
                 link.connection.send(|session| session.ping(now));
@@ -280,7 +294,7 @@ impl Pool {
 fn add_link(links: &mut Vec<Link>, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
     let connection = Connection::new(peer);
     let since = Instant::now();
-    links.push(Link { connection: connection.clone(), dialled_by, since, open: None });
+    links.push(Link { connection: connection.clone(), dialled_by, serial: 0, since, open: None });
     connection
 }
 

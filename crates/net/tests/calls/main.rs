@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_model::{Member, NodeId, Roles};
-use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::sync::Semaphore;
+use tallyfold_net::{Linger, Method, Net, Purpose, Request};
+use tokio::{sync::Semaphore, time::timeout};
 
 /// Longer than anything here should take, however busy the machine.
 const LONG: Duration = Duration::from_secs(60);
@@ -30,6 +30,19 @@ struct Wait;
 impl Request for Wait {
     type Reply = ();
     const METHOD: Method = Method { id: 2, purpose: Purpose::Feed, cancellable: true };
+}
+
+/// May linger for so many milliseconds each way.
+#[derive(Serialize, Deserialize)]
+struct Stroll(u64);
+
+impl Request for Stroll {
+    type Reply = ();
+    const METHOD: Method = Method { id: 3, purpose: Purpose::Feed, cancellable: true };
+
+    fn linger(&self) -> Linger {
+        Linger { request: Duration::from_millis(self.0), reply: Duration::from_millis(self.0) }
+    }
 }
 
 fn member(id: u32, peer: impl ToString) -> Member {
@@ -57,6 +70,7 @@ fn serve(net: &Net) -> Arc<Waits> {
     let waits = Arc::new(Waits { begun: Semaphore::new(0), dropped: Semaphore::new(0) });
     let counted = waits.clone();
     net.serve(|_, Echo(bytes)| async { Ok(bytes) });
+    net.serve(|_, Stroll(_)| async { Ok(()) });
     net.serve(move |_, Wait| {
         let running = Running(counted.clone());
         async move {
@@ -68,7 +82,24 @@ fn serve(net: &Net) -> Arc<Waits> {
 }
 
 async fn one(counter: &Semaphore) {
-    tokio::time::timeout(LONG, counter.acquire()).await.unwrap().unwrap().forget();
+    timeout(LONG, counter.acquire()).await.unwrap().unwrap().forget();
+}
+
+/// What lingering means on any transport.
+async fn lingers(net: &Net) {
+    let stroll = |ms| Box::pin(net.call(NodeId(1), &Stroll(ms), LONG));
+    stroll(1).await.unwrap();
+
+    let (mut lifted, moment) = (stroll(u32::MAX.into()), Duration::from_millis(50));
+    assert!(timeout(moment, &mut lifted).await.is_err());
+    while timeout(moment, &mut lifted).await.map(Result::unwrap).is_err() {
+        echo(net, 1).await.unwrap();
+    }
+
+    let mut hurried = stroll(u32::MAX.into());
+    assert!(timeout(moment, &mut hurried).await.is_err());
+    net.hurry(NodeId(1));
+    hurried.await.unwrap();
 }
 
 async fn echo(from: &Net, to: u32) -> tallyfold_model::Result<Bytes> {

@@ -43,6 +43,11 @@ async fn a_cut_on_the_way_back_loses_only_the_reply() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lingering_call_leaves_with_another_or_when_hurried() {
+    lingers(&pair(0).1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paused_node_answers_when_it_resumes() {
     let (network, caller, _) = pair(0);
     network.pause(NodeId(1));

@@ -28,6 +28,12 @@ async fn pair() -> (Node, Node) {
     (a, b)
 }
 
+async fn repeat_echo(net: &Net) {
+    for _ in 0..100 {
+        echo(net, 1).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn messages_of_every_size_arrive_whole_and_unmixed() {
     let (a, _b) = pair().await;
@@ -42,12 +48,13 @@ async fn messages_of_every_size_arrive_whole_and_unmixed() {
 #[tokio::test]
 async fn a_round_trip_takes_15_bytes_of_framing_and_the_kernel_agrees() {
     let (a, b) = pair().await;
-    for _ in 0..100 {
-        echo(&a.net, 1).await.unwrap();
-    }
+    let spent = || [&a, &b].map(|it| it.net.traffic().bytes_for(Purpose::Copy)).iter().sum::<u64>();
+    repeat_echo(&a.net).await;
+    let before = spent();
+    repeat_echo(&a.net).await;
+    // Each body says nothing new, and so takes one byte.
+    assert_eq!(spent() - before, 100 * (2 + 15));
     let (there, back) = (a.net.traffic(), b.net.traffic());
-    let bodies = 2 * b"\x05hello".len() as u64 + 1;
-    assert_eq!(there.bytes_for(Purpose::Copy) + back.bytes_for(Purpose::Copy), 100 * (bodies + 15));
     if cfg!(target_os = "linux") {
         let kernel = there.kernel["s1"];
         assert!(
@@ -60,10 +67,16 @@ async fn a_round_trip_takes_15_bytes_of_framing_and_the_kernel_agrees() {
 #[tokio::test]
 async fn calls_that_are_ready_together_share_a_packet() {
     let (a, _b) = pair().await;
-    echo(&a.net, 1).await.unwrap();
+    repeat_echo(&a.net).await;
     let before = a.net.traffic().bytes_for(Purpose::Copy);
     join_all((0..10).map(|_| echo(&a.net, 1))).await;
-    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 10 * (3 + 6) + 5);
+    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 10 * (3 + 1) + 5);
+}
+
+#[tokio::test]
+async fn a_lingering_call_leaves_with_another_or_when_hurried() {
+    let (a, _b) = pair().await;
+    lingers(&a.net).await;
 }
 
 #[tokio::test]
@@ -129,7 +142,7 @@ async fn noise_on_the_port_harms_only_its_own_connection() {
     for round in 0..300 {
         let mut stream = TcpStream::connect(&b.me.peer).await.unwrap();
         // The node's own hello gets the noise past the door, and a right checksum into the frames.
-        let mut hello = vec![0; 19];
+        let mut hello = vec![0; 20];
         stream.read_exact(&mut hello).await.unwrap();
         let frames: Vec<u8> = (0..100).map(|_| chance.random_range(0..24)).collect();
         let checksum = crc32c::crc32c(&frames).to_le_bytes();
