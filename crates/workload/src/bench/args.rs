@@ -37,6 +37,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
 
+    /// Instead of the scale's, with readings and feeders in proportion
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(100..=20_000))]
+    pub collectors: Option<u32>,
     /// Instead of the scale's
     #[arg(long, help_heading = LOAD)]
     pub readings_per_s: Option<NonZeroU32>,
@@ -147,6 +150,7 @@ impl Args {
     /// The scale's numbers, with those that were given instead.
     pub(super) fn size(&self) -> Size {
         let size = self.scale.size();
+        let size = self.collectors.map_or(size, |collectors| size.with_collectors(collectors));
         let per_s = |rate: Option<NonZeroU32>| rate.map(|rate| f64::from(rate.get()));
         let batches_per_s = per_s(self.readings_per_s).map(|n| n / f64::from(size.meters_each));
         Size {
@@ -188,6 +192,7 @@ impl Args {
     /// Whether the load is the one that the benchmark defines.
     pub(super) fn is_standard_load(&self) -> bool {
         let rates = [self.readings_per_s, self.queries_per_s, self.hot_spot_moves];
-        rates == [None; 3] && [self.ad_hoc_per_minute, self.history_hours] == [None; 2]
+        let counts = [self.collectors, self.ad_hoc_per_minute, self.history_hours];
+        rates == [None; 3] && counts == [None; 3]
     }
 }

@@ -34,6 +34,15 @@ pub struct Size {
     pub queries_per_s: f64,
 }
 
+impl Size {
+    /// A smaller or larger fleet of like collectors.
+    pub fn with_collectors(self, collectors: u32) -> Self {
+        let share = f64::from(collectors) / f64::from(self.collectors);
+        let feeders = (f64::from(self.feeders) * share) as u32;
+        Self { collectors, feeders, batches_per_s: self.batches_per_s * share, ..self }
+    }
+}
+
 impl Scale {
     /// The numbers behind the name.
     pub fn size(self) -> Size {
