@@ -3,18 +3,21 @@
 //! The byte that says whether there are NULLs also names the column's *carrier*: the widest type
 //! that is coded alike. So stored rows can be decoded and coded anew without their schema.
 
-use std::sync::Arc;
-
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, StringArray},
+    array::{Array, ArrayData, ArrayRef, AsArray, StringArray},
     array::{make_array, new_empty_array, new_null_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
-    compute::cast,
+    compute::{cast, filter},
     datatypes::{ArrowNativeType, DataType},
 };
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt, unwritable};
+use crate::{
+    LARGEST_COLUMN_BYTES, Reader, Writer, corrupt,
+    floats::joined_halves,
+    unpacked::{Unpacked, Values},
+    unwritable,
+};
 
 const NO_NULLS: u8 = 0;
 const SOME_NULLS: u8 = 1;
@@ -118,9 +121,15 @@ impl Writer {
             Shape::Wide => self.i128s(&present::<i128, _>(column)),
             Shape::Text => {
                 let text = cast(column, &DataType::Utf8).map_err(unwritable)?;
-                let values: Vec<_> = text.as_string::<i32>().iter().flatten().collect();
-                check_size(values.iter().map(|value| value.len()).sum())?;
-                self.text(&values);
+                let present = match column.nulls() {
+                    Some(nulls) => {
+                        filter(&text, &nulls.inner().clone().into()).map_err(unwritable)?
+                    }
+                    None => text,
+                };
+                let (text, ends) = (present.as_string(), present.as_string::<i32>().offsets());
+                check_size((ends[present.len()] - ends[0]) as usize)?;
+                self.text(text);
             }
             Shape::Other => self.ipc(column)?,
         }
@@ -141,56 +150,59 @@ fn present<Held: ArrowNativeType, T: From<Held>>(column: &dyn Array) -> Vec<T> {
 impl Reader<'_> {
     /// The inverse of [`Writer::column`].
     pub fn column(&mut self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
+        self.unpacked(data_type, rows)?.whole()
+    }
+
+    pub(crate) fn unpacked(&mut self, data_type: &DataType, rows: usize) -> Result<Unpacked> {
         self.afford(rows, size_of::<i128>())?;
-        let shape = Shape::of(data_type);
+        let (shape, limit_bytes) = (Shape::of(data_type), self.limit_bytes);
+        let unpacked = |nulls, values| {
+            Ok(Unpacked { data_type: data_type.clone(), nulls, values, limit_bytes })
+        };
+        let finished = |array| unpacked(None, Values::Array(array));
         let nulls = match data_type {
-            _ if rows == 0 => return Ok(new_empty_array(data_type)),
-            DataType::Null => return Ok(new_null_array(data_type, rows)),
+            _ if rows == 0 => return finished(new_empty_array(data_type)),
+            DataType::Null => return finished(new_null_array(data_type, rows)),
             _ => match self.u8()? ^ shape.tag() {
-                NO_NULLS if shape == Shape::Other => return self.ipc(data_type, rows),
+                NO_NULLS if shape == Shape::Other => return finished(self.ipc(data_type, rows)?),
                 NO_NULLS => None,
                 SOME_NULLS if shape != Shape::Other => {
                     Some(NullBuffer::new(bits(&self.ints(rows)?)))
                 }
-                ONLY_NULLS if shape != Shape::Other => return Ok(new_null_array(data_type, rows)),
+                ONLY_NULLS if shape != Shape::Other => {
+                    return finished(new_null_array(data_type, rows));
+                }
                 _ => return Err(corrupt("it is of another type")),
             },
         };
         let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
-        let values = match shape {
-            Shape::Bits => {
-                let values = bits(&spread(self.ints(count)?, &nulls));
-                return Ok(Arc::new(BooleanArray::new(values, nulls)));
-            }
-            Shape::Signed { bytes } | Shape::Unsigned { bytes } => {
-                narrowed(spread(self.ints(count)?, &nulls), bytes)
-            }
-            Shape::Doubles => Buffer::from_vec(spread(self.floats(count)?, &nulls)),
-            Shape::Wide => Buffer::from_vec(spread(self.i128s(count)?, &nulls)),
-            Shape::Text | Shape::Other => {
-                let text = spread_text(self.text(count)?, nulls)?;
-                return match data_type {
-                    DataType::Utf8 => Ok(Arc::new(text)),
-                    other => cast(&text, other).map_err(corrupt),
-                };
-            }
+        let array = |values: Buffer| {
+            let data = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls.clone());
+            data.add_buffer(values).build().map(make_array).map(Values::Array).map_err(corrupt)
         };
-        let data = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls).add_buffer(values);
-        data.build().map(make_array).map_err(corrupt)
+        let values = match shape {
+            Shape::Bits => array(bits(&spread(self.ints(count)?, &nulls)).into_inner())?,
+            Shape::Signed { .. } | Shape::Unsigned { .. } => {
+                Values::Ints(spread(self.ints(count)?, &nulls))
+            }
+            Shape::Doubles => array(spread(self.floats(count)?, &nulls).into())?,
+            Shape::Wide => match self.halves(count)? {
+                (low, None) => Values::Ints(spread(low, &nulls)),
+                (low, high) => array(spread(joined_halves(low, high), &nulls).into())?,
+            },
+            Shape::Text | Shape::Other => match self.words_and_codes(count)? {
+                (words, Some(codes)) => with_null_word(words, codes, &nulls)?,
+                (text, None) => {
+                    Values::Array(cast(&spread_text(text, &nulls)?, data_type).map_err(corrupt)?)
+                }
+            },
+        };
+        unpacked(nulls, values)
     }
 }
 
 fn bits(ints: &[i64]) -> BooleanBuffer {
     BooleanBuffer::collect_bool(ints.len(), |row| ints[row] != 0)
-}
-
-fn narrowed(ints: Vec<i64>, bytes: usize) -> Buffer {
-    match bytes {
-        1 => ints.iter().map(|&value| value as i8).collect::<Vec<_>>().into(),
-        2 => ints.iter().map(|&value| value as i16).collect::<Vec<_>>().into(),
-        4 => ints.iter().map(|&value| value as i32).collect::<Vec<_>>().into(),
-        _ => ints.into(),
-    }
 }
 
 /// Puts values back in their rows, with zeros under the NULLs.
@@ -201,11 +213,22 @@ pub(crate) fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffe
     rows
 }
 
-fn spread_text(text: StringArray, nulls: Option<NullBuffer>) -> Result<StringArray> {
+fn spread_text(text: StringArray, nulls: &Option<NullBuffer>) -> Result<StringArray> {
     if nulls.is_none() {
         return Ok(text);
     }
-    let lengths = spread(text.offsets().lengths().collect(), &nulls);
-    StringArray::try_new(OffsetBuffer::from_lengths(lengths), text.values().clone(), nulls)
-        .map_err(corrupt)
+    let offsets = OffsetBuffer::from_lengths(spread(text.offsets().lengths().collect(), nulls));
+    StringArray::try_new(offsets, text.values().clone(), nulls.clone()).map_err(corrupt)
+}
+
+fn with_null_word(
+    words: StringArray,
+    codes: Vec<i64>,
+    nulls: &Option<NullBuffer>,
+) -> Result<Values> {
+    let Some(nulls) = nulls else { return Ok(Values::Words { words, codes }) };
+    let mut spread = vec![words.len() as i64; nulls.len()];
+    nulls.valid_indices().zip(codes).for_each(|(row, code)| spread[row] = code);
+    let are_words = NullBuffer::from_iter((0..=words.len()).map(|at| at < words.len()));
+    Ok(Values::Words { words: spread_text(words, &Some(are_words))?, codes: spread })
 }

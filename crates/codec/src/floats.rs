@@ -65,14 +65,21 @@ impl Reader<'_> {
 
     /// The inverse of [`Writer::i128s`].
     pub fn i128s(&mut self, count: usize) -> Result<Vec<i128>> {
-        self.afford(count, size_of::<i128>())?;
-        let wide = self.u8()? != 0;
-        let mut values: Vec<_> = self.ints(count)?.into_iter().map(i128::from).collect();
-        if wide {
-            for (value, high) in values.iter_mut().zip(self.ints(count)?) {
-                *value = value.wrapping_add(i128::from(high) << 64);
-            }
-        }
-        Ok(values)
+        self.halves(count).map(|(low, high)| joined_halves(low, high))
     }
+
+    /// The low halves of wide integers, and the high ones if any is needed.
+    pub(crate) fn halves(&mut self, count: usize) -> Result<(Vec<i64>, Option<Vec<i64>>)> {
+        self.afford(count, size_of::<i128>())?;
+        let is_wide = self.u8()? != 0;
+        Ok((self.ints(count)?, is_wide.then(|| self.ints(count)).transpose()?))
+    }
+}
+
+pub(crate) fn joined_halves(low: Vec<i64>, high: Option<Vec<i64>>) -> Vec<i128> {
+    let mut values: Vec<_> = low.into_iter().map(i128::from).collect();
+    for (value, high) in values.iter_mut().zip(high.into_iter().flatten()) {
+        *value = value.wrapping_add(i128::from(high) << 64);
+    }
+    values
 }

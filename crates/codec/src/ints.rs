@@ -26,6 +26,8 @@ const PCO: u8 = 70;
 
 /// How many times over a column may be turned into simpler ones.
 const DEEPEST: u8 = 3;
+const GLANCES: usize = 8;
+const GLANCE_VALUES: usize = 16;
 const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
 /// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
@@ -59,14 +61,17 @@ impl Writer {
             [first, rest @ ..] => (*first, rest),
         };
         let start = self.len();
-        let (min, max) = rest.iter().fold((first, first), |(lo, hi), &v| (lo.min(v), hi.max(v)));
+        let (min, max) = match rest == &values[..rest.len()] {
+            true => (first, first),
+            false => rest.iter().fold((first, first), |(lo, hi), &v| (lo.min(v), hi.max(v))),
+        };
         self.literal_ints(values, min, max);
         if depth == 0 || min == max {
             return;
         }
         let pairs = || values.iter().zip(rest);
-        let runs = 1 + pairs().filter(|(a, b)| a != b).count();
-        if runs <= values.len() / 3 {
+        let changes = |some: &[i64]| some.array_windows().filter(|[a, b]| a != b).count() as u128;
+        if costs_under(values, values.len() as u128 / 3, changes) {
             let runs = values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as i64));
             let (heads, lengths): (Vec<_>, Vec<_>) = runs.unzip();
             self.keep_shorter(start, |writer| {
@@ -88,8 +93,10 @@ impl Writer {
             });
         }
         // Unordered values lie a third of their range apart, on average, and would gain nothing.
-        let travelled: u128 = pairs().map(|(a, b)| u128::from(a.abs_diff(*b))).sum();
-        if travelled <= u128::from(max.abs_diff(min)) * (rest.len() as u128 / 8 + 1) {
+        let travelled =
+            |some: &[i64]| some.array_windows().map(|&[a, b]| u128::from(a.abs_diff(b))).sum();
+        let far = u128::from(max.abs_diff(min)) * (rest.len() as u128 / 8 + 1);
+        if costs_under(values, far + 1, travelled) {
             let differences: Vec<_> = pairs().map(|(a, b)| b.wrapping_sub(*a)).collect();
             self.keep_shorter(start, |writer| {
                 writer.u8(DIFFERENCES);
@@ -104,10 +111,11 @@ impl Writer {
         let width = packing::width(max.abs_diff(min));
         let packed = varint_bytes(zigzag(min)) + packing::packed_bytes(values.len(), width);
         let natural = |value: i64| if min < 0 { zigzag(value) } else { value as u64 };
-        let varints = || values.iter().map(|&value| varint_bytes(natural(value))).sum::<usize>();
+        let varints =
+            |some: &[i64]| some.iter().map(|&it| varint_bytes(natural(it))).sum::<usize>() as u128;
         // Varints decode several times slower, so for scans they must win by a third.
         let to_beat = if self.for_scans { packed * 2 / 3 } else { packed };
-        if values.len() < to_beat && varints() < to_beat {
+        if values.len() < to_beat && costs_under(values, to_beat as u128, varints) {
             self.u8(if min < 0 { VARINTS } else { NATURAL_VARINTS });
             values.iter().for_each(|&value| self.varint(natural(value)));
         } else {
@@ -129,6 +137,20 @@ impl Writer {
             self.out.truncate(end);
         }
     }
+}
+
+/// Whether a cost that adds up along a column stays under a limit. Most codings are far from suiting
+/// most columns, and a few glances at a long one show that.
+fn costs_under(values: &[i64], limit: u128, cost: impl Fn(&[i64]) -> u128) -> bool {
+    if values.len() >= 4 * GLANCES * GLANCE_VALUES {
+        let glances = values.chunks_exact(values.len() / GLANCES).take(GLANCES);
+        let seen: u128 = glances.map(|part| cost(&part[..GLANCE_VALUES])).sum();
+        let guess = seen * values.len() as u128 / (GLANCES * GLANCE_VALUES) as u128;
+        if guess > limit + limit / 2 {
+            return false;
+        }
+    }
+    cost(values) < limit
 }
 
 /// The greatest common divisor of the values' distances from `min`.

@@ -22,11 +22,14 @@ mod precedent;
 mod rows;
 mod scalars;
 mod text;
+mod uniform;
+mod unpacked;
 
 pub use block::{Block, BlockReader, Condition};
 pub use digest::digest;
 pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};
+pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.
 pub const LARGEST_COLUMN_BYTES: usize = 1 << 30;

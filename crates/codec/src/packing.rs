@@ -19,17 +19,23 @@ pub fn packed_bytes(count: usize, width: u8) -> usize {
 }
 
 pub fn pack(values: &[i64], base: i64, width: u8, out: &mut Vec<u8>) {
-    let (mut pending, mut pending_bits) = (0u128, 0);
-    for value in values {
-        pending |= u128::from(value.wrapping_sub(base) as u64) << pending_bits;
-        pending_bits += usize::from(width);
-        if pending_bits >= 64 {
-            out.extend_from_slice(&(pending as u64).to_le_bytes());
-            pending >>= 64;
-            pending_bits -= 64;
-        }
+    if width == 0 {
+        return;
     }
-    out.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8)]);
+    let (start, width) = (out.len(), usize::from(width));
+    let end = start + packed_bytes(values.len(), width as u8);
+    // A whole word is stored at each value, so that no branch depends on where it lies.
+    out.resize(end + size_of::<u64>(), 0);
+    let (packed, mut at, mut pending, mut pending_bits) = (&mut out[start..], 0, 0u64, 0);
+    for value in values {
+        pending |= (value.wrapping_sub(base) as u64) << pending_bits;
+        packed[at..][..size_of::<u64>()].copy_from_slice(&pending.to_le_bytes());
+        pending_bits += width;
+        at += pending_bits / 8;
+        pending = pending.unbounded_shr(pending_bits as u32 & !7);
+        pending_bits %= 8;
+    }
+    out.truncate(end);
 }
 
 /// `packed` must be [`packed_bytes`] long.

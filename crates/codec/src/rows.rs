@@ -10,7 +10,7 @@ use arrow::{
 };
 use tallyfold_model::{Error, Result};
 
-use crate::{Reader, Writer, column::check_size, corrupt};
+use crate::{Reader, Writer, column::check_size, corrupt, unpacked::Unpacked};
 
 const VERSION: u8 = 2;
 
@@ -44,9 +44,13 @@ pub(crate) struct CodedRows<'a> {
 
 impl CodedRows<'_> {
     pub fn decode(&self, at: usize, data_type: &DataType) -> Result<ArrayRef> {
+        self.unpack(at, data_type)?.whole()
+    }
+
+    pub fn unpack(&self, at: usize, data_type: &DataType) -> Result<Unpacked> {
         let bytes = self.columns.get(at).ok_or_else(|| corrupt("it is missing"))?;
         let mut input = Reader::with_limit(bytes, self.limit_bytes);
-        let column = input.column(data_type, self.rows)?;
+        let column = input.unpacked(data_type, self.rows)?;
         input.finish().map(|()| column)
     }
 }

@@ -1,30 +1,31 @@
 //! A column of text: a dictionary and codes where values repeat, and zstd where that still helps.
 
-use std::{borrow::Cow, collections::HashMap};
+use std::borrow::Cow;
 
 use arrow::{
-    array::StringArray,
-    buffer::{Buffer, OffsetBuffer},
+    array::{Array, StringArray},
+    buffer::{Buffer, NullBuffer, OffsetBuffer},
 };
+use hashbrown::HashMap;
 use tallyfold_model::Result;
 
-use crate::{Reader, Writer, corrupt};
+use crate::{Reader, Writer, corrupt, is_uniform};
 
 /// Below these sizes, zstd's header or the time that it takes to start outweighs what it saves.
 const ZSTD_FROM_BYTES: usize = 64;
 const ZSTD_FROM_BYTES_FOR_SCANS: usize = 512;
 const ZSTD_LEVEL: i32 = 1;
-/// Words up to this long are copied in one move of fixed size, which is far faster than `memcpy`.
+/// Words up to this long are moved and compared in one piece, which is far faster than a call.
 const SHORT_WORD_BYTES: usize = 16;
 
 impl Writer {
     /// A column of text with no NULLs. Its length is not written.
-    pub fn text(&mut self, values: &[&str]) {
+    pub fn text(&mut self, values: &StringArray) {
         // A dictionary of no words stands for none.
-        match dictionary(values) {
+        match dictionary(values, values.len() * 2 / 3) {
             Some((words, codes)) => {
                 self.varint(words.len() as u64);
-                self.words(&words);
+                self.words(&StringArray::from_iter_values(words));
                 self.ints(&codes);
             }
             None => {
@@ -34,9 +35,10 @@ impl Writer {
         }
     }
 
-    fn words(&mut self, words: &[&str]) {
-        self.ints(&words.iter().map(|word| word.len() as i64).collect::<Vec<_>>());
-        self.squeezed(words.concat().as_bytes());
+    fn words(&mut self, words: &StringArray) {
+        let ends = words.offsets();
+        self.ints(&ends.lengths().map(|length| length as i64).collect::<Vec<_>>());
+        self.squeezed(&words.values()[ends[0] as usize..ends[words.len()] as usize]);
     }
 
     /// Bytes whose length the reader knows, compressed if that is worth it.
@@ -53,88 +55,66 @@ impl Writer {
     }
 }
 
-/// The distinct values in order of appearance and each value's place among them, if they are few.
-fn dictionary<'a>(values: &[&'a str]) -> Option<(Vec<&'a str>, Vec<i64>)> {
-    let (mut words, mut codes, mut places) = (Vec::new(), Vec::new(), HashMap::new());
-    for run in values.chunk_by(|a, b| a == b) {
-        let code = *places.entry(run[0]).or_insert_with(|| {
-            words.push(run[0]);
-            words.len() as i64 - 1
-        });
-        if words.len() > values.len() * 2 / 3 {
-            return None;
+/// The distinct values in order of appearance and each row's place among them, unless there are
+/// over `most`. NULL is not told from what lies under it.
+pub(crate) fn dictionary(values: &StringArray, most: usize) -> Option<(Vec<&str>, Vec<i64>)> {
+    if most > 0 && is_uniform(values) {
+        return Some((vec![values.value(0)], vec![0; values.len()]));
+    }
+    let (mut words, mut codes) = (Vec::new(), Vec::with_capacity(values.len()));
+    let (mut short, mut long) = (HashMap::new(), HashMap::new());
+    for (row, &[start, end]) in values.offsets().array_windows().enumerate() {
+        let (length, new) = ((end - start) as usize, words.len() as i64);
+        let code = match length < SHORT_WORD_BYTES {
+            true => *short.entry(number(&values.values()[start as usize..], length)).or_insert(new),
+            false => *long.entry(values.value(row)).or_insert(new),
+        };
+        if code == new {
+            if words.len() == most {
+                return None;
+            }
+            words.push(values.value(row));
         }
-        codes.resize(codes.len() + run.len(), code);
+        codes.push(code);
     }
     Some((words, codes))
+}
+
+/// The first few bytes, and in the last byte how many they are.
+#[inline]
+fn number(bytes: &[u8], length: usize) -> u128 {
+    let ahead = match bytes.first_chunk() {
+        Some(&chunk) => u128::from_le_bytes(chunk),
+        None => bytes.iter().rev().fold(0, |number, &byte| number << 8 | u128::from(byte)),
+    };
+    ahead & ((1 << (8 * length)) - 1) | (length as u128) << (u128::BITS - 8)
 }
 
 impl<'a> Reader<'a> {
     /// The inverse of [`Writer::text`].
     pub fn text(&mut self, count: usize) -> Result<StringArray> {
-        let (offsets, bytes) = match self.count()? {
-            0 => self.words(count).map(|(offsets, bytes)| (offsets, bytes.into_owned()))?,
-            words => {
-                let (offsets, bytes) = self.words(words)?;
-                let codes = self.ints(count)?;
-                self.spell_out(&offsets, &bytes, &codes)?
-            }
-        };
-        let offsets = OffsetBuffer::new(offsets.into());
-        StringArray::try_new(offsets, Buffer::from_vec(bytes), None).map_err(corrupt)
+        match self.words_and_codes(count)? {
+            (words, Some(codes)) => spell_out(&words, &codes, None, self.limit_bytes),
+            (text, None) => Ok(text),
+        }
     }
 
-    fn words(&mut self, count: usize) -> Result<(Vec<i32>, Cow<'a, [u8]>)> {
+    /// A dictionary and each row's place in it, or else the rows themselves.
+    pub(crate) fn words_and_codes(
+        &mut self,
+        count: usize,
+    ) -> Result<(StringArray, Option<Vec<i64>>)> {
+        Ok(match self.count()? {
+            0 => (self.words(count)?, None),
+            words => (self.words(words)?, Some(self.ints(count)?)),
+        })
+    }
+
+    fn words(&mut self, count: usize) -> Result<StringArray> {
         let lengths = self.ints(count)?;
-        let offsets = self.offsets(lengths.iter().map(|&length| length as usize))?;
-        let bytes = self.squeezed(offsets[count] as usize)?;
-        Ok((offsets, bytes))
-    }
-
-    /// Where each word starts, and the last one ends.
-    fn offsets(&self, lengths: impl ExactSizeIterator<Item = usize>) -> Result<Vec<i32>> {
-        let mut offsets = Vec::with_capacity(lengths.len() + 1);
-        let mut end = 0usize;
-        offsets.push(0);
-        offsets.extend(lengths.map(|length| {
-            end = end.saturating_add(length);
-            end as i32
-        }));
-        self.afford(end, 1)?;
-        i32::try_from(end).map_err(corrupt)?;
-        Ok(offsets)
-    }
-
-    fn spell_out(
-        &self,
-        starts: &[i32],
-        bytes: &[u8],
-        codes: &[i64],
-    ) -> Result<(Vec<i32>, Vec<u8>)> {
-        let words =
-            starts.array_windows().map(|&[start, end]| &bytes[start as usize..end as usize]);
-        let words: Vec<_> = words.collect();
-        // A code with no word counts as endless, which no limit allows.
-        let length = |code: &i64| words.get(*code as usize).map_or(usize::MAX, |word| word.len());
-        let offsets = self.offsets(codes.iter().map(length))?;
-        let total = offsets[codes.len()] as usize;
-        let text = if let [word] = words[..] {
-            word.repeat(codes.len())
-        } else if words.iter().all(|word| word.len() <= SHORT_WORD_BYTES) {
-            let pad = |word: &&[u8]| std::array::from_fn(|at| *word.get(at).unwrap_or(&0));
-            let padded: Vec<[u8; SHORT_WORD_BYTES]> = words.iter().map(pad).collect();
-            let mut text = vec![0; total + SHORT_WORD_BYTES];
-            for (&code, &at) in codes.iter().zip(&offsets) {
-                text[at as usize..][..SHORT_WORD_BYTES].copy_from_slice(&padded[code as usize]);
-            }
-            text.truncate(total);
-            text
-        } else {
-            let mut text = Vec::with_capacity(total);
-            codes.iter().for_each(|&code| text.extend_from_slice(words[code as usize]));
-            text
-        };
-        Ok((offsets, text))
+        let offsets = offsets(lengths.iter().map(|&length| length as usize), self.limit_bytes)?;
+        let bytes = self.squeezed(offsets[count] as usize)?.into_owned();
+        StringArray::try_new(offsets, Buffer::from_vec(bytes), None).map_err(corrupt)
     }
 
     pub(crate) fn squeezed(&mut self, length: usize) -> Result<Cow<'a, [u8]>> {
@@ -149,4 +129,62 @@ impl<'a> Reader<'a> {
             }
         }
     }
+}
+
+/// Where each word starts, and the last one ends.
+fn offsets(
+    lengths: impl ExactSizeIterator<Item = usize>,
+    limit_bytes: usize,
+) -> Result<OffsetBuffer<i32>> {
+    let mut offsets = Vec::with_capacity(lengths.len() + 1);
+    let mut end = 0usize;
+    offsets.push(0);
+    offsets.extend(lengths.map(|length| {
+        end = end.saturating_add(length);
+        end as i32
+    }));
+    check_length(end, limit_bytes).map(|()| OffsetBuffer::new(offsets.into()))
+}
+
+fn check_length(bytes: usize, limit_bytes: usize) -> Result<()> {
+    Reader::with_limit(&[], limit_bytes.min(i32::MAX as usize)).afford(bytes, 1)
+}
+
+/// The word of each code.
+pub(crate) fn spell_out(
+    words: &StringArray,
+    codes: &[i64],
+    nulls: Option<NullBuffer>,
+    limit_bytes: usize,
+) -> Result<StringArray> {
+    if let ([first, rest @ ..], None) = (codes, &nulls)
+        && (*first as usize) < words.len()
+        && rest == &codes[..rest.len()]
+    {
+        let word = words.value(*first as usize);
+        check_length(word.len().saturating_mul(codes.len()), limit_bytes)?;
+        return Ok(StringArray::new_repeated(word, codes.len()));
+    }
+    // What it takes to prepare the words must not outweigh a few rows.
+    let is_repetitive = words.len() <= codes.len();
+    let (ends, bytes) = (words.value_offsets(), words.value_data());
+    let place =
+        |code: i64| ends.get(code as usize..)?.first_chunk().map(|&[a, z]| a as usize..z as usize);
+    // A code with no word counts as endless, which no limit allows.
+    let lengths = codes.iter().map(|&code| place(code).map_or(usize::MAX, |place| place.len()));
+    let offsets = offsets(lengths, limit_bytes)?;
+    let (total, word) = (offsets[codes.len()] as usize, |code| words.value(code).as_bytes());
+    let mut text = Vec::with_capacity(total + SHORT_WORD_BYTES);
+    if is_repetitive && words.offsets().lengths().all(|length| length <= SHORT_WORD_BYTES) {
+        let padded = [bytes, &[0; SHORT_WORD_BYTES]].concat();
+        text.resize(total + SHORT_WORD_BYTES, 0);
+        for (&code, &at) in codes.iter().zip(offsets.iter()) {
+            let word = &padded[ends[code as usize] as usize..][..SHORT_WORD_BYTES];
+            text[at as usize..][..SHORT_WORD_BYTES].copy_from_slice(word);
+        }
+        text.truncate(total);
+    } else {
+        codes.iter().for_each(|&code| text.extend_from_slice(word(code as usize)));
+    }
+    StringArray::try_new(offsets, Buffer::from_vec(text), nulls).map_err(corrupt)
 }

@@ -100,6 +100,33 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn a_condition_on_words_leaves_out_just_the_rows_that_fail(
+        things in prop::collection::vec(0..60u8, 30..300),
+        cuts: [prop::sample::Index; 3],
+        of_null: bool,
+    ) {
+        let test = move |rows: &RecordBatch| {
+            let words = rows.column(0).as_string::<i32>().iter();
+            Some(words.map(|word| word.map_or(of_null.then_some(true), |it| Some(it.len() < 8))).collect())
+        };
+        let condition = Condition { columns: vec![3], test: Arc::new(test) };
+        let (rows, columns) = (rows_of(&things, 0), Vec::from_iter(0..8));
+        let conditions = std::slice::from_ref(&condition);
+        let reader = BlockReader::without_roster(&rows.schema(), &columns, conditions).unwrap();
+        let all = reader.all_rows(&copy_of(&rows), things.len()).unwrap();
+        prop_assert_eq!(all, passing(&rows, &condition));
+
+        let mut cuts = cuts.map(|cut| cut.index(things.len()));
+        cuts.sort_unstable();
+        let wanted = [cuts[0]..cuts[1], cuts[2]..things.len()];
+        let parts = wanted.clone().map(|range| rows.slice(range.start, range.len()));
+        let expected = passing(&concat_batches(&rows.schema(), &parts).unwrap(), &condition);
+        prop_assert_eq!(reader.rows(&copy_of(&rows), &wanted).unwrap(), expected);
+    }
+}
+
 #[test]
 fn what_repeats_together_is_kept_once_whatever_its_type() {
     let rows = rows_of(&Vec::from_iter(0..200), 0).project(&[0, 1, 2, 3, 4, 5, 6]).unwrap();

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use tallyfold_codec::{BlockReader, Condition, Reader};
+use tallyfold_codec::{BlockReader, Condition};
 use tallyfold_model::{Error, Result};
 
 use crate::{Scanned, batch::Batch};
@@ -51,12 +51,11 @@ pub fn rows(
     conditions: Vec<Condition>,
 ) -> impl Iterator<Item = Result<Scanned>> + Send {
     let mut block = LastBlock::default();
+    let alone = BlockReader::without_roster(&schema, &columns, &conditions);
     pieces.map(move |piece| match piece? {
         Piece::Copy(batch, copy) => {
-            let rows = Reader::new(&copy).rows(&schema, Some(&columns))?;
-            (rows.num_rows() == batch.rows as usize)
-                .then(|| rows.into())
-                .ok_or_else(|| Error::corrupt("a batch has another number of rows than its entry"))
+            let (reader, read_rows) = (alone.as_ref().map_err(Error::clone)?, batch.rows as usize);
+            Ok(Scanned { rows: reader.all_rows(&copy, read_rows)?, read_rows })
         }
         Piece::Page { head, page, batches } => {
             let runs = batches.chunk_by(|(_, a), (_, b)| a.end == b.start);

@@ -313,7 +313,7 @@ impl Value for Text {
 
     fn write(values: &[Self], writer: &mut Writer) {
         if !values.is_empty() {
-            writer.text(&values.iter().map(Self::raw).collect::<Vec<_>>());
+            writer.text(&StringArray::from_iter_values(values.iter().map(Self::raw)));
         }
     }
 

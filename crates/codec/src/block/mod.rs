@@ -17,8 +17,6 @@ mod read;
 mod roster;
 mod stretches;
 
-use std::slice;
-
 use arrow::{
     array::{ArrayRef, UInt32Array},
     compute::{concat, take},
@@ -72,7 +70,7 @@ impl Block {
             if !roster.columns.is_empty() {
                 stretches::write(&mut out, &roster.places[start..][..rows]);
             }
-            if reader.rows(&out.out, slice::from_ref(&(0..rows)))?.columns() != columns {
+            if reader.all_rows(&out.out, rows)?.columns() != columns {
                 return Err(corrupt("it does not come back as it was"));
             }
             block.pages.push(out.into_bytes());

@@ -3,30 +3,36 @@
 use std::{ops::Range, slice, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, BooleanArray, RecordBatch},
-    buffer::BooleanBuffer,
-    compute::{filter, take},
+    array::RecordBatch,
     datatypes::{Field, Schema, SchemaRef},
 };
 use tallyfold_model::{Code, Error, Result};
 
 use super::{
-    condition::{Condition, Passed},
-    stretches::{self, gather},
+    condition::{Condition, Passed, Picked, both},
+    stretches,
 };
-use crate::{Reader, Writer, column::carrier, corrupt, rows::batch_of};
+use crate::{
+    Reader, Writer,
+    column::carrier,
+    corrupt,
+    rows::{CodedRows, batch_of},
+    unpacked::Unpacked,
+};
 
 /// Decodes some columns of the pages of one block.
 pub struct BlockReader {
     schema: SchemaRef,
     sources: Vec<Source>,
+    /// How many columns a page has.
+    own_columns: usize,
     roster_rows: usize,
-    /// If there is one, the roster's columns hold only these tuples.
     passed: Option<Passed>,
+    conditions: Vec<Condition>,
 }
 
 enum Source {
-    Roster(ArrayRef),
+    Roster(Unpacked),
     /// At this place among a page's own columns.
     Page(usize),
 }
@@ -45,40 +51,55 @@ impl BlockReader {
             return Err(Error::corrupt("a block has another number of columns than its schema"));
         }
         let (is_shared, roster) = (input.ints(schema.fields().len())?, input.coded_rows()?);
-        let schema = Arc::new(schema.project(projection).map_err(corrupt)?);
-        let sources = projection.iter().zip(schema.fields()).map(|(&at, field)| {
+        let mut reader = Self::without_roster(schema, projection, conditions)?;
+        for (source, &at) in reader.sources.iter_mut().zip(projection) {
             let place = is_shared[..at].iter().filter(|&&other| other == is_shared[at]).count();
-            match is_shared[at] {
-                0 => Ok(Source::Page(place)),
-                _ => roster.decode(place, field.data_type()).map(Source::Roster),
-            }
-        });
-        let sources = sources.collect::<Result<_>>()?;
-        let mut reader = Self { sources, schema, roster_rows: roster.rows, passed: None };
-        let masks = conditions.iter().filter_map(|condition| reader.test_roster(condition));
-        if let Some(mask) = masks.reduce(|a, b| &a & &b).filter(|it| it.count_set_bits() < it.len())
-        {
-            reader.passed = Some(Passed::new(&mask));
-            let mask = BooleanArray::new(mask, None);
-            for source in &mut reader.sources {
-                if let Source::Roster(column) = source {
-                    *column = filter(column, &mask).map_err(corrupt)?;
-                }
-            }
+            *source = match is_shared[at] {
+                0 => Source::Page(place),
+                _ => Source::Roster(roster.unpack(place, schema.field(at).data_type())?),
+            };
         }
+        reader.own_columns = is_shared.iter().filter(|&&is_shared| is_shared == 0).count();
+        reader.roster_rows = roster.rows;
+        let masks = conditions.iter().filter_map(|condition| reader.test_roster(condition));
+        reader.passed = masks.reduce(both).map(|passes| Passed::new(&passes));
         Ok(reader)
     }
 
-    /// Which tuples meet a condition, if the roster has all that it looks at.
-    fn test_roster(&self, condition: &Condition) -> Option<BooleanBuffer> {
+    /// As [`Self::new`], for batches that stand alone: each is the page of a block with no roster.
+    pub fn without_roster(
+        schema: &Schema,
+        projection: &[usize],
+        conditions: &[Condition],
+    ) -> Result<Self> {
+        Ok(Self {
+            schema: Arc::new(schema.project(projection).map_err(corrupt)?),
+            sources: projection.iter().map(|&at| Source::Page(at)).collect(),
+            own_columns: schema.fields().len(),
+            roster_rows: 0,
+            passed: None,
+            conditions: conditions.to_vec(),
+        })
+    }
+
+    /// Which tuples meet a condition, if the roster has all that it looks at and some do not.
+    fn test_roster(&self, condition: &Condition) -> Option<Vec<bool>> {
         let columns = condition.columns.iter().map(|&at| match self.sources.get(at)? {
-            Source::Roster(column) => Some(column.clone()),
+            Source::Roster(column) => Some(column),
             Source::Page(_) => None,
         });
-        let schema = self.schema.project(&condition.columns).ok()?;
-        let tuples = RecordBatch::try_new(schema.into(), columns.collect::<Option<_>>()?).ok()?;
-        let mask = (condition.test)(&tuples).filter(|mask| mask.len() == self.roster_rows)?;
-        Some(mask.nulls().map_or_else(|| mask.values().clone(), |it| it.inner() & mask.values()))
+        match &columns.collect::<Option<Vec<_>>>()?[..] {
+            [only] if only.has_words() => self.test_words(condition, only),
+            columns => {
+                let columns = columns.iter().map(|&column| column.clone().whole().ok());
+                let passes = condition.holds(&self.schema, columns.collect::<Option<_>>()?);
+                passes.filter(|passes| passes.contains(&false))
+            }
+        }
+    }
+
+    fn test_words(&self, condition: &Condition, column: &Unpacked) -> Option<Vec<bool>> {
+        column.test_words(|words| condition.holds(&self.schema, vec![words]))
     }
 
     /// For one who does not know the schema: every column, in a type that can hold it.
@@ -89,37 +110,66 @@ impl BlockReader {
         Self::new(head, &schema, &Vec::from_iter(0..tags.len()), &[])
     }
 
+    /// A whole page, which must have so many rows.
+    pub fn all_rows(&self, page: &[u8], rows: usize) -> Result<RecordBatch> {
+        if Reader::new(page).coded_rows()?.rows != rows {
+            return Err(Error::corrupt("a batch has another number of rows than it should"));
+        }
+        self.rows(page, slice::from_ref(&(0..rows)))
+    }
+
     /// Some ranges of a page's rows, which must be in order and apart.
     pub fn rows(&self, page: &[u8], wanted: &[Range<usize>]) -> Result<RecordBatch> {
         let mut input = Reader::new(page);
         let own = input.coded_rows()?;
-        if wanted.iter().any(|range| range.end > own.rows) {
-            return Err(Error::corrupt("a page has fewer rows than its batches"));
+        if own.columns.len() != self.own_columns || wanted.iter().any(|it| it.end > own.rows) {
+            return Err(Error::corrupt("a page does not have the rows and columns that it should"));
         }
-        let stretches = match self.sources.iter().any(|from| matches!(from, Source::Roster(_))) {
-            true => stretches::read(&mut input, own.rows, self.roster_rows, wanted)?,
-            false => Vec::new(),
-        };
-        let (picked, in_roster) = match self.passed.as_ref().map(|it| it.narrow(&stretches)) {
-            Some((picked, in_roster)) => (Some(picked), in_roster),
-            None => (None, stretches.into_iter().map(|stretch| stretch.places).collect()),
-        };
-        let rows = picked.as_ref().map_or(wanted.iter().map(Range::len).sum(), Array::len);
-        if rows == 0 {
+        input.afford(own.rows, size_of::<i128>())?;
+        let mut picked = self.pick(&mut input, &own, wanted)?;
+        if picked.as_ref().is_some_and(|picked| picked.rows.is_empty()) {
             return Ok(RecordBatch::new_empty(self.schema.clone()));
         }
-        let sources = self.sources.iter().zip(self.schema.fields());
-        let columns = sources.map(|(source, field)| match source {
-            Source::Roster(column) => gather(column, &in_roster),
-            Source::Page(place) => {
-                let column = own.decode(*place, field.data_type())?;
-                match &picked {
-                    Some(picked) => take(&column, picked, None).map_err(corrupt),
-                    None => gather(&column, wanted),
-                }
-            }
+        let unpack = |(source, field): (&Source, &Arc<Field>)| match source {
+            Source::Roster(_) => Ok(None),
+            Source::Page(place) => own.unpack(*place, field.data_type()).map(Some),
+        };
+        let unpacked = self.sources.iter().zip(self.schema.fields()).map(unpack);
+        let unpacked = unpacked.collect::<Result<Vec<_>>>()?;
+        let masks = self.conditions.iter().filter_map(|condition| match condition.columns[..] {
+            [at] => self.test_words(condition, unpacked.get(at)?.as_ref()?),
+            _ => None,
         });
-        batch_of(self.schema.clone(), columns.collect::<Result<_>>()?, rows)
+        if let Some(passes) = masks.reduce(both) {
+            picked.get_or_insert_with(|| Picked::ranges(wanted)).retain(&passes);
+        }
+        let count = picked.as_ref().map_or(own.rows, |picked| picked.rows.len());
+        let Picked { rows, places } = &picked.unwrap_or_default();
+        let columns = self.sources.iter().zip(unpacked).map(|column| match column {
+            (_, Some(column)) if count == own.rows => column.whole(),
+            (_, Some(column)) => column.pick(rows),
+            (Source::Roster(column), None) => column.pick(places),
+            (Source::Page(_), None) => unreachable!("a page's own columns have been unpacked"),
+        });
+        batch_of(self.schema.clone(), columns.collect::<Result<_>>()?, count)
+    }
+
+    /// The wanted rows whose tuples have passed; or `None` if that is all, and the roster is not read.
+    fn pick(
+        &self,
+        input: &mut Reader,
+        own: &CodedRows,
+        wanted: &[Range<usize>],
+    ) -> Result<Option<Picked>> {
+        if self.sources.iter().all(|source| matches!(source, Source::Page(_))) {
+            let is_all = wanted.iter().map(Range::len).sum::<usize>() == own.rows;
+            return Ok((!is_all).then(|| Picked::ranges(wanted)));
+        }
+        let stretches = stretches::read(input, own.rows, self.roster_rows, wanted)?;
+        Ok(Some(match &self.passed {
+            Some(passed) => passed.narrow(&stretches),
+            None => Picked::stretches(&stretches),
+        }))
     }
 
     /// Each of some ranges of a page's rows, as [`Writer::rows`] writes it.

@@ -12,6 +12,8 @@ use arrow::{
 };
 use hashbrown::HashMap;
 
+use crate::{is_uniform, text::dictionary};
+
 /// About what a stretch takes besides its place.
 const STRETCH_BITS: usize = 8;
 
@@ -35,6 +37,11 @@ impl Roster {
         let Some((seed, mut chain)) = alone.pop() else { return Self::default() };
         let (mut columns, mut bytes) = (vec![seed], bytes_apart[seed]);
         for (at, other) in alone.iter().rev() {
+            if chain.determines(other) {
+                bytes += bytes_apart[*at];
+                columns.push(*at);
+                continue;
+            }
             let pairs = chain.numbers.iter().zip(&other.numbers);
             let most = 2 * chain.first_rows.len().max(other.first_rows.len());
             if let Some(joint) = Chain::link(pairs, most)
@@ -70,6 +77,13 @@ impl Chain {
     fn of(column: &ArrayRef) -> Option<Self> {
         let most = column.len() * 7 / 8;
         match column.data_type() {
+            _ if most > 0 && is_uniform(column) => Some(Self::uniform(column.len())),
+            DataType::Int64 if column.null_count() == 0 => {
+                Self::link(column.as_primitive::<Int64Type>().values().iter().copied(), most)
+            }
+            DataType::Utf8 if column.null_count() == 0 => {
+                Self::link(dictionary(column.as_string(), most)?.1.into_iter(), most)
+            }
             DataType::Boolean => Self::link(column.as_boolean().iter(), most),
             DataType::Int64 => Self::link(column.as_primitive::<Int64Type>().iter(), most),
             DataType::Float64 => {
@@ -81,12 +95,24 @@ impl Chain {
         }
     }
 
+    fn uniform(rows: usize) -> Self {
+        Self { numbers: vec![0; rows], first_rows: vec![0], next: vec![0], breaks: rows - 1 }
+    }
+
+    /// Whether rows that are equal here are equal there too, so that both together make this chain.
+    fn determines(&self, other: &Self) -> bool {
+        let theirs: Vec<_> =
+            self.first_rows.iter().map(|&row| other.numbers[row as usize]).collect();
+        self.numbers.iter().zip(&other.numbers).all(|(&ours, &it)| theirs[ours as usize] == it)
+    }
+
     /// `None` if there are over `most` distinct values.
     fn link<T: Copy + Eq + Hash>(mut values: impl Iterator<Item = T>, most: usize) -> Option<Self> {
         let (mut numbers, first) = (Vec::with_capacity(values.size_hint().0), values.next()?);
         let (mut distinct, mut known) = (vec![first], HashMap::<T, u32>::from([(first, 0)]));
         let (mut first_rows, mut next, mut breaks, mut last) = (vec![0], vec![0], 0, 0);
         numbers.push(0);
+        known.reserve(most / 4);
         for value in values {
             let (usual, new) = (next[last as usize], distinct.len() as u32);
             let number = if distinct[last as usize] == value {

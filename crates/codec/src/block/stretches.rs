@@ -1,20 +1,13 @@
 //! How rows point into a roster: by stretches of consecutive places.
 //!
-//! A producer that always reports in one order gives a stretch for each gap in its report, and
-//! decoding is a few copies of memory. One that shuffles its rows gives a stretch for each row.
+//! A producer that always reports in one order gives a stretch for each gap in its report. One
+//! that shuffles its rows gives a stretch for each row.
 
 use std::ops::Range;
 
-use arrow::{
-    array::{Array, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array},
-    compute::take,
-};
 use tallyfold_model::Result;
 
-use crate::{LARGEST_COLUMN_BYTES, Reader, Writer, corrupt};
-
-/// Stretches that are shorter than this on average are copied faster row by row.
-const LONG_ROWS: usize = 8;
+use crate::{Reader, Writer, corrupt};
 
 /// Rows of a page, from `row` on, whose tuples lie side by side in the roster.
 pub struct Stretch {
@@ -61,30 +54,4 @@ pub fn read(
         row += length;
     }
     (row == rows).then_some(parts).ok_or_else(misfit)
-}
-
-/// These parts of a column, one after another.
-pub fn gather(column: &ArrayRef, parts: &[Range<usize>]) -> Result<ArrayRef> {
-    if let [only] = parts {
-        return Ok(column.slice(only.start, only.len()));
-    }
-    let rows: usize = parts.iter().map(Range::len).sum();
-    let bytes = match column.as_string_opt::<i32>().map(|text| text.value_offsets()) {
-        Some(ends) => parts.iter().map(|part| (ends[part.end] - ends[part.start]) as usize).sum(),
-        None => rows * size_of::<i128>(),
-    };
-    if bytes > LARGEST_COLUMN_BYTES {
-        return Err(corrupt("it is too large"));
-    }
-    if rows < parts.len() * LONG_ROWS {
-        let places = parts.iter().cloned().flatten().map(|place| place as u32);
-        return take(column, &UInt32Array::from_iter_values(places), None).map_err(corrupt);
-    }
-    let data = column.to_data();
-    let mut gathered = MutableArrayData::new(vec![&data], false, rows);
-    parts
-        .iter()
-        .try_for_each(|part| gathered.try_extend(0, part.start, part.end))
-        .map_err(corrupt)?;
-    Ok(make_array(gathered.freeze()))
 }

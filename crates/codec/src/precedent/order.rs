@@ -4,8 +4,7 @@
 //! thing, or a jump. A new thing, and one that was jumped to, is put after the row before it, so the
 //! order follows the producer's and mends itself when that changes.
 
-use std::collections::HashMap;
-
+use hashbrown::HashMap;
 use tallyfold_model::Result;
 
 use crate::{Reader, Writer, corrupt};

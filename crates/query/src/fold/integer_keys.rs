@@ -1,4 +1,7 @@
 //! Keys that are one integer, as ids are: half the memory of the general form, and no conversion.
+//!
+//! Ids tend to come again in the order in which they were numbered, with some left out. Reading on
+//! from the last one then finds the next, and spares the two cache misses of a large hash table.
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array},
@@ -9,6 +12,21 @@ use hashbrown::HashTable;
 use tallyfold_model::Result;
 
 use crate::error::OrModelError;
+
+/// A smaller table stays in the cache.
+const TRAIL_FROM_KEYS: usize = 4096;
+/// How many keys are read before the hash table is asked.
+const NEAR: usize = 48;
+/// A key that is out of place makes two jumps. After more, the keys seem to be in no order.
+const MOST_JUMPS: usize = 3;
+
+/// Where the look-ups of one column have got to.
+#[derive(Default)]
+struct Trail {
+    next: usize,
+    /// How many keys in a row did not lie near.
+    jumps: usize,
+}
 
 pub struct IntegerKeys {
     data_type: DataType,
@@ -37,11 +55,35 @@ impl IntegerKeys {
     }
 
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<usize>> {
-        by_runs(column, |key| Some(self.find_one(key).unwrap_or_else(|| self.push(key))))
+        let mut trail = Trail::default();
+        by_runs(column, |key| Some(self.follow(&mut trail, key).unwrap_or_else(|| self.push(key))))
     }
 
     pub fn find(&self, column: &ArrayRef) -> Result<Vec<usize>> {
-        by_runs(column, |key| self.find_one(key))
+        let mut trail = Trail::default();
+        by_runs(column, |key| self.follow(&mut trail, key))
+    }
+
+    /// As [`Self::find_one`], but it first looks just beyond the last key that was found.
+    #[inline]
+    fn follow(&self, trail: &mut Trail, key: Option<i64>) -> Option<usize> {
+        if let Some(key) = key
+            && trail.jumps < MOST_JUMPS
+            && self.values.len() >= TRAIL_FROM_KEYS
+            && let Some(step) =
+                self.values[trail.next..].iter().take(NEAR).position(|&it| it == key)
+            && self.null != Some(trail.next + step)
+        {
+            *trail = Trail { next: trail.next + step + 1, jumps: 0 };
+            return Some(trail.next - 1);
+        }
+        trail.jumps += 1;
+        let number = self.find_one(key)?;
+        if (trail.next..trail.next + NEAR).contains(&number) {
+            trail.jumps = 0;
+        }
+        trail.next = number + 1;
+        Some(number)
     }
 
     pub fn search(&self, column: &ArrayRef) -> Result<Vec<Option<usize>>> {
@@ -104,4 +146,33 @@ fn by_runs(
         last = Some((key, number));
     }
     Ok(numbers)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeMap, sync::Arc};
+
+    use super::*;
+
+    #[test]
+    fn keys_get_the_same_numbers_in_any_order() {
+        let key = |at: u64| (at != 5000).then(|| (at as i64 - 5001).wrapping_mul(i64::MAX / 77));
+        let (mut keys, mut known) = (IntegerKeys::of(&[DataType::Int64]).unwrap(), BTreeMap::new());
+        for (seed, longest_step) in (0..).zip([1, 2, 1, 9, 60, 200, 9000, 3, 1]) {
+            let mut at = 0;
+            let column = Vec::from_iter((0..6000).map(|row| {
+                let chance = hash(seed << 32 | row);
+                at += 1 + chance % longest_step;
+                key(if chance >> 58 == 0 { (chance >> 8) % 9000 } else { at % 9000 })
+            }));
+            let number = |key| {
+                let new = known.len();
+                *known.entry(key).or_insert(new)
+            };
+            let expected: Vec<_> = column.iter().copied().map(number).collect();
+            let column: ArrayRef = Arc::new(Int64Array::from(column));
+            assert_eq!(keys.number(&column).unwrap(), expected);
+            assert_eq!(keys.find(&column).unwrap(), expected);
+        }
+    }
 }

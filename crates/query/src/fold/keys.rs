@@ -9,6 +9,7 @@ use arrow::{
     row::{Row, RowConverter, Rows, SortField},
 };
 use hashbrown::{HashTable, hash_table::Entry};
+use tallyfold_codec::is_uniform;
 use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -156,7 +157,12 @@ fn by_runs(
     columns: &[ArrayRef],
     mut look_up: impl FnMut(Row<'_>) -> Option<usize>,
 ) -> Result<Vec<usize>> {
-    let (rows, runs) = (columns[0].len(), partition(columns).or_model()?);
+    let rows = columns[0].len();
+    if rows > 1 && columns.iter().all(|column| is_uniform(column)) {
+        let heads: Vec<_> = columns.iter().map(|column| column.slice(0, 1)).collect();
+        return Ok(by_runs(converter, &heads, look_up)?.repeat(rows));
+    }
+    let runs = partition(columns).or_model()?;
     let mut numbers = Vec::with_capacity(rows);
     if runs.len() > rows / 2 {
         for row in &converter.convert_columns(columns).or_model()? {

@@ -2,6 +2,9 @@
 //!
 //! A district's meters were numbered together, so an hour's set of them is a few runs: exact, and
 //! far smaller than a sketch. The numbers mean nothing on another node, and never travel.
+//!
+//! In a long scan a value comes again and again, nearly always in the same group. Remembering the
+//! last group of each number turns those rows away for a tenth of what the bitmap would take.
 
 use arrow::{
     array::{Array, AsArray},
@@ -13,12 +16,20 @@ use tallyfold_model::Result;
 
 /// What a bitmap's containers take besides their values.
 const CONTAINER_BYTES: usize = 32;
+/// Rows that are added singly before groups are remembered: fewer would not repay the memory.
+const REMEMBER_FROM_ROWS: usize = 1 << 13;
+/// Nor would numbers that are this many times more than the rows.
+const NUMBERS_PER_ROW: usize = 32;
 
 /// A set of numbers for each group.
 #[derive(Default)]
 pub struct Members {
     sets: Vec<RoaringBitmap>,
     owned_bytes: usize,
+    /// How many rows have been added singly.
+    single_rows: usize,
+    /// For some numbers, one more than a group that has it, or else 0.
+    last_groups: Vec<u16>,
 }
 
 impl Members {
@@ -31,7 +42,9 @@ impl Members {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.sets.capacity() * size_of::<RoaringBitmap>() + self.owned_bytes
+        self.sets.capacity() * size_of::<RoaringBitmap>()
+            + self.owned_bytes
+            + self.last_groups.capacity() * size_of::<u16>()
     }
 
     pub fn bytes_of(&self, group: usize) -> usize {
@@ -49,23 +62,32 @@ impl Members {
         let mut bytes = input.bytes()?;
         let sets = (0..groups).map(|_| RoaringBitmap::deserialize_from(&mut bytes));
         let sets = sets.collect::<Result<Vec<_>, _>>()?;
-        Ok(Self { owned_bytes: sets.iter().map(owned_bytes).sum(), sets })
+        Ok(Self { owned_bytes: sets.iter().map(owned_bytes).sum(), sets, ..Self::default() })
     }
 
     /// Gives the number in row i to group `groups[i]`, unless it is NULL.
     pub fn add(&mut self, groups: &[usize], numbers: &dyn Array) {
         let values = numbers.as_primitive::<UInt32Type>().values();
+        if self.single_rows >= REMEMBER_FROM_ROWS {
+            let end = values.iter().max().map_or(0, |&last| last as usize + 1);
+            let end = end.min(self.single_rows * NUMBERS_PER_ROW);
+            self.last_groups.resize(end.max(self.last_groups.len()), 0);
+        }
+        let mut news = Vec::new();
         let mut add_rows = |(mut start, end): (usize, usize)| {
             for run in groups[start..end].chunk_by(|a, b| a == b) {
-                let stretches = values[start..][..run.len()].chunk_by(|a, b| a + 1 == *b);
-                self.change(run[0], |set| {
-                    for stretch in stretches {
-                        match *stretch {
-                            [first, _, _, .., last] => _ = set.insert_range(first..=last),
-                            _ => stretch.iter().for_each(|&number| _ = set.insert(number)),
-                        }
-                    }
-                });
+                let mut numbers = &values[start..][..run.len()];
+                if let Ok(mark) = u16::try_from(run[0] + 1)
+                    && !self.last_groups.is_empty()
+                {
+                    news.clear();
+                    news.extend(numbers.iter().filter(|&&number| {
+                        let last = self.last_groups.get_mut(number as usize);
+                        last.is_none_or(|last| std::mem::replace(last, mark) != mark)
+                    }));
+                    numbers = &news;
+                }
+                self.insert(run[0], numbers);
                 start += run.len();
             }
         };
@@ -73,6 +95,25 @@ impl Members {
             Some(nulls) => nulls.valid_slices().for_each(add_rows),
             None => add_rows((0, groups.len())),
         }
+    }
+
+    fn insert(&mut self, group: usize, numbers: &[u32]) {
+        if numbers.is_empty() {
+            return;
+        }
+        let mut single_rows = 0;
+        self.change(group, |set| {
+            for stretch in numbers.chunk_by(|a, b| a + 1 == *b) {
+                match *stretch {
+                    [first, _, _, .., last] => _ = set.insert_range(first..=last),
+                    _ => {
+                        stretch.iter().for_each(|&number| _ = set.insert(number));
+                        single_rows += stretch.len();
+                    }
+                }
+            }
+        });
+        self.single_rows += single_rows;
     }
 
     pub fn include(&mut self, group: usize, more: &RoaringBitmap) {
@@ -89,4 +130,30 @@ impl Members {
 
 fn owned_bytes(set: &RoaringBitmap) -> usize {
     if set.is_empty() { 0 } else { set.serialized_size() + CONTAINER_BYTES }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::UInt32Array;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn a_long_scan_gives_each_group_just_its_numbers() {
+        const GROUPS: [usize; 5] = [0, 1, 65_534, 65_535, 65_536];
+        let (mut members, mut expected) = (Members::default(), vec![RoaringBitmap::new(); 65_537]);
+        members.grow(expected.len());
+        for batch in 0..40u64 {
+            let chances = (0..2000).map(|row| xxh3_64(&(batch << 32 | row).to_le_bytes()));
+            let rows = chances.enumerate().map(|(row, chance)| {
+                let number = (chance >> 32) as u32 % if chance % 50 == 1 { 1 << 30 } else { 9000 };
+                (GROUPS[row / 70 % 5], (chance % 50 > 0).then_some(number))
+            });
+            let (groups, numbers): (Vec<_>, Vec<_>) = rows.unzip();
+            groups.iter().zip(&numbers).for_each(|(&group, &it)| expected[group].extend(it));
+            members.add(&groups, &UInt32Array::from(numbers));
+        }
+        assert!(members.sets == expected && !members.last_groups.is_empty());
+    }
 }

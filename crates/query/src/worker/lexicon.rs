@@ -11,14 +11,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::{
+    array::{Array, ArrayRef, UInt32Array},
+    compute::filter,
+};
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table};
 use tallyfold_store::{Scan, ShardReader};
 
 use super::scan::{Appetite, Scanner};
-use crate::{fingerprint, fold::Keys, messages::Values};
+use crate::{error::OrModelError, fingerprint, fold::Keys, messages::Values};
 
 /// A directory costs bytes for each value, so it pays only for values that come again and again.
 const FEWEST_ROWS_PER_VALUE: u64 = 3;
@@ -116,13 +119,14 @@ impl Lexicon {
 
     /// The number of each value. NULL stays NULL.
     pub fn numbers(&self, values: &ArrayRef) -> Result<ArrayRef> {
-        let known =
-            arrow::compute::is_not_null(values).and_then(|it| arrow::compute::filter(values, &it));
-        let known = known.map_err(|error| Error::new(Code::Internal, error.to_string()))?;
+        let known = match values.nulls() {
+            Some(nulls) => filter(values, &nulls.inner().clone().into()).or_model()?,
+            None => values.clone(),
+        };
         let mut found =
             self.words.read().values.find(&[known])?.into_iter().map(|number| number as u32);
         Ok(Arc::new(match values.nulls() {
-            None => UInt32Array::from_iter_values(found),
+            None => UInt32Array::from(Vec::from_iter(found)),
             Some(nulls) => {
                 nulls.iter().map(|is_valid| is_valid.then(|| found.next()).flatten()).collect()
             }
