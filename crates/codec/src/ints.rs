@@ -4,7 +4,7 @@
 //! Three turn a column into simpler ones, which are then coded in turn: runs, differences, and
 //! multiples of a common step. Hourly timestamps in microseconds thus shrink to a start, a step and
 //! a constant. pco, which models the distribution, competes once the column is long enough to pay
-//! for its header and its tables.
+//! for its header and its tables. So do `bins`, in a column that will be scanned.
 
 use pco::{
     ChunkConfig, DEFAULT_COMPRESSION_LEVEL,
@@ -13,7 +13,7 @@ use pco::{
 use tallyfold_model::{Error, Result};
 
 use crate::scalars::{varint_bytes, zigzag};
-use crate::{Reader, Writer, corrupt, packing};
+use crate::{Reader, Writer, bins, corrupt, packing};
 
 /// Tags up to this one mean bit packing, in that many bits.
 const WIDEST: u8 = 64;
@@ -23,6 +23,7 @@ const RUNS: u8 = 67;
 const DIFFERENCES: u8 = 68;
 const MULTIPLES: u8 = 69;
 const PCO: u8 = 70;
+const BINS: u8 = 71;
 
 /// How many times over a column may be turned into simpler ones.
 const DEEPEST: u8 = 3;
@@ -47,9 +48,13 @@ impl Writer {
             let modelled =
                 simple_compress(values, &ChunkConfig::default().with_compression_level(level));
             let modelled = modelled.expect("pco takes any integers at any level");
+            // Bins decode faster, and may take a little more for that.
+            let binned = self.for_scans.then(|| bins::code(values)).flatten();
+            let binned = binned.filter(|it| it.len() <= modelled.len() + modelled.len() / 32);
+            let (tag, coded) = binned.map_or((PCO, modelled), |binned| (BINS, binned));
             self.keep_shorter(start, |writer| {
-                writer.u8(PCO);
-                writer.bytes(&modelled);
+                writer.u8(tag);
+                writer.bytes(&coded);
             });
         }
     }
@@ -209,6 +214,7 @@ impl Reader<'_> {
                 let read = simple_decompress_into(self.bytes()?, &mut values).map_err(corrupt)?;
                 (read.n_processed == count).then_some(values).ok_or_else(|| corrupt("it is short"))
             }
+            BINS => bins::decode(self.bytes()?, count),
             tag => Err(Error::corrupt(format!("{tag} is no known coding of integers"))),
         }
     }

@@ -11,6 +11,7 @@
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
+mod bins;
 mod block;
 mod column;
 mod digest;

@@ -19,23 +19,27 @@ pub fn packed_bytes(count: usize, width: u8) -> usize {
 }
 
 pub fn pack(values: &[i64], base: i64, width: u8, out: &mut Vec<u8>) {
-    if width == 0 {
-        return;
+    if width > 0 {
+        pack_each(values.iter().map(|it| (it.wrapping_sub(base) as u64, width)), width, out);
     }
-    let (start, width) = (out.len(), usize::from(width));
-    let end = start + packed_bytes(values.len(), width as u8);
-    // A whole word is stored at each value, so that no branch depends on where it lies.
-    out.resize(end + size_of::<u64>(), 0);
+}
+
+/// Numbers one after another, each in a width of its own: up to 56 bits, or else all of them 64.
+#[inline]
+pub fn pack_each(numbers: impl ExactSizeIterator<Item = (u64, u8)>, widest: u8, out: &mut Vec<u8>) {
+    let start = out.len();
+    // A whole word is stored at each number, so that no branch depends on where it lies.
+    out.resize(start + packed_bytes(numbers.len(), widest) + size_of::<u64>(), 0);
     let (packed, mut at, mut pending, mut pending_bits) = (&mut out[start..], 0, 0u64, 0);
-    for value in values {
-        pending |= (value.wrapping_sub(base) as u64) << pending_bits;
+    for (number, width) in numbers {
+        pending |= number << pending_bits;
         packed[at..][..size_of::<u64>()].copy_from_slice(&pending.to_le_bytes());
-        pending_bits += width;
+        pending_bits += usize::from(width);
         at += pending_bits / 8;
         pending = pending.unbounded_shr(pending_bits as u32 & !7);
         pending_bits %= 8;
     }
-    out.truncate(end);
+    out.truncate(start + at + pending_bits.div_ceil(8));
 }
 
 /// `packed` must be [`packed_bytes`] long.
