@@ -39,7 +39,10 @@ impl Bin {
 }
 
 fn width(sorted: &[i64]) -> u8 {
-    sorted.first().zip(sorted.last()).map_or(0, |(first, &last)| packing::width(first.abs_diff(last)))
+    sorted
+        .first()
+        .zip(sorted.last())
+        .map_or(0, |(first, &last)| packing::width(first.abs_diff(last)))
 }
 
 /// The start and width of each bin, in order. The bin that gains most is cut, until there are enough.
@@ -88,7 +91,8 @@ pub fn decode(coded: &[u8], count: usize) -> Result<Vec<i64>> {
         *bin = (start, (1u64 << width) - 1, usize::from(width));
     }
     let width = packing::width(used as u64 - 1);
-    let mut values = packing::unpack(input.raw(packing::packed_bytes(count, width))?, count, 0, width);
+    let mut values =
+        packing::unpack(input.raw(packing::packed_bytes(count, width))?, count, 0, width);
     let distances = input.raw(input.remaining())?;
     let (padded, mut bit) = ([distances, &[0; size_of::<u64>()]].concat(), 0);
     for value in &mut values {

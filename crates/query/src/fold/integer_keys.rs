@@ -1,6 +1,6 @@
 //! Keys that are one integer, as ids are: half the memory of the general form, and no conversion.
 //!
-//! Ids tend to come again in the order in which they were numbered, with some left out. Reading on
+//! Ids tend to come again in the order in which they were numbered, with a few left out. Reading on
 //! from the last one then finds the next, and spares the two cache misses of a large hash table.
 
 use arrow::{
@@ -15,8 +15,8 @@ use crate::error::OrModelError;
 
 /// A smaller table stays in the cache.
 const TRAIL_FROM_KEYS: usize = 4096;
-/// How many keys are read before the hash table is asked.
-const NEAR: usize = 48;
+/// How many keys are read before the hash table is asked. With 48, sparse keys were slower for it.
+const NEAR: usize = 3;
 /// A key that is out of place makes two jumps. After more, the keys seem to be in no order.
 const MOST_JUMPS: usize = 3;
 
@@ -79,7 +79,7 @@ impl IntegerKeys {
         }
         trail.jumps += 1;
         let number = self.find_one(key)?;
-        if (trail.next..trail.next + NEAR).contains(&number) {
+        if number == trail.next {
             trail.jumps = 0;
         }
         trail.next = number + 1;
