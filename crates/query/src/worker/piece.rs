@@ -75,10 +75,11 @@ impl Folding<'_> {
             Ok(if first.is_full() { Appetite::Enough } else { Appetite::More })
         };
         let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
-        let first;
-        (first, self.rows_scanned) =
-            self.worker.scanner.fold(FirstRows::new(wanted), rows, add).await?;
-        self.worker.tree.host.compute(move || encode_rows(&first)).await
+        let (first, encode) = (FirstRows::new(wanted), |first| encode_rows(&first));
+        let states;
+        (states, self.rows_scanned) =
+            self.worker.scanner.fold_then(first, rows, add, encode).await?;
+        Ok(states)
     }
 
     async fn groups(&mut self, task: &Task, groups: &Arc<GroupPlan>) -> Result<Bytes> {
@@ -104,24 +105,25 @@ impl Folding<'_> {
             let whole = self.caught_up(memo, &export).await?;
             return host.compute(move || export.all(&whole)).await;
         }
-        let news = self.scan(&export, folder.empty()?, span, None).await?;
+        let (nothing, exporting) = (folder.empty()?, export.clone());
         if !export.known.needs_whole() {
-            return host.compute(move || export.all(&news)).await;
+            let all = move |news| exporting.all(&news);
+            return self.scan_then(&export, nothing, (span, None), all).await;
         }
 
         let (mut whole, lacks_news) = match self.recall(&folder) {
             Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
             memo => (self.caught_up(memo, &export).await?, false),
         };
-        let update = move || -> Result<_> {
+        let update = move |news: Cells| {
             // A memo that rounds have left may still have rows, which a wave never sends.
             whole.limit_tail(0)?;
             if lacks_news {
                 whole.merge(&news)?;
             }
-            Ok((export.changes(news, &whole)?, whole))
+            Ok((exporting.changes(news, &whole)?, whole))
         };
-        let (states, whole) = host.compute(update).await?;
+        let (states, whole) = self.scan_then(&export, nothing, (span, None), update).await?;
         self.remember(folder, whole);
         Ok(states)
     }
@@ -242,6 +244,16 @@ impl Folding<'_> {
         if span.is_empty() {
             return Ok(cells);
         }
+        self.scan_then(export, cells, (span, edge), Ok).await
+    }
+
+    async fn scan_then<T: Send + 'static>(
+        &mut self,
+        export: &Arc<Export>,
+        cells: Cells,
+        (span, edge): (Span, Option<TimeSpan>),
+        finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let (export, room) = (export.clone(), self.room.clone());
         let add = move |cells: &mut Cells, batch| {
             export.folder.add(cells, &batch)?;
@@ -249,9 +261,9 @@ impl Folding<'_> {
             room.fit(cells, &export.folder).map(|()| Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
-        let (cells, rows) = self.worker.scanner.fold(cells, rows, add).await?;
+        let (finished, rows) = self.worker.scanner.fold_then(cells, rows, add, finish).await?;
         self.rows_scanned += rows;
-        Ok(cells)
+        Ok(finished)
     }
 }
 

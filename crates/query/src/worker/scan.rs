@@ -1,9 +1,12 @@
 //! Runs a scan in short steps, so that it can be cancelled and others get their turn at a core.
 //! One that needs more than a step goes on in the background, out of the way of the short ones.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU16, Ordering},
+use std::{
+    ops::ControlFlow::{Break, Continue},
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering},
+    },
 };
 
 use arrow::array::RecordBatch;
@@ -41,33 +44,42 @@ impl Scanner {
     }
 
     /// The state, and how many rows were read for it.
-    pub async fn fold<State, Rows, Add>(
+    pub async fn fold<State: Send + 'static>(
+        &self,
+        state: State,
+        rows: impl Iterator<Item = Result<Scanned>> + Send + 'static,
+        add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
+    ) -> Result<(State, u64)> {
+        self.fold_then(state, rows, add, Ok).await
+    }
+
+    /// The same, with `finish` as a part of the last step. For a batch or two, going to another
+    /// thread and back costs as much as the work.
+    pub async fn fold_then<State: Send + 'static, T: Send + 'static>(
         &self,
         mut state: State,
-        mut rows: Rows,
-        mut add: Add,
-    ) -> Result<(State, u64)>
-    where
-        State: Send + 'static,
-        Rows: Iterator<Item = Result<Scanned>> + Send + 'static,
-        Add: FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
-    {
+        mut rows: impl Iterator<Item = Result<Scanned>> + Send + 'static,
+        mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
+        mut finish: impl FnOnce(State) -> Result<T> + Send + 'static,
+    ) -> Result<(T, u64)> {
         let mut seen = 0;
         loop {
             let is_long = seen > 0;
-            let step = move || {
-                let appetite = step(&mut state, &mut rows, &mut add, &mut seen);
-                (state, rows, add, seen, appetite)
+            let step = move || -> Result<_> {
+                Ok(match step(&mut state, &mut rows, &mut add, &mut seen)? {
+                    Appetite::More => Continue((state, rows, add, finish, seen)),
+                    Appetite::Enough => Break((finish(state)?, seen)),
+                })
             };
-            let appetite;
-            (state, rows, add, seen, appetite) = match is_long {
+            let next = match is_long {
                 true => self.host.background(step).await,
                 false => self.host.compute(step).await,
             };
             self.note_progress();
-            if let Appetite::Enough = appetite? {
-                return Ok((state, seen));
-            }
+            (state, rows, add, finish, seen) = match next? {
+                Continue(more) => more,
+                Break(done) => return Ok(done),
+            };
         }
     }
 }

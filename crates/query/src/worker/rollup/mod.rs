@@ -172,13 +172,12 @@ impl Rollups {
             folder.add(&mut news.cells, &batch)?;
             news.squeeze(&view, &folder, room_bytes).map(|()| Appetite::More)
         };
-        let (news, _) =
-            self.scanner.fold(empty, rows_for(&rollup.view.plan, reader, span, None), add).await?;
-        let extend = move || {
+        let rows = rows_for(&rollup.view.plan, reader, span, None);
+        let extend = move |news| {
             let Rollup { view, folder, cells } = &*rollup;
             cells.write().extend((view, folder), (span, floor), news, room_bytes)
         };
-        self.host.compute(extend).await
+        self.scanner.fold_then(empty, rows, add, extend).await.map(drop)
     }
 
     fn room_for(&self, rollup: &Arc<Rollup>) -> usize {
