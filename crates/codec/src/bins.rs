@@ -122,7 +122,8 @@ mod tests {
         #[test]
         fn values_come_back_and_no_change_to_a_byte_panics(
             values in skewed(),
-            (at, byte): (prop::sample::Index, u8),
+            at: prop::sample::Index,
+            byte: u8,
         ) {
             let mut coded = code(&values).unwrap();
             prop_assert_eq!(&decode(&coded, values.len()).unwrap(), &values);

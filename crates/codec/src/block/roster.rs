@@ -10,12 +10,14 @@ use arrow::{
     array::{ArrayRef, AsArray},
     datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
 };
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
-use crate::{is_uniform, text::dictionary};
+use crate::text::dictionary;
 
 /// About what a stretch takes besides its place.
 const STRETCH_BITS: usize = 8;
+/// To guess how many tuples two columns make, one in so many of the first one's values is looked at.
+const SAMPLED: u32 = 16;
 
 /// The distinct tuples of some columns.
 #[derive(Default)]
@@ -44,7 +46,8 @@ impl Roster {
             }
             let pairs = chain.numbers.iter().zip(&other.numbers);
             let most = 2 * chain.first_rows.len().max(other.first_rows.len());
-            if let Some(joint) = Chain::link(pairs, most)
+            if !chain.is_multiplied_by(other, most)
+                && let Some(joint) = Chain::link(pairs, most)
                 && joint.gain_bytes(bytes + bytes_apart[*at]) > chain.gain_bytes(bytes)
             {
                 (chain, bytes) = (joint, bytes + bytes_apart[*at]);
@@ -76,27 +79,50 @@ impl Chain {
     /// `None` if the column hardly repeats.
     fn of(column: &ArrayRef) -> Option<Self> {
         let most = column.len() * 7 / 8;
+        let has_nulls = column.null_count() > 0;
         match column.data_type() {
-            _ if most > 0 && is_uniform(column) => Some(Self::uniform(column.len())),
-            DataType::Int64 if column.null_count() == 0 => {
-                Self::link(column.as_primitive::<Int64Type>().values().iter().copied(), most)
-            }
-            DataType::Utf8 if column.null_count() == 0 => {
-                Self::link(dictionary(column.as_string(), most)?.1.into_iter(), most)
-            }
             DataType::Boolean => Self::link(column.as_boolean().iter(), most),
-            DataType::Int64 => Self::link(column.as_primitive::<Int64Type>().iter(), most),
             DataType::Float64 => {
                 let values = column.as_primitive::<Float64Type>().iter();
                 Self::link(values.map(|value| value.map(f64::to_bits)), most)
             }
-            DataType::Utf8 => Self::link(column.as_string::<i32>().iter(), most),
-            _ => Self::link(column.as_primitive::<Decimal128Type>().iter(), most),
+            DataType::Utf8 if has_nulls => Self::link(column.as_string::<i32>().iter(), most),
+            DataType::Utf8 => Self::of_integers(&dictionary(column.as_string(), most)?.1, most),
+            DataType::Int64 if has_nulls => {
+                Self::link(column.as_primitive::<Int64Type>().iter(), most)
+            }
+            DataType::Int64 => Self::of_integers(column.as_primitive::<Int64Type>().values(), most),
+            _ if has_nulls => Self::link(column.as_primitive::<Decimal128Type>().iter(), most),
+            _ => Self::of_integers(column.as_primitive::<Decimal128Type>().values(), most),
         }
     }
 
-    fn uniform(rows: usize) -> Self {
-        Self { numbers: vec![0; rows], first_rows: vec![0], next: vec![0], breaks: rows - 1 }
+    /// As [`Self::link`], but values that lie close together need no hashing.
+    fn of_integers<T: Copy + Ord + Hash + Into<i128>>(values: &[T], most: usize) -> Option<Self> {
+        let (least, greatest) = ((*values.iter().min()?).into(), *values.iter().max()?);
+        let distance = |value: T| value.into().abs_diff(least);
+        if distance(greatest) >= values.len() as u128 {
+            return Self::link(values.iter().copied(), most);
+        }
+        let mut chain = Self::begin(values.len());
+        let mut known = vec![u32::MAX; distance(greatest) as usize + 1];
+        known[distance(values[0]) as usize] = 0;
+        for &value in &values[1..] {
+            let number = &mut known[distance(value) as usize];
+            if *number == u32::MAX {
+                *number = chain.next.len() as u32;
+            }
+            chain.push(*number, most)?;
+        }
+        Some(chain)
+    }
+
+    /// Whether a sample shows that both together have well over `most` distinct values.
+    fn is_multiplied_by(&self, other: &Self, most: usize) -> bool {
+        let pairs = self.numbers.iter().zip(&other.numbers);
+        let sample = pairs.filter(|(ours, _)| *ours % SAMPLED == 0);
+        self.first_rows.len() >= 64 * SAMPLED as usize
+            && sample.collect::<HashSet<_>>().len() * SAMPLED as usize > most + most / 4
     }
 
     /// Whether rows that are equal here are equal there too, so that both together make this chain.
@@ -108,35 +134,52 @@ impl Chain {
 
     /// `None` if there are over `most` distinct values.
     fn link<T: Copy + Eq + Hash>(mut values: impl Iterator<Item = T>, most: usize) -> Option<Self> {
-        let (mut numbers, first) = (Vec::with_capacity(values.size_hint().0), values.next()?);
+        let (mut chain, first) = (Self::begin(values.size_hint().0), values.next()?);
         let (mut distinct, mut known) = (vec![first], HashMap::<T, u32>::from([(first, 0)]));
-        let (mut first_rows, mut next, mut breaks, mut last) = (vec![0], vec![0], 0, 0);
-        numbers.push(0);
-        known.reserve(most / 4);
+        let mut last = 0;
         for value in values {
-            let (usual, new) = (next[last as usize], distinct.len() as u32);
-            let number = if distinct[last as usize] == value {
-                last
-            } else if distinct[usual as usize] == value {
-                usual
-            } else {
-                *known.entry(value).or_insert(new)
-            };
-            if number == new {
-                if distinct.len() >= most {
-                    return None;
-                }
-                distinct.push(value);
-                first_rows.push(numbers.len() as u32);
-                next.push(usual);
-                next[last as usize] = new;
-            } else {
-                breaks += usize::from(number != usual || number == last);
+            let (usual, new) = (chain.next[last as usize], distinct.len() as u32);
+            if distinct[usual as usize] == value {
+                last = usual;
+            } else if distinct[last as usize] != value {
+                last = *known.entry(value).or_insert(new);
             }
-            numbers.push(number);
-            last = number;
+            if last == new {
+                distinct.push(value);
+                // Growing step by step costs more than the look-ups, and few values never get here.
+                if distinct.len() == 1024 {
+                    known.reserve(most / 4);
+                }
+            }
+            chain.push(last, most)?;
         }
-        Some(Self { numbers, first_rows, next, breaks })
+        Some(chain)
+    }
+
+    /// The chain of one row, with room for so many.
+    fn begin(rows: usize) -> Self {
+        let mut numbers = Vec::with_capacity(rows);
+        numbers.push(0);
+        Self { numbers, first_rows: vec![0], next: vec![0], breaks: 0 }
+    }
+
+    /// Adds a row whose number is known, or the next; unless that makes over `most` of them.
+    #[inline]
+    fn push(&mut self, number: u32, most: usize) -> Option<()> {
+        let last = self.numbers[self.numbers.len() - 1];
+        let usual = self.next[last as usize];
+        if number as usize == self.next.len() {
+            if self.next.len() >= most {
+                return None;
+            }
+            self.first_rows.push(self.numbers.len() as u32);
+            self.next.push(usual);
+            self.next[last as usize] = number;
+        } else {
+            self.breaks += usize::from((number != usual) | (number == last));
+        }
+        self.numbers.push(number);
+        Some(())
     }
 
     /// About what a roster would save of columns that take `bytes` without one.
@@ -156,5 +199,24 @@ impl Chain {
         }
         let places = self.numbers.iter().map(|&number| places[number as usize]).collect();
         Roster { columns, rows, places }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn close_integers_are_linked_as_any_values_are(
+            values in prop::collection::vec(-9..9i64, 0..99),
+            most in 0..30usize,
+        ) {
+            let parts = |it: Chain| (it.numbers, it.first_rows, it.next, it.breaks);
+            let plain = Chain::link(values.iter(), most).map(parts);
+            prop_assert_eq!(Chain::of_integers(&values, most).map(parts), plain);
+        }
     }
 }
