@@ -2,15 +2,22 @@
 //!
 //! Bins are narrow where values crowd, so that each holds about as many. Their numbers are then
 //! equally likely, and bit packing codes them as well as an entropy coder would. That is within a few
-//! percent of pco for values that do not depend on their neighbours, and decodes faster.
+//! percent of pco for values that do not depend on their neighbours, and a scan can pick any of
+//! them without decoding the rest.
 
 use std::ops::Range;
 
 use tallyfold_model::Result;
 
-use crate::{Reader, Writer, corrupt, packing};
+use crate::{
+    Reader, Writer, corrupt,
+    packing::{self, Bits},
+};
 
-const MOST_BINS: usize = 32;
+const NUMBER_BITS: u8 = 5;
+const MOST_BINS: usize = 1 << NUMBER_BITS;
+/// So that the place of any value, with its bin's number, fits 32 bits.
+const MOST_VALUES: usize = 1 << 21;
 /// One load gets a distance of this many bits, wherever it starts.
 const WIDEST: u8 = 56;
 
@@ -58,11 +65,11 @@ fn fit(sorted: &[i64]) -> Vec<(i64, u8)> {
     bins.into_iter().map(|bin| (sorted[bin.values.start], width(&sorted[bin.values]))).collect()
 }
 
-/// The values in this coding, unless there are none or they lie too far apart.
+/// The values in this coding, unless there are none or too many, or they lie too far apart.
 pub fn code(values: &[i64]) -> Option<Vec<u8>> {
-    let mut sorted = values.to_vec();
+    let mut sorted = (1..=MOST_VALUES).contains(&values.len()).then(|| values.to_vec())?;
     sorted.sort_unstable();
-    let bins = (!sorted.is_empty() && width(&sorted) <= WIDEST).then(|| fit(&sorted))?;
+    let bins = (width(&sorted) <= WIDEST).then(|| fit(&sorted))?;
     let (mut out, mut last) = (Writer::new(), 0);
     out.varint(bins.len() as u64);
     for &(start, width) in &bins {
@@ -71,7 +78,7 @@ pub fn code(values: &[i64]) -> Option<Vec<u8>> {
     }
     let number = |&value: &i64| bins.partition_point(|&(start, _)| start <= value) as i64 - 1;
     let numbers: Vec<_> = values.iter().map(number).collect();
-    packing::pack(&numbers, 0, packing::width(bins.len() as u64 - 1), &mut out.out);
+    packing::pack(&numbers, 0, NUMBER_BITS, &mut out.out);
     let distances = values.iter().zip(numbers).map(|(value, number)| {
         let (start, width) = bins[number as usize];
         (value.abs_diff(start), width)
@@ -80,29 +87,55 @@ pub fn code(values: &[i64]) -> Option<Vec<u8>> {
     Some(out.into_bytes())
 }
 
-/// The inverse of [`code`].
-pub fn decode(coded: &[u8], count: usize) -> Result<Vec<i64>> {
-    let (mut input, misfit) = (Reader::new(coded), || corrupt("its bins do not fit it"));
-    let used = Some(input.count()?).filter(|it| (1..=MOST_BINS).contains(it)).ok_or_else(misfit)?;
-    let (mut bins, mut start) = ([(0, 0, 0); MOST_BINS], 0i64);
-    for bin in &mut bins[..used] {
-        start = start.wrapping_add(input.signed()?);
-        let width = Some(input.u8()?).filter(|&width| width <= WIDEST).ok_or_else(misfit)?;
-        *bin = (start, (1u64 << width) - 1, usize::from(width));
+/// What [`code`] made, with the place of each value found.
+#[derive(Clone)]
+pub struct Binned {
+    /// Each one's start, and the mask of its width.
+    bins: [(i64, u64); MOST_BINS],
+    /// For each value, the bit at which its distance begins and then its bin's number.
+    places: Vec<u32>,
+    distances: Bits,
+}
+
+impl Binned {
+    pub fn read(coded: &[u8], count: usize) -> Result<Self> {
+        let (mut input, misfit) = (Reader::new(coded), || corrupt("its bins do not fit it"));
+        let used = Some(input.count()?).filter(|&used| used <= MOST_BINS && count <= MOST_VALUES);
+        let (mut bins, mut steps, mut start) = ([(0, 0); MOST_BINS], [0; MOST_BINS], 0i64);
+        for at in 0..used.ok_or_else(misfit)? {
+            start = start.wrapping_add(input.signed()?);
+            let width = Some(input.u8()?).filter(|&width| width <= WIDEST).ok_or_else(misfit)?;
+            (bins[at], steps[at]) = ((start, (1 << width) - 1), u32::from(width) << NUMBER_BITS);
+        }
+        let numbers = Bits::new(input.raw(packing::packed_bytes(count, NUMBER_BITS))?);
+        let mut place = 0;
+        let eights = (0..count / 8 + 1).map(move |at| {
+            let (numbers, mut eight) = (numbers.from(at * 8 * usize::from(NUMBER_BITS)), [0; 8]);
+            for (lane, value) in eight.iter_mut().enumerate() {
+                let number = (numbers >> (lane * usize::from(NUMBER_BITS))) as usize % MOST_BINS;
+                *value = place | number as u32;
+                place += steps[number];
+            }
+            eight
+        });
+        let mut places = eights.collect::<Vec<_>>().into_flattened();
+        if (places[count] >> NUMBER_BITS).div_ceil(8) as usize != input.remaining() {
+            return Err(misfit());
+        }
+        places.truncate(count);
+        Ok(Self { bins, places, distances: Bits::new(input.raw(input.remaining())?) })
     }
-    let width = packing::width(used as u64 - 1);
-    let mut values =
-        packing::unpack(input.raw(packing::packed_bytes(count, width))?, count, 0, width);
-    let distances = input.raw(input.remaining())?;
-    let (padded, mut bit) = ([distances, &[0; size_of::<u64>()]].concat(), 0);
-    for value in &mut values {
-        let (start, mask, width) = bins[*value as usize % MOST_BINS];
-        let Some(word) = padded.get(bit / 8..bit / 8 + size_of::<u64>()) else { break };
-        let word = u64::from_le_bytes(std::array::from_fn(|at| word[at]));
-        *value = start.wrapping_add((word >> (bit % 8) & mask) as i64);
-        bit += width;
+
+    pub fn len(&self) -> usize {
+        self.places.len()
     }
-    (bit.div_ceil(8) == distances.len()).then_some(values).ok_or_else(misfit)
+
+    #[inline(always)]
+    pub fn get(&self, row: usize) -> i64 {
+        let place = self.places[row] as usize;
+        let (start, mask) = self.bins[place % MOST_BINS];
+        start.wrapping_add((self.distances.from(place >> NUMBER_BITS) & mask) as i64)
+    }
 }
 
 #[cfg(test)]
@@ -110,6 +143,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    fn decode(coded: &[u8], count: usize) -> Result<Vec<i64>> {
+        Binned::read(coded, count).map(|binned| (0..count).map(|row| binned.get(row)).collect())
+    }
 
     fn skewed() -> impl Strategy<Value = Vec<i64>> {
         let distances = prop::collection::vec((0..1i64 << WIDEST, 0..60), 1..400);

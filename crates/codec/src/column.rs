@@ -15,6 +15,7 @@ use tallyfold_model::{Code, Error, Result};
 use crate::{
     LARGEST_COLUMN_BYTES, Reader, Writer, corrupt,
     floats::joined_halves,
+    lazy::Ints,
     unpacked::{Unpacked, Values},
     unwritable,
 };
@@ -180,14 +181,16 @@ impl Reader<'_> {
             let data = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls.clone());
             data.add_buffer(values).build().map(make_array).map(Values::Array).map_err(corrupt)
         };
+        let spread_ints = |ints: Ints| match nulls {
+            Some(_) => Values::Ints(Ints::Plain(spread(ints.into_vec(), &nulls))),
+            None => Values::Ints(ints),
+        };
         let values = match shape {
             Shape::Bits => array(bits(&spread(self.ints(count)?, &nulls)).into_inner())?,
-            Shape::Signed { .. } | Shape::Unsigned { .. } => {
-                Values::Ints(spread(self.ints(count)?, &nulls))
-            }
+            Shape::Signed { .. } | Shape::Unsigned { .. } => spread_ints(self.lazy_ints(count)?),
             Shape::Doubles => array(spread(self.floats(count)?, &nulls).into())?,
             Shape::Wide => match self.halves(count)? {
-                (low, None) => Values::Ints(spread(low, &nulls)),
+                (low, None) => spread_ints(low),
                 (low, high) => array(spread(joined_halves(low, high), &nulls).into())?,
             },
             Shape::Text | Shape::Other => match self.words_and_codes(count)? {
@@ -221,14 +224,10 @@ fn spread_text(text: StringArray, nulls: &Option<NullBuffer>) -> Result<StringAr
     StringArray::try_new(offsets, text.values().clone(), nulls.clone()).map_err(corrupt)
 }
 
-fn with_null_word(
-    words: StringArray,
-    codes: Vec<i64>,
-    nulls: &Option<NullBuffer>,
-) -> Result<Values> {
+fn with_null_word(words: StringArray, codes: Ints, nulls: &Option<NullBuffer>) -> Result<Values> {
     let Some(nulls) = nulls else { return Ok(Values::Words { words, codes }) };
     let mut spread = vec![words.len() as i64; nulls.len()];
-    nulls.valid_indices().zip(codes).for_each(|(row, code)| spread[row] = code);
+    nulls.valid_indices().zip(codes.into_vec()).for_each(|(row, code)| spread[row] = code);
     let are_words = NullBuffer::from_iter((0..=words.len()).map(|at| at < words.len()));
-    Ok(Values::Words { words: spread_text(words, &Some(are_words))?, codes: spread })
+    Ok(Values::Words { words: spread_text(words, &Some(are_words))?, codes: Ints::Plain(spread) })
 }

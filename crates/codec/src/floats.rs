@@ -6,7 +6,7 @@
 
 use tallyfold_model::Result;
 
-use crate::{Reader, Writer, corrupt};
+use crate::{Reader, Writer, corrupt, lazy::Ints};
 
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 const BIT_PATTERNS: u8 = u8::MAX;
@@ -69,15 +69,15 @@ impl Reader<'_> {
     }
 
     /// The low halves of wide integers, and the high ones if any is needed.
-    pub(crate) fn halves(&mut self, count: usize) -> Result<(Vec<i64>, Option<Vec<i64>>)> {
+    pub(crate) fn halves(&mut self, count: usize) -> Result<(Ints, Option<Vec<i64>>)> {
         self.afford(count, size_of::<i128>())?;
         let is_wide = self.u8()? != 0;
-        Ok((self.ints(count)?, is_wide.then(|| self.ints(count)).transpose()?))
+        Ok((self.lazy_ints(count)?, is_wide.then(|| self.ints(count)).transpose()?))
     }
 }
 
-pub(crate) fn joined_halves(low: Vec<i64>, high: Option<Vec<i64>>) -> Vec<i128> {
-    let mut values: Vec<_> = low.into_iter().map(i128::from).collect();
+pub(crate) fn joined_halves(low: Ints, high: Option<Vec<i64>>) -> Vec<i128> {
+    let mut values: Vec<_> = low.into_vec().into_iter().map(i128::from).collect();
     for (value, high) in values.iter_mut().zip(high.into_iter().flatten()) {
         *value = value.wrapping_add(i128::from(high) << 64);
     }

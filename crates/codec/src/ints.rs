@@ -13,7 +13,13 @@ use pco::{
 use tallyfold_model::{Error, Result};
 
 use crate::scalars::{varint_bytes, zigzag};
-use crate::{Reader, Writer, bins, corrupt, packing};
+use crate::{
+    Reader, Writer,
+    bins::{self, Binned},
+    corrupt,
+    lazy::Ints,
+    packing::{self, Packed},
+};
 
 /// Tags up to this one mean bit packing, in that many bits.
 const WIDEST: u8 = 64;
@@ -177,23 +183,29 @@ fn common_step(values: &[i64], min: i64) -> u64 {
 impl Reader<'_> {
     /// The inverse of [`Writer::ints`].
     pub fn ints(&mut self, count: usize) -> Result<Vec<i64>> {
+        self.lazy_ints(count).map(Ints::into_vec)
+    }
+
+    pub(crate) fn lazy_ints(&mut self, count: usize) -> Result<Ints> {
         self.afford(count, size_of::<i64>())?;
-        self.nested_ints(count, DEEPEST)
+        self.coded_ints(count, DEEPEST)
     }
 
     fn nested_ints(&mut self, count: usize, depth: u8) -> Result<Vec<i64>> {
-        if count < 2 {
-            return (0..count).map(|_| self.signed()).collect();
-        }
-        match self.u8()? {
+        self.coded_ints(count, depth).map(Ints::into_vec)
+    }
+
+    fn coded_ints(&mut self, count: usize, depth: u8) -> Result<Ints> {
+        let values = match if count < 2 { VARINTS } else { self.u8()? } {
             width @ ..=WIDEST => {
                 let base = self.signed()?;
                 let packed = self.raw(packing::packed_bytes(count, width))?;
-                Ok(packing::unpack(packed, count, base, width))
+                return Ok(Ints::Packed(Packed::new(packed, count, base, width)));
             }
+            RUNS if depth > 0 => return self.runs(count, depth - 1),
+            BINS => return Ok(Ints::Binned(Binned::read(self.bytes()?, count)?.into())),
             VARINTS => (0..count).map(|_| self.signed()).collect(),
             NATURAL_VARINTS => (0..count).map(|_| Ok(self.varint()? as i64)).collect(),
-            RUNS if depth > 0 => self.runs(count, depth - 1),
             DIFFERENCES if depth > 0 => {
                 let mut sum = self.signed()?;
                 let mut values = Vec::with_capacity(count);
@@ -214,22 +226,23 @@ impl Reader<'_> {
                 let read = simple_decompress_into(self.bytes()?, &mut values).map_err(corrupt)?;
                 (read.n_processed == count).then_some(values).ok_or_else(|| corrupt("it is short"))
             }
-            BINS => bins::decode(self.bytes()?, count),
             tag => Err(Error::corrupt(format!("{tag} is no known coding of integers"))),
-        }
+        };
+        values.map(Ints::Plain)
     }
 
     /// The last run's length is left out: it fills the column.
-    fn runs(&mut self, count: usize, depth: u8) -> Result<Vec<i64>> {
+    fn runs(&mut self, count: usize, depth: u8) -> Result<Ints> {
         let misfit = || corrupt("its runs do not fit it");
         let runs = Some(self.count()?).filter(|runs| (1..=count).contains(runs));
         let heads = self.nested_ints(runs.ok_or_else(misfit)?, depth)?;
-        let mut values = Vec::with_capacity(count);
+        let (mut runs, mut end) = (Vec::with_capacity(heads.len()), 0usize);
         for (&head, length) in heads.iter().zip(self.nested_ints(heads.len() - 1, depth)?) {
-            let end = values.len().checked_add(length as usize).filter(|&end| end <= count);
-            values.resize(end.ok_or_else(misfit)?, head);
+            end =
+                end.checked_add(length as usize).filter(|&end| end <= count).ok_or_else(misfit)?;
+            runs.push((head, end));
         }
-        values.resize(count, heads[heads.len() - 1]);
-        Ok(values)
+        runs.push((heads[heads.len() - 1], count));
+        Ok(Ints::Runs(runs))
     }
 }

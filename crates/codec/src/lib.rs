@@ -18,6 +18,7 @@ mod digest;
 mod floats;
 mod ints;
 mod ipc;
+mod lazy;
 mod packing;
 mod precedent;
 mod rows;

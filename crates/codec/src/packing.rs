@@ -2,8 +2,8 @@
 //!
 //! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
 
-/// Eight values of any width, and room to load a whole word at the last of them.
-const WINDOW_BYTES: usize = 72;
+/// Eight values of up to 32 bits, and room to load a whole word at the last of them.
+const WINDOW_BYTES: usize = 40;
 
 /// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
 /// it starts, so one load gets it; wider ones take whole words for the same reason.
@@ -42,23 +42,79 @@ pub fn pack_each(numbers: impl ExactSizeIterator<Item = (u64, u8)>, widest: u8, 
     out.truncate(start + at + pending_bits.div_ceil(8));
 }
 
-/// `packed` must be [`packed_bytes`] long.
-pub fn unpack(packed: &[u8], count: usize, base: i64, width: u8) -> Vec<i64> {
-    if width == 0 {
-        return vec![base; count];
+/// What was packed, with room to load words beyond its end.
+#[derive(Clone)]
+pub struct Bits(Vec<u8>);
+
+impl Bits {
+    pub fn new(bytes: &[u8]) -> Self {
+        Self([bytes, &[0; WINDOW_BYTES]].concat())
     }
-    // Eight values take `width` whole bytes, so every eight lie alike. Within a window of fixed size
-    // the compiler then needs no bounds checks.
-    let (mask, width) = (u64::MAX >> (64 - width), usize::from(width));
-    let lanes: [_; 8] = std::array::from_fn(|lane| (lane * width / 8 % 64, lane * width % 8));
-    let padded = [packed, &[0; WINDOW_BYTES]].concat();
-    let mut values = Vec::with_capacity(count.next_multiple_of(8));
-    for window in padded.array_windows::<WINDOW_BYTES>().step_by(width).take(count.div_ceil(8)) {
-        values.extend(lanes.map(|(byte, bit)| {
-            let word = u64::from_le_bytes(std::array::from_fn(|at| window[byte + at]));
-            base.wrapping_add((word >> bit & mask) as i64)
-        }));
+
+    /// The bits from this one on: 56 or more of them, and 64 at the start of a byte.
+    #[inline(always)]
+    pub fn from(&self, bit: usize) -> u64 {
+        word(&self.0, bit)
     }
-    values.truncate(count);
-    values
+}
+
+#[inline(always)]
+fn word(bytes: &[u8], bit: usize) -> u64 {
+    let word = bytes[bit / 8..bit / 8 + size_of::<u64>()].try_into().expect("it has eight bytes");
+    u64::from_le_bytes(word) >> (bit % 8)
+}
+
+#[derive(Clone)]
+pub struct Packed {
+    bits: Bits,
+    count: usize,
+    base: i64,
+    width: usize,
+    mask: u64,
+}
+
+impl Packed {
+    /// `packed` must be [`packed_bytes`] long.
+    pub fn new(packed: &[u8], count: usize, base: i64, width: u8) -> Self {
+        let mask = u64::MAX.unbounded_shr(64 - u32::from(width));
+        Self { bits: Bits::new(packed), count, base, width: width.into(), mask }
+    }
+
+    pub fn is_constant(&self) -> bool {
+        self.width == 0
+    }
+
+    #[inline(always)]
+    pub fn get(&self, row: usize) -> i64 {
+        self.base.wrapping_add((self.bits.from(row * self.width) & self.mask) as i64)
+    }
+
+    pub fn all(&self) -> Vec<i64> {
+        macro_rules! by_width {
+            ($($width:literal)*) => {
+                match self.width {
+                    0 => vec![self.base; self.count],
+                    $($width => self.all_of_width::<$width>(),)*
+                    _ => (0..self.count).map(|row| self.get(row)).collect(),
+                }
+            };
+        }
+        by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+    }
+
+    /// Eight values take `WIDTH` whole bytes, so every eight lie alike. With the shifts known and
+    /// one bounds check for the eight, this is three times as fast as getting each.
+    fn all_of_width<const WIDTH: usize>(&self) -> Vec<i64> {
+        let (bytes, base) = (&self.bits.0[..], self.base);
+        let eights = (0..self.count.div_ceil(8)).map(move |at| {
+            let (window, mut eight) = (&bytes[at * WIDTH..][..WINDOW_BYTES], [0; 8]);
+            for (lane, value) in eight.iter_mut().enumerate() {
+                *value = base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64);
+            }
+            eight
+        });
+        let mut values = eights.collect::<Vec<_>>().into_flattened();
+        values.truncate(self.count);
+        values
+    }
 }

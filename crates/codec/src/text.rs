@@ -9,7 +9,7 @@ use arrow::{
 use hashbrown::HashMap;
 use tallyfold_model::Result;
 
-use crate::{Reader, Writer, corrupt, is_uniform};
+use crate::{Reader, Writer, corrupt, is_uniform, lazy::Ints};
 
 /// Below these sizes, zstd's header or the time that it takes to start outweighs what it saves.
 const ZSTD_FROM_BYTES: usize = 64;
@@ -94,19 +94,16 @@ impl<'a> Reader<'a> {
     /// The inverse of [`Writer::text`].
     pub fn text(&mut self, count: usize) -> Result<StringArray> {
         match self.words_and_codes(count)? {
-            (words, Some(codes)) => spell_out(&words, &codes, None, self.limit_bytes),
+            (words, Some(codes)) => spell_out(&words, &codes.into_vec(), None, self.limit_bytes),
             (text, None) => Ok(text),
         }
     }
 
     /// A dictionary and each row's place in it, or else the rows themselves.
-    pub(crate) fn words_and_codes(
-        &mut self,
-        count: usize,
-    ) -> Result<(StringArray, Option<Vec<i64>>)> {
+    pub(crate) fn words_and_codes(&mut self, count: usize) -> Result<(StringArray, Option<Ints>)> {
         Ok(match self.count()? {
             0 => (self.words(count)?, None),
-            words => (self.words(words)?, Some(self.ints(count)?)),
+            words => (self.words(words)?, Some(self.lazy_ints(count)?)),
         })
     }
 

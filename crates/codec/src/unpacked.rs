@@ -13,7 +13,7 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
-use crate::{corrupt, text::spell_out};
+use crate::{corrupt, lazy::Ints, text::spell_out};
 
 #[derive(Clone)]
 pub(crate) struct Unpacked {
@@ -27,9 +27,9 @@ pub(crate) struct Unpacked {
 #[derive(Clone)]
 pub(crate) enum Values {
     /// One for each row, with zeros under the NULLs.
-    Ints(Vec<i64>),
+    Ints(Ints),
     /// Each row's place among the words. If there are NULLs, the last word is one.
-    Words { words: StringArray, codes: Vec<i64> },
+    Words { words: StringArray, codes: Ints },
     /// Anything else, finished.
     Array(ArrayRef),
 }
@@ -40,12 +40,13 @@ impl Unpacked {
         let Self { data_type, nulls, values, limit_bytes } = self;
         match values {
             Values::Ints(ints) => {
+                let ints = ints.into_vec();
                 let data = ArrayData::builder(data_type.clone()).len(ints.len()).nulls(nulls);
                 let values = resized(ints, data_type.primitive_width());
                 data.add_buffer(values).build().map(make_array).map_err(corrupt)
             }
             Values::Words { words, codes } => {
-                let text = spell_out(&words, &codes, nulls, limit_bytes)?;
+                let text = spell_out(&words, &codes.into_vec(), nulls, limit_bytes)?;
                 match data_type {
                     DataType::Utf8 => Ok(Arc::new(text)),
                     other => cast(&text, &other).map_err(corrupt),
@@ -57,7 +58,7 @@ impl Unpacked {
 
     /// Some of its rows, in any order and as often as they are named.
     pub fn pick(&self, rows: &[u32]) -> Result<ArrayRef> {
-        let picked = |all: &[i64]| rows.iter().map(|&row| all[row as usize]).collect();
+        let picked = |all: &Ints| Ints::Plain(all.pick(rows));
         let values = match &self.values {
             Values::Ints(ints) => Values::Ints(picked(ints)),
             Values::Words { words, codes } => {
@@ -87,7 +88,14 @@ impl Unpacked {
         let Values::Words { words, codes } = &self.values else { return None };
         let passes = test(Arc::new(words.clone())).filter(|passes| passes.contains(&false))?;
         // A code with no word passes, so that it is spelled out and found to be wrong.
-        Some(codes.iter().map(|&code| *passes.get(code as usize).unwrap_or(&true)).collect())
+        Some(
+            codes
+                .clone()
+                .into_vec()
+                .iter()
+                .map(|&code| *passes.get(code as usize).unwrap_or(&true))
+                .collect(),
+        )
     }
 
     pub fn has_words(&self) -> bool {

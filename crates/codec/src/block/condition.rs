@@ -87,8 +87,12 @@ fn kept(items: impl ExactSizeIterator<Item = (u32, bool)>) -> Vec<u32> {
     kept
 }
 
+/// Places are copied so many at a time: a loop of unforeseen length costs more than copying too much.
+const STRIDE: usize = 16;
+
 /// The tuples of a roster that meet the conditions.
 pub struct Passed {
+    /// With a stride to spare at the end.
     places: Vec<u32>,
     /// For each place and for the end, how many before it have passed.
     ranks: Vec<u32>,
@@ -102,20 +106,30 @@ impl Passed {
             rank += u32::from(passes);
             rank
         }));
-        Self { places: kept((0..passes.len() as u32).zip(passes.iter().copied())), ranks }
+        let mut places = kept((0..passes.len() as u32).zip(passes.iter().copied()));
+        places.extend([0; STRIDE]);
+        Self { places, ranks }
     }
 
     /// The rows of these stretches that pass.
     pub fn narrow(&self, stretches: &[Stretch]) -> Picked {
         let part = |Stretch { places, .. }: &Stretch| {
-            &self.places[self.ranks[places.start] as usize..self.ranks[places.end] as usize]
+            self.ranks[places.start] as usize..self.ranks[places.end] as usize
         };
-        let count = stretches.iter().map(|stretch| part(stretch).len()).sum();
-        let (mut rows, mut places) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let room = stretches.iter().map(|stretch| part(stretch).len()).sum::<usize>() + STRIDE;
+        let (mut rows, mut places) = (Vec::with_capacity(room), Vec::with_capacity(room));
         for stretch in stretches {
             let shift = stretch.row.wrapping_sub(stretch.places.start) as u32;
-            rows.extend(part(stretch).iter().map(|place| place.wrapping_add(shift)));
-            places.extend(part(stretch));
+            let (Range { mut start, end }, count) =
+                (part(stretch), rows.len() + part(stretch).len());
+            while start < end {
+                let stride = &self.places[start..][..STRIDE];
+                rows.extend(stride.iter().map(|place| place.wrapping_add(shift)));
+                places.extend(stride);
+                start += STRIDE;
+            }
+            rows.truncate(count);
+            places.truncate(count);
         }
         Picked { rows, places }
     }

@@ -9,6 +9,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use hashbrown::HashTable;
+use tallyfold_codec::is_uniform;
 use tallyfold_model::Result;
 
 use crate::error::OrModelError;
@@ -17,15 +18,20 @@ use crate::error::OrModelError;
 const TRAIL_FROM_KEYS: usize = 4096;
 /// How many keys are read before the hash table is asked. With 48, sparse keys were slower for it.
 const NEAR: usize = 3;
-/// A key that is out of place makes two jumps. After more, the keys seem to be in no order.
-const MOST_JUMPS: usize = 3;
+/// A key that does not lie near costs as much as this many that do have saved.
+const MISS: usize = 3;
 
 /// Where the look-ups of one column have got to.
-#[derive(Default)]
 struct Trail {
     next: usize,
-    /// How many keys in a row did not lie near.
-    jumps: usize,
+    /// Once it has run out, the rest of the column is hashed.
+    trust: usize,
+}
+
+impl Default for Trail {
+    fn default() -> Self {
+        Self { next: 0, trust: 8 * MISS }
+    }
 }
 
 pub struct IntegerKeys {
@@ -65,23 +71,16 @@ impl IntegerKeys {
     }
 
     /// As [`Self::find_one`], but it first looks just beyond the last key that was found.
-    #[inline]
+    #[inline(always)]
     fn follow(&self, trail: &mut Trail, key: Option<i64>) -> Option<usize> {
-        if let Some(key) = key
-            && trail.jumps < MOST_JUMPS
-            && self.values.len() >= TRAIL_FROM_KEYS
-            && let Some(step) =
-                self.values[trail.next..].iter().take(NEAR).position(|&it| it == key)
-            && self.null != Some(trail.next + step)
-        {
-            *trail = Trail { next: trail.next + step + 1, jumps: 0 };
-            return Some(trail.next - 1);
+        if trail.trust == 0 || self.values.len() < TRAIL_FROM_KEYS {
+            return self.find_one(key);
         }
-        trail.jumps += 1;
-        let number = self.find_one(key)?;
-        if number == trail.next {
-            trail.jumps = 0;
-        }
+        let mut near = (trail.next..self.values.len()).take(NEAR);
+        let found = near.find(|&number| self.key(number) == key);
+        trail.trust =
+            if found.is_some() { trail.trust + 1 } else { trail.trust.saturating_sub(MISS) };
+        let number = found.or_else(|| self.find_one(key))?;
         trail.next = number + 1;
         Some(number)
     }
@@ -91,7 +90,7 @@ impl IntegerKeys {
         Ok(keys.as_primitive::<Int64Type>().iter().map(|key| self.find_one(key)).collect())
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_one(&self, key: Option<i64>) -> Option<usize> {
         let Some(key) = key else { return self.null };
         self.numbers.find(hash(key), |&n| self.values[n as usize] == key).map(|&n| n as usize)
@@ -136,6 +135,9 @@ fn by_runs(
     mut look_up: impl FnMut(Option<i64>) -> Option<usize>,
 ) -> Result<Vec<usize>> {
     let keys = cast(column, &DataType::Int64).or_model()?;
+    if keys.len() > 1 && is_uniform(&keys) {
+        return Ok(by_runs(&keys.slice(0, 1), look_up)?.repeat(keys.len()));
+    }
     let (mut numbers, mut last) = (Vec::with_capacity(keys.len()), None);
     for key in keys.as_primitive::<Int64Type>() {
         let number = match last {

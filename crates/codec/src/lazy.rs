@@ -1,0 +1,82 @@
+//! A column of integers that is decoded only as far as it takes to find any one of them.
+
+use crate::{bins::Binned, packing::Packed};
+
+#[derive(Clone)]
+pub(crate) enum Ints {
+    Plain(Vec<i64>),
+    Packed(Packed),
+    Binned(Box<Binned>),
+    /// Each run's value, and the row before which it ends.
+    Runs(Vec<(i64, usize)>),
+}
+
+impl Ints {
+    pub fn into_vec(self) -> Vec<i64> {
+        match self {
+            Self::Plain(values) => values,
+            Self::Packed(packed) => packed.all(),
+            Self::Binned(binned) => (0..binned.len()).map(|row| binned.get(row)).collect(),
+            Self::Runs(runs) => {
+                let mut values = Vec::with_capacity(runs.last().map_or(0, |&(_, end)| end));
+                runs.iter().for_each(|&(value, end)| values.resize(end, value));
+                values
+            }
+        }
+    }
+
+    /// The values of some of its rows, in any order.
+    pub fn pick(&self, rows: &[u32]) -> Vec<i64> {
+        let rows = rows.iter().map(|&row| row as usize);
+        match self {
+            Self::Plain(values) => rows.map(|row| values[row]).collect(),
+            Self::Packed(packed) if packed.is_constant() => vec![packed.get(0); rows.len()],
+            Self::Packed(packed) => rows.map(|row| packed.get(row)).collect(),
+            Self::Binned(binned) => rows.map(|row| binned.get(row)).collect(),
+            Self::Runs(runs) => {
+                let (mut value, mut span) = (0, 0..0);
+                let look_up = move |row| {
+                    if !span.contains(&row) {
+                        let at = runs.partition_point(|&(_, end)| end <= row);
+                        let start = at.checked_sub(1).map_or(0, |before| runs[before].1);
+                        (value, span) = (runs[at].0, start..runs[at].1);
+                    }
+                    value
+                };
+                rows.map(look_up).collect()
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use crate::{Reader, Writer};
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(100))]
+        #[test]
+        fn any_rows_are_picked_from_any_coding(
+            seed: u64,
+            width in 0..=64u32,
+            skew in prop::sample::select(vec![1, 2, 30]),
+            run in prop::sample::select(vec![1, 1, 5, 900]),
+            count in prop_oneof![1..40u64, 4096..4200u64],
+            rows: Vec<prop::sample::Index>,
+        ) {
+            let values = Vec::from_iter((0..count).map(|row| {
+                let chance = xxhash_rust::xxh3::xxh3_64_with_seed(&(row / run).to_le_bytes(), seed);
+                (chance.unbounded_shr(64 - width) >> (chance % skew)).wrapping_sub(7) as i64
+            }));
+            let mut out = Writer::for_scans();
+            out.ints(&values);
+            let ints = Reader::new(&out.out).lazy_ints(values.len()).unwrap();
+            let rows = Vec::from_iter(rows.iter().map(|row| row.index(values.len()) as u32));
+            let picked = Vec::from_iter(rows.iter().map(|&row| values[row as usize]));
+            prop_assert_eq!(ints.pick(&rows), picked);
+            prop_assert_eq!(ints.into_vec(), values);
+        }
+    }
+}
