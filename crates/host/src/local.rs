@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -81,24 +81,26 @@ impl Machine for LocalMachine {
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
-        let work = async move {
-            let core = match cores {
-                Some(cores) => cores.acquire_owned().await.ok(),
-                None => None,
-            };
-            let job = move || {
+        let start = move |core: Option<OwnedSemaphorePermit>| {
+            background.unwrap_or_else(Handle::current).spawn_blocking(move || {
                 job();
                 drop(core);
-            };
-            background.unwrap_or_else(Handle::current).spawn_blocking(job).await
+            })
         };
         Box::pin(async move {
-            // The wait for a core is a task of its own. A caller may put this future aside to await
-            // another job, and would then hold the very core that it is waiting for.
-            let abandoned = CancellationToken::new();
-            let _on_drop = abandoned.clone().drop_guard();
-            if let Ok(Some(Err(error))) =
-                tokio::spawn(abandoned.run_until_cancelled_owned(work)).await
+            let free_core = cores.clone().and_then(|cores| cores.try_acquire_owned().ok());
+            let ran = match cores.filter(|_| free_core.is_none()) {
+                None => Some(start(free_core).await),
+                // The wait for a core is a task of its own. A caller may put this future aside to
+                // await another job, and would then hold the very core that it is waiting for.
+                Some(cores) => {
+                    let work = async move { start(cores.acquire_owned().await.ok()).await };
+                    let abandoned = CancellationToken::new();
+                    let _on_drop = abandoned.clone().drop_guard();
+                    tokio::spawn(abandoned.run_until_cancelled_owned(work)).await.ok().flatten()
+                }
+            };
+            if let Some(Err(error)) = ran
                 && let Ok(panic) = error.try_into_panic()
             {
                 std::panic::resume_unwind(panic);
