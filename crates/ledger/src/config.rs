@@ -26,7 +26,7 @@ pub struct Config {
 
 impl Config {
     /// The default for [`Self::tick`].
-    pub const USUAL_TICK: Duration = Duration::from_millis(25);
+    pub const USUAL_TICK: Duration = Duration::from_millis(35);
 
     /// The usual settings.
     pub fn new(me: Member, seeds: Vec<String>) -> Self {

@@ -42,7 +42,7 @@ impl Ledger {
     /// Returns at once. The replica finds its cluster, joins it and catches up by itself.
     pub async fn start(config: Config, host: Host, net: Net, storage: Storage) -> Result<Self> {
         let cluster = Cluster::open(&config, host.clone(), net).await?;
-        let (ticks, queue) = Ticks::new();
+        let (ticks, queue) = Ticks::new(config.tick);
         let node = Arc::new(Node::new(config, storage, cluster, ticks));
         node.cluster.serve_hello();
         consensus::serve(&node);

@@ -6,8 +6,8 @@
 //!
 //! From the inside out: `rules` says what each command does, as plain functions; `storage` keeps
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
-//! when a restarted voter may be believed; `ticks` gathers requests so that they share messages;
-//! `feed` answers the followers; and `retention` has old batches expire.
+//! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
+//! at the pace of a `metronome`; `feed` answers the followers; and `retention` has old batches expire.
 //!
 //! This crate must not know about rows.
 
@@ -17,6 +17,7 @@ mod consensus;
 mod feed;
 mod follower;
 mod ledger;
+mod metronome;
 mod node;
 mod retention;
 mod rules;

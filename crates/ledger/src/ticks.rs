@@ -6,7 +6,7 @@
 //! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
 //! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
-//! Waiting for a tick saves nothing while requests come one at a time, and then nobody waits.
+//! When a tick leaves is for the [`Metronome`] to say.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -14,15 +14,16 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Result, Snapshot};
+use tallyfold_model::{Code, Error, NodeId, Result, Snapshot};
 use tokio::{
-    sync::{Semaphore, mpsc, oneshot},
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::{Notify, Semaphore, mpsc, oneshot},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     cluster::message,
     consensus::{Answers, Commands, unavailable},
+    metronome::Metronome,
     node::Node,
     rules::Command,
 };
@@ -37,15 +38,26 @@ const MOST_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a read waits for the writes that it shares a tick with.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
-/// How long requests are made to wait for ticks, after two were last seen at once.
-const CROWDED_FOR: Duration = Duration::from_millis(500);
 
 /// A snapshot that holds all that was acknowledged before a request, and its commands' answers.
 type Reply = (Snapshot, Answers);
 
 #[derive(Serialize, Deserialize)]
-struct Submit(Vec<Command>);
-message!(Submit => Reply, 6, Ledger);
+struct Submit {
+    /// Whether the sender is in haste for its own clients' sake.
+    is_hasty: bool,
+    commands: Vec<Command>,
+}
+message!(Submit => Submitted, 6, Ledger);
+
+#[derive(Serialize, Deserialize)]
+struct Submitted {
+    /// How long it waited for the leader's beat, if there was one.
+    waited_ms: Option<u32>,
+    /// Whether the leader is in haste, for whoever's sake.
+    is_hasty: bool,
+    reply: Reply,
+}
 
 pub(crate) struct Job {
     commands: Vec<Command>,
@@ -56,6 +68,9 @@ pub(crate) struct Ticks {
     queue: mpsc::Sender<Job>,
     waiting: Semaphore,
     pace: Mutex<Pace>,
+    metronome: Mutex<Metronome>,
+    /// Ends the wait for a beat.
+    cut_short: Notify,
 }
 
 /// How long the last ticks took.
@@ -77,14 +92,26 @@ fn overloaded() -> Error {
 }
 
 impl Ticks {
-    pub fn new() -> (Self, mpsc::Receiver<Job>) {
+    pub fn new(tick: Duration) -> (Self, mpsc::Receiver<Job>) {
         let (queue, jobs) = mpsc::channel(MOST_WAITING);
-        (Self { queue, waiting: Semaphore::new(MOST_WAITING), pace: Mutex::default() }, jobs)
+        let ticks = Self {
+            queue,
+            waiting: Semaphore::new(MOST_WAITING),
+            pace: Mutex::default(),
+            metronome: Metronome::new(tick, Instant::now()).into(),
+            cut_short: Notify::new(),
+        };
+        (ticks, jobs)
     }
 
     /// Whether the last tick went unanswered, or nearly.
     pub fn are_late(&self) -> bool {
         self.pace.lock().is_late
+    }
+
+    fn join_in(&self) {
+        self.metronome.lock().join_in(Instant::now());
+        self.cut_short.notify_waiters();
     }
 
     async fn once(&self, commands: Vec<Command>) -> Result<Reply> {
@@ -93,6 +120,7 @@ impl Ticks {
             mpsc::error::TrySendError::Full(_) => overloaded(),
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
+        self.metronome.lock().note_request(Instant::now());
         replied.await.map_err(unavailable)?
     }
 }
@@ -118,22 +146,33 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Submit(commands)| async move {
+    node.serve(|node, _, Submit { is_hasty, commands }| async move {
         if *node.leader.borrow() != Some(node.config.me.id) {
             return Err(unavailable("not the leader"));
         }
+        if is_hasty {
+            node.ticks.join_in();
+        }
+        let wait = node.ticks.metronome.lock().wait(Instant::now());
         // What ails this node need not end the sender's tries.
-        node.ticks.once(commands).await.map_err(|error| match error.code {
+        let reply = node.ticks.once(commands).await.map_err(|error| match error.code {
             Code::Overloaded => error,
             _ => unavailable(error),
-        })
+        })?;
+        let (metronome, now) = (node.ticks.metronome.lock(), Instant::now());
+        let is_hasty = metronome.is_hasty(now) || metronome.has_joined_in(now);
+        Ok(Submitted { waited_ms: wait.map(|wait| wait.as_millis() as u32), is_hasty, reply })
     });
 }
 
 pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
-    let mut crowded_until = Instant::now();
+    let (Ticks { metronome, cut_short, .. }, mut was_full) = (&node.ticks, false);
     while let Some(first) = queue.recv().await {
+        let wait = metronome.lock().wait(Instant::now());
+        if let Some(wait) = wait.filter(|_| !was_full) {
+            let _ = timeout(wait, cut_short.notified()).await;
+        }
         let overlaps = in_flight.available_permits() < MOST_TICKS_IN_FLIGHT;
         let Ok(permit) = in_flight.clone().acquire_owned().await else { return };
         let (mut commands, mut jobs) = (first.commands.len(), vec![first]);
@@ -144,20 +183,17 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
             jobs.push(job);
         }
         jobs.retain(|job| !job.reply.is_closed());
+        was_full = commands >= MOST_COMMANDS_PER_TICK;
 
-        let now = Instant::now();
         // A cluster of one sends no bytes, and has none to save.
-        if (overlaps || jobs.len() > 1) && node.state(|state| state.layout.members.len()) > 1 {
-            crowded_until = now + CROWDED_FOR;
-        }
+        let is_crowded =
+            (overlaps || jobs.len() > 1) && node.state(|state| state.layout.members.len()) > 1;
+        metronome.lock().note_tick(Instant::now(), jobs.len(), is_crowded);
         let sender = node.clone();
         node.host.spawn(async move {
             carry_out(&sender, jobs).await;
             drop(permit);
         });
-        if now < crowded_until && commands < MOST_COMMANDS_PER_TICK {
-            sleep_until(now + node.config.tick).await;
-        }
     }
 }
 
@@ -178,6 +214,7 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
             whole.await
         }
     };
+    node.ticks.metronome.lock().note_answer(Instant::now());
     answer(jobs, reply);
 }
 
@@ -188,7 +225,7 @@ async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
     let is_remote = leader != node.config.me.id;
     let attempt = || async {
         if is_remote {
-            node.cluster.call(leader, Submit(commands.to_vec()), MOST_PATIENCE).await
+            hand_in(node, leader, commands.to_vec()).await
         } else if commands.is_empty() {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
@@ -223,6 +260,20 @@ async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
         return Err(Error::corrupt("the ledger's leader did not answer every command"));
     }
     Ok((snapshot, answers))
+}
+
+async fn hand_in(node: &Node, leader: NodeId, commands: Vec<Command>) -> Result<Reply> {
+    let (metronome, sent) = (&node.ticks.metronome, Instant::now());
+    let submit = Submit { is_hasty: metronome.lock().is_hasty(sent), commands };
+    let Submitted { waited_ms, is_hasty, reply } =
+        node.cluster.call(leader, submit, MOST_PATIENCE).await?;
+    if is_hasty {
+        node.ticks.join_in();
+    }
+    if let Some(waited_ms) = waited_ms {
+        metronome.lock().align(sent, Duration::from_millis(waited_ms.into()));
+    }
+    Ok(reply)
 }
 
 fn answer(jobs: Vec<Job>, mut reply: Result<Reply>) {

@@ -57,8 +57,28 @@ async fn a_hundred_commits_and_three_hundred_reads_a_second_keep_to_their_budget
         println!(
             "{delay_ms} ms each way: idle {idle} B/s, loaded {loaded} B/s, p50 {median:?}, p99 {p99:?}"
         );
-        assert!(idle < 15_000 && loaded < 250_000 && p99 < ms(130));
+        assert!(idle < 15_000 && loaded < 120_000 && p99 < ms(130));
         followers.iter().for_each(|follower| follower.abort());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_wait_for_each_answer_are_not_held_to_the_tick() {
+    // Each client either keeps to one gateway, or goes to the next in turn.
+    for (clients, first, stride) in [(2, 0, 0), (2, 1, 0), (2, 0, 1), (8, 0, 1), (30, 0, 1)] {
+        let cluster = Cluster::new(1, 6, 6, |_| {}).await;
+        cluster.network.set_weather(Weather { delay: ms(0)..=ms(1), ..Weather::default() });
+        let (asked, start) = (std::cell::Cell::new(0), Instant::now());
+        let client = |_| async {
+            while start.elapsed() < ms(2000) {
+                let turn = asked.replace(asked.get() + 1);
+                cluster.ledger((first + turn * stride) % 3).newest().await.unwrap();
+                sleep(ms(1)).await;
+            }
+        };
+        join_all((0..clients).map(client)).await;
+        let each_a_second = asked.get() / clients / 2;
+        assert!(each_a_second > 100, "{clients} {first} {stride}: {each_a_second}");
     }
 }
 

@@ -51,10 +51,6 @@ impl Record {
     fn then(self, outcome: Outcome) -> Self {
         Self(self.0 % 9 * 3 + outcome as u8)
     }
-
-    fn was_same(self) -> bool {
-        self.0 % 3 == Outcome::Same as u8
-    }
 }
 
 /// One direction of one connection.
@@ -130,10 +126,9 @@ impl Echoes {
             };
             bytes.push(byte);
             (before, wrong) = (outcome, if outcome == Outcome::Same { 0 } else { wrong + 1 });
-            // A field of another length has shifted all that follows it.
-            let is_lost = wrong > 1 || (wrong == 1 && record.was_same());
             let sequel = past.push(byte, record.then(outcome));
-            place = sequel.filter(|_| is_lost).unwrap_or((place + 1) % REMEMBERED_BYTES);
+            // Several wrong guesses may mean that a field of another length has shifted the rest.
+            place = sequel.filter(|_| wrong > 1).unwrap_or((place + 1) % REMEMBERED_BYTES);
         }
         bytes
     }

@@ -1,0 +1,150 @@
+//! Says when a replica's next tick may leave. Plain state: it is told the time, and sleeps for nobody.
+//!
+//! - While requests come one at a time, waiting saves nothing, and each leaves at once.
+//! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
+//!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
+//! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
+//!   wait would gather nobody else. Their sign is that every request follows close on an answer. The
+//!   metronome then tries *haste*, and keeps it up while requests really do come much faster. Such
+//!   clients may go from gateway to gateway, so the others *join in* for as long as they hear of it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long requests are made to wait for the beat, after two were last seen at once.
+const CROWDED_FOR: Duration = Duration::from_millis(500);
+/// So many ticks in a row must hold only requests that followed an answer, before haste is tried.
+const PROMPT_TICKS: u32 = 5;
+/// Haste is judged after every so many beats, and must have doubled the requests.
+const TRIAL_BEATS: u32 = 3;
+/// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
+const LONGEST_HASTE: Duration = Duration::from_secs(3);
+/// After each trial that fails, the next is put off for twice as long, up to this.
+const LONGEST_REST: Duration = Duration::from_secs(8);
+
+pub(crate) struct Metronome {
+    tick: Duration,
+    /// The moment of some past beat.
+    beat: Instant,
+    left: Instant,
+    answered: Instant,
+    crowded_until: Instant,
+    /// When the first of the waiting requests came that was not *prompt*: close on an answer.
+    first_unprompted: Option<Instant>,
+    /// The prompt ticks in a row, or in haste those since it was last judged.
+    tally: Tally,
+    haste: Option<Haste>,
+    joined_until: Instant,
+    rest: Duration,
+    rest_until: Instant,
+}
+
+struct Tally {
+    since: Instant,
+    ticks: u32,
+    requests: usize,
+}
+
+impl Tally {
+    fn from(since: Instant) -> Self {
+        Self { since, ticks: 0, requests: 0 }
+    }
+
+    fn per_second(&self, now: Instant) -> f64 {
+        self.requests as f64 / (now - self.since).as_secs_f64()
+    }
+}
+
+struct Haste {
+    until: Instant,
+    /// The requests a second before it began.
+    to_beat: f64,
+}
+
+impl Metronome {
+    pub fn new(tick: Duration, now: Instant) -> Self {
+        Self {
+            tick,
+            beat: now,
+            left: now,
+            answered: now,
+            crowded_until: now,
+            first_unprompted: None,
+            tally: Tally::from(now),
+            haste: None,
+            joined_until: now,
+            rest: Duration::ZERO,
+            rest_until: now,
+        }
+    }
+
+    /// How long a request that comes now must wait, unless there is no beat to wait for.
+    pub fn wait(&self, now: Instant) -> Option<Duration> {
+        if now >= self.crowded_until || self.is_hasty(now) || self.has_joined_in(now) {
+            return None;
+        }
+        // A beat that has just been moved must not be struck twice.
+        let earliest = now.max(self.left + self.tick / 2);
+        let past_ns = (earliest - self.beat).as_nanos().checked_rem(self.tick.as_nanos())?;
+        Some(earliest - now + self.tick - Duration::from_nanos(past_ns as u64))
+    }
+
+    pub fn is_hasty(&self, now: Instant) -> bool {
+        self.haste.as_ref().is_some_and(|haste| now < haste.until)
+    }
+
+    /// Another replica is in haste.
+    pub fn join_in(&mut self, now: Instant) {
+        self.joined_until = now + 2 * self.tick;
+    }
+
+    pub fn has_joined_in(&self, now: Instant) -> bool {
+        now < self.joined_until
+    }
+
+    pub fn note_request(&mut self, now: Instant) {
+        if now - self.answered > self.tick / 4 {
+            self.first_unprompted.get_or_insert(now);
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Instant) {
+        self.answered = now;
+        // Its client may have had the same answer a moment sooner, through another gateway.
+        self.first_unprompted.take_if(|came| now - *came < self.tick / 8);
+    }
+
+    /// A tick that was `sent` then had to wait so long at the leader. The next should arrive with
+    /// only a little to spare.
+    pub fn align(&mut self, sent: Instant, waited: Duration) {
+        let ideal = sent + waited.min(self.tick) - self.tick / 8;
+        self.beat = ideal.checked_sub(self.tick).unwrap_or(self.beat);
+    }
+
+    /// A tick leaves with so many requests.
+    pub fn note_tick(&mut self, now: Instant, requests: usize, is_crowded: bool) {
+        let was_held = now < self.crowded_until && !self.has_joined_in(now);
+        let is_prompt = self.first_unprompted.take().is_none();
+        self.left = now;
+        if is_crowded {
+            self.crowded_until = now + CROWDED_FOR;
+        }
+        self.tally.ticks += 1;
+        self.tally.requests += requests;
+        let per_second = self.tally.per_second(now);
+        match &self.haste {
+            Some(_) if now - self.tally.since < self.tick * TRIAL_BEATS => return,
+            Some(haste) if now >= haste.until => self.haste = None,
+            Some(haste) if per_second >= 2.0 * haste.to_beat => self.rest = Duration::ZERO,
+            Some(_) => {
+                self.rest = (2 * self.rest).max(self.tick).min(LONGEST_REST);
+                (self.haste, self.rest_until) = (None, now + self.rest);
+            }
+            None if !(was_held && is_prompt) || now < self.rest_until => {}
+            None if self.tally.ticks < PROMPT_TICKS => return,
+            None => self.haste = Some(Haste { until: now + LONGEST_HASTE, to_beat: per_second }),
+        }
+        self.tally = Tally::from(now);
+    }
+}
