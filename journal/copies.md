@@ -46,7 +46,7 @@ Only the first was built.
 
 TCP/IP headers, at 117 KB/s, are now the largest part at the small scale. A copy is three packets (request, reply, ACK), and so is telling
 its replica of the commit. Fewer would take holding back the third copy or the feed, and then queries in that site would wait; leaving out the third
-reply would save about 6 KB/s. Neither was tried. The ledger's 46 KB/s is mostly the envelopes of its ticks, and so a matter of their length.
+reply would save about 6 KB/s. Neither was tried then; [small-messages.md](small-messages.md) goes on from here. The ledger's 46 KB/s is mostly the envelopes of its ticks, and so a matter of their length.
 
 Batches of one producer that pass one gateway at the same time gain little, as each waits for no other and so begins anew. Batches over 65,536
 rows or 1 MiB, and second tries, go whole.

@@ -14,7 +14,7 @@ plus 78 B a message for TCP/IP headers and ACKs. Times are simulated: they count
 | 24 | 100 and 300 | 11 KB/s | 165 KB/s | 27 / 51 ms | 81 / 108 ms |
 | 600 | 1,000 and 300 | 54 KB/s | 1,190 KB/s | 33 / 56 ms | 83 / 105 ms |
 
-That is consensus and the workers' feed together, with six voters and three gateways. The first row is a test, with a budget of 250 KB/s.
+That is consensus and the workers' feed together, with six voters and three gateways, as first built. The first row is a test, which now takes 99 KB/s of a budget of 120.
 Headers outweigh content, so the aim is few messages:
 
 - Each replica sends what has gathered once in 25 ms, and the leader makes one entry of it. A client that is alone never waits for a tick.
@@ -33,8 +33,19 @@ longer ones under the small scale's whole load, on real processes (one run each,
 
 The gain flattens, probably because Linux sends a bare ACK after 40 ms without a reply. We chose 35 (`bce3ae3`), and took it
 back on seeing what it costs elsewhere. A client that waits for each answer gets at most one a tick as soon as it is not alone: two such
-clients had 76 queries a second between them at 25 ms. Five percent of the bytes is not worth nearly a third of that. A tick that ends early when
-waiting gathers nothing more would have both, and has not been built.
+clients had 76 queries a second between them at 25 ms. Five percent of the bytes is not worth nearly a third of that.
+
+### One beat for all
+
+A request used to wait twice: for its gateway's tick, and then for the leader's, whose phase had nothing to do with it. Now the leader says how long
+a tick waited, and the gateway moves its own [beat](../crates/ledger/src/metronome.rs) to an eighth of a tick before the leader's. That pays for a tick of 35 ms:
+in the first table's test, p50 / p99 are 26 / 47 ms with no delay and 80 / 109 ms with 30 ms round trips, no worse than with two waits of 25.
+A tick that a busy machine delays by more than that eighth waits a whole beat more.
+
+Clients that wait for each answer are recognised by asking only just after answers. The gateway then tries without ticks, and goes on for up to 3 s
+at a time if requests really do come twice as fast. A fixed load never speeds up, so a mistake costs three beats. Two wrong guesses: that one gateway could
+try by itself, though its clients move on to others that still wait; and that a request comes *after* the answer, though the client may have had
+its own a moment sooner elsewhere. With either, eight clients got 28 answers a second each.
 
 Rejected: lease reads, which would save the rounds but rest on clocks.
 

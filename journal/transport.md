@@ -39,7 +39,7 @@ The price is some 1,200 lines that we must get right ourselves, and no off-the-s
 
 A call that stands alone costs 172 bytes, of which 16 are ours: the third packet is the delayed ACK of
 the reply. So a protocol saves bytes by sending *fewer* messages, not shorter ones. Shaving the
-framing further (no checksum, say) would gain under 5%.
+framing further (no checksum, say) would gain under 5%. [small-messages.md](small-messages.md) tells how messages came to share packets.
 
 ## Finding a dead link without pings
 
