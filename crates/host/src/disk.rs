@@ -10,7 +10,7 @@ use bytes::Bytes;
 /// part of those written since. A name is created, changed or removed for sure only after
 /// [`Disk::sync_folder`].
 pub trait Disk: Send + Sync + 'static {
-    /// Makes an empty file, in place of any that has the path. Missing folders are made, durably.
+    /// Makes an empty file, in place of any that has the path. Missing folders are made.
     fn create(&self, path: &str) -> Result<Arc<dyn File>>;
     /// Opens a file that exists.
     fn open(&self, path: &str) -> Result<Arc<dyn File>>;
@@ -20,7 +20,7 @@ pub trait Disk: Send + Sync + 'static {
     fn rename(&self, from: &str, to: &str) -> Result<()>;
     /// Removes a file, or a folder with all in it. Files that are open stay readable.
     fn remove(&self, path: &str) -> Result<()>;
-    /// Makes the names in a folder durable.
+    /// Makes a folder durable, with the names in it.
     fn sync_folder(&self, folder: &str) -> Result<()>;
 
     /// All of a file.

@@ -168,7 +168,8 @@ impl Shared {
         let now_micros = self.tree.host.wall_clock_micros();
         let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
         let run = || Run::new(self, &question, catalog, newest, deadline, stats.clone());
-        let mut answer = match statement.await? {
+        let statement = timeout_at(deadline, statement).await.map_err(|_| question.too_late())?;
+        let mut answer = match statement? {
             Statement::Query(query) => run()?.answer(&query, &question, session).await?,
             Statement::Explain { analyze, query } => {
                 run()?.explain(&query, analyze, &question, session).await?

@@ -24,6 +24,10 @@ use crate::{
     plan::{GroupPlan, Plan, Target},
 };
 
+/// Roughly what a memo takes besides its cells: this, and so many times its question's bytes.
+const MEMO_BYTES: usize = 4 << 10;
+const PLAN_SWELLING: usize = 16;
+
 /// All that a standing question has folded of a shard, kept so that the next wave need only read
 /// the new batches. This is what makes a repeated question cheap where no rollup fits it, and
 /// what spares each of several rounds a scan of its own.
@@ -138,7 +142,8 @@ impl Folding<'_> {
     }
 
     fn remember(&self, folder: Folder, cells: Cells) {
-        let (key, weight) = ((self.shard, self.plan.encoded.clone()), cells.heap_bytes());
+        let key = (self.shard, self.plan.encoded.clone());
+        let weight = cells.heap_bytes() + MEMO_BYTES + PLAN_SWELLING * key.1.len();
         let memo =
             Memo { floor: self.reader.floor(), folder, through: self.piece.span.through, cells };
         self.worker.memos.put(key, memo, weight);

@@ -38,6 +38,8 @@ const IDLE: Duration = Duration::from_secs(600);
 const OLDEST: Duration = Duration::from_secs(3600);
 const MOST_STANDING: usize = 1024;
 const MOST_ROUTES: usize = 4096;
+/// With those two, this bounds the memory of the questions themselves. A dashboard's has a few hundred.
+const LONGEST_QUESTION_BYTES: usize = 8 << 10;
 
 pub struct Cache {
     budget_bytes: usize,
@@ -79,7 +81,8 @@ impl Cache {
         or_later: bool,
         stats: &Stats,
     ) -> Result<Option<Served>> {
-        let Some(groups) = question.groups().filter(|_| self.budget_bytes > 0).cloned() else {
+        let may_keep = self.budget_bytes > 0 && question.encoded.len() <= LONGEST_QUESTION_BYTES;
+        let Some(groups) = question.groups().filter(|_| may_keep).cloned() else {
             return Ok(None);
         };
         let Some(route) = self.route(gateway, question)? else { return Ok(None) };
