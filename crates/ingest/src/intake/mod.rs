@@ -7,6 +7,7 @@
 
 mod place;
 mod shorten;
+mod window;
 mod write;
 mod writer;
 
@@ -19,7 +20,7 @@ use tallyfold_ledger::{Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Extent, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
-use self::{shorten::Shortener, write::Parcel, writer::Writer};
+use self::{shorten::Shortener, window::Window, write::Parcel, writer::Writer};
 use crate::{
     Config, Format,
     budget::ByteBudget,
@@ -55,6 +56,7 @@ struct Shared {
     shortener: Shortener,
     budget: ByteBudget,
     backlog: Backlog,
+    window: Window,
     stragglers: ByteBudget,
 }
 
@@ -70,6 +72,7 @@ impl Intake {
             shortener: Shortener::new(host.clone(), config.precedents_budget_bytes),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
+            window: Window::new(),
             stragglers: ByteBudget::new(config.budget_bytes / 4),
         });
         let intake = Self(shared.clone());
@@ -139,10 +142,11 @@ impl Intake {
                 })
             }
         };
+        let turn = self.0.window.enter().await?;
         let parcel = self.0.host.compute(pack).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel).await,
+            None => self.0.write(table, parcel, turn).await,
             Some((_, entry)) if entry.digest == parcel.digest => {
                 Ok(Receipt { snapshot: entry.snapshot, rows: entry.rows, duplicate: true })
             }

@@ -13,7 +13,7 @@ use tallyfold_model::{
     Table,
 };
 
-use super::{Receipt, Shared, conflict, place::place, shorten::Short};
+use super::{Receipt, Shared, conflict, place::place, shorten::Short, window::Turn};
 use crate::copies::{Form, Keep, Kept, until};
 
 const MOST_TRIES: u32 = 6;
@@ -31,13 +31,18 @@ pub struct Parcel {
 }
 
 impl Shared {
-    pub(super) async fn write(&self, table: &Arc<Table>, parcel: Parcel) -> Result<Receipt> {
+    pub(super) async fn write(
+        &self,
+        table: &Arc<Table>,
+        parcel: Parcel,
+        turn: Turn<'_>,
+    ) -> Result<Receipt> {
         let Parcel { ref batch, digest, rows, ref extent, ref copy } = parcel;
         let home = match table.spec.placement {
             Placement::Packed => self.ledger.home(table.id, batch, extent, rows).await?,
             Placement::Scattered => None,
         };
-        let mut failures = BTreeMap::new();
+        let (mut failures, mut turn) = (BTreeMap::new(), Some(turn));
         let mut last_error = Error::unavailable("the cluster kept changing under this batch");
         for tries in 0..MOST_TRIES {
             let attempt = self.writer.begin().await?;
@@ -65,6 +70,7 @@ impl Shared {
                 continue;
             }
 
+            turn.take().into_iter().for_each(Turn::arrived);
             let (name, extent) = (attempt.name, extent.clone());
             let commit =
                 Commit { shard, epoch, batch: batch.clone(), attempt: name, digest, rows, extent };
