@@ -13,6 +13,7 @@ use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::{Net, Request};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Memory, QueryConfig,
@@ -63,18 +64,22 @@ impl Tree {
         Partial::empty(plan, self.config.groups_budget_bytes)
     }
 
-    /// Merges those of `pieces` that can be reached.
+    /// Merges those of `pieces` that can be reached before `cutoff` is cancelled.
     pub async fn gather(
         &self,
         plan: &Plan,
         task: &Task,
         layout: &Layout,
         pieces: &[Piece],
+        cutoff: &CancellationToken,
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
         let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
         let (mut rows_scanned, grant) = (0u64, self.memory.grant());
-        let ask = |share| async move { (self.ask(task, layout, share).await, share) }.boxed();
+        let ask = |share| {
+            let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
+            reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
+        };
         let shares = self.share_out(task, layout, pieces);
         let mut asked: FuturesUnordered<_> = shares.iter().map(Vec::as_slice).map(ask).collect();
         let mut arrived = VecDeque::new();
@@ -179,6 +184,10 @@ impl Tree {
         let bytes = if child == parent { 0 } else { wire_bytes(request) + wire_bytes(&reply) };
         Ok((reply, Edge { level: 1, parent, child, bytes }))
     }
+}
+
+pub fn cut_off() -> Error {
+    Error::new(Code::Timeout, "it was not waited for")
 }
 
 fn replicas(layout: &Layout, partition: PartitionId) -> &[NodeId] {

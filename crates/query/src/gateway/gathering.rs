@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use arrow::array::RecordBatch;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span};
+use tokio_util::sync::CancellationToken;
 
 use super::{Shared, Stats, directory::Directory};
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
     partial::Partial,
     plan::Plan,
     rounds::Focus,
-    tree::Gathered,
+    tree::{Gathered, cut_off},
 };
 
 /// With more new batches than this, a partition is asked without a look at each.
@@ -40,6 +41,8 @@ pub struct Gathering {
     is_anew: bool,
     /// The newest snapshot that it has been taken towards.
     pub furthest: Snapshot,
+    /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
+    pub cutoff: CancellationToken,
 }
 
 /// What the partial has of one partition.
@@ -158,6 +161,7 @@ impl Gathering {
             held,
             is_anew: true,
             furthest: Snapshot::EMPTY,
+            cutoff: CancellationToken::new(),
         })
     }
 
@@ -173,12 +177,7 @@ impl Gathering {
         self.held.keys().copied()
     }
 
-    /// Whether it can go on after [`Self::reach`] was cancelled or `Overloaded`.
-    pub fn is_intact(&self) -> bool {
-        self.partial.is_some()
-    }
-
-    /// If it fails other than by `Overloaded`, the gathering must be thrown away.
+    /// If it is cancelled, or fails other than by `Overloaded`, the gathering must be thrown away.
     pub async fn reach(
         &mut self,
         gateway: &Shared,
@@ -249,7 +248,9 @@ impl Gathering {
             directory.lacks(partition)
                 || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
         };
-        let unreached = scope.take_census(gateway, is_due, stats).await?;
+        let census = self.cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));
+        let all = || Ok(scope.asked.iter().map(|shard| (shard.partition, cut_off())).collect());
+        let unreached = census.await.unwrap_or_else(all)?;
         if !unreached.is_empty() {
             return Ok(unreached);
         }
@@ -272,7 +273,8 @@ impl Gathering {
         };
         let (origin, table, privacy) = (gateway.origin, self.plan.table.id, self.privacy.clone());
         let task = Task { origin, serial: stats.query().serial, table, fragment, privacy };
-        let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces).await;
+        let gathered =
+            tree.gather(&self.plan, &task, &ledger.layout(), &pieces, &self.cutoff).await;
         let gathered = gathered.inspect_err(|error| scope.heed(gateway, &self.plan, error));
         let Gathered { partial: news, unreached, unregistered, rows_scanned, edges } = gathered?;
         stats.costs().note_round(edges, rows_scanned, news.open_groups());

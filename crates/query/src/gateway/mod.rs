@@ -43,7 +43,6 @@ use crate::{
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 /// The pause before a partition that was out of reach is tried again.
 const RETRY: Duration = Duration::from_millis(100);
-const MOST_DETOURS: usize = 2;
 
 /// Answers clients' questions. Cheap to clone.
 #[derive(Clone)]
@@ -55,8 +54,6 @@ struct Shared {
     tree: Tree,
     planner: Arc<Planner>,
     running: Arc<Semaphore>,
-    /// For wide questions that go round a standing one that is held up.
-    detours: Semaphore,
     directories: Directories,
     cache: Cache,
     log: Log,
@@ -76,7 +73,6 @@ impl Gateway {
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
-            detours: Semaphore::new(MOST_DETOURS),
             directories: Directories::default(),
             log: Log::new(),
             // So that ids differ from those of its last life.

@@ -11,15 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, Query, error_of};
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Missing, OnUnreachable, Question, RETRY, Shared, Stats,
-    cache::{Hindrance, Served},
-    gathering::{Gathering, Reached, Scope},
+    cache::{Outcome, Served, Wanted},
+    gathering::{Gathering, Reached},
     opened,
     session::Session,
     shuffle::Rows,
@@ -49,7 +46,6 @@ pub struct Run<'a> {
     pub tables: BTreeSet<TableId>,
     /// Why the query is waiting, for the error if it times out.
     pub waiting_for: Option<Error>,
-    detour: Option<SemaphorePermit<'a>>,
 }
 
 impl<'a> Run<'a> {
@@ -78,7 +74,6 @@ impl<'a> Run<'a> {
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
             waiting_for: None,
-            detour: None,
         })
     }
 
@@ -139,7 +134,7 @@ impl<'a> Run<'a> {
         self.gateway.check_retained(&plan, self.snapshot)?;
         let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
-        let rows = match self.in_memory(fragment, &plan, is_first).await {
+        let rows = match self.in_memory(fragment, &plan, &shards, is_first).await {
             Err(error) if error.code == Code::TooLarge && plan.groups().is_some() => {
                 match self.by_value(&plan).await? {
                     Some(held) => self.present(&plan, held).await?,
@@ -158,12 +153,13 @@ impl<'a> Run<'a> {
         &mut self,
         fragment: &Fragment,
         plan: &Arc<Plan>,
+        shards: &[ShardStatus],
         or_later: bool,
     ) -> Result<Vec<RecordBatch>> {
         if let Some(held) = self.in_rounds(plan).await? {
             return Ok(held);
         }
-        if let Some(held) = self.cached(fragment, plan, or_later).await? {
+        if let Some(held) = self.cached(fragment, plan, shards, or_later).await? {
             return Ok(held);
         }
         self.gathered(plan).await
@@ -180,17 +176,29 @@ impl<'a> Run<'a> {
         &mut self,
         fragment: &Fragment,
         plan: &Arc<Plan>,
+        shards: &[ShardStatus],
         or_later: bool,
     ) -> Result<Option<Vec<RecordBatch>>> {
         let gateway = self.gateway;
         if !self.may_cache || !self.left_out.is_empty() {
             return Ok(None);
         }
+        // When a wave is held up, the cluster is often just busy, and hundreds of first askings of
+        // hundreds of partitions would keep it so. A wide question that may wait therefore does.
+        let is_wide =
+            shards.iter().filter(|it| plan.region.meets(&it.extent)).count() > FEW_PARTITIONS;
+        let is_patient = is_wide && self.on_unreachable == OnUnreachable::Wait;
+        let wanted = Wanted { snapshot: self.snapshot, or_later, is_patient };
         let Served { snapshot, rows, edges } = loop {
-            match gateway.cache.serve(gateway, plan, self.snapshot, or_later, &self.stats).await? {
-                Some(served) => break served,
-                None if self.may_go_round(plan)? => return Ok(None),
-                None => tokio::time::sleep(RETRY).await,
+            match gateway.cache.serve(gateway, plan, wanted, &self.stats).await? {
+                Outcome::Ready(served) => break served,
+                Outcome::OutOfReach(partition) if is_patient => {
+                    let why = format!("partition {partition} is out of reach");
+                    self.waiting_for = Some(Error::unavailable(why));
+                    self.rule_out_expiry().await?;
+                    tokio::time::sleep(RETRY).await;
+                }
+                _ => return Ok(None),
             }
         };
         // The end of the window was dropped as idle, which at a later snapshot it may not be.
@@ -215,29 +223,6 @@ impl<'a> Run<'a> {
             rows.extend(self.gathered(&plan).await?);
         }
         Ok(Some(rows))
-    }
-
-    /// Whether a question that the cache did not serve may ask the workers itself. When a wave is
-    /// held up, the cluster is often just busy, and hundreds of first askings of hundreds of
-    /// partitions would keep it so. A wide question that is willing to wait therefore waits for the
-    /// wave. Only a few go round one that is slow, in case it has lost a call.
-    fn may_go_round(&mut self, plan: &Plan) -> Result<bool> {
-        let gateway = self.gateway;
-        let is_patient = self.on_unreachable == OnUnreachable::Wait && self.detour.is_none();
-        let Some(hindrance) = gateway.cache.hindrance(plan).filter(|_| is_patient) else {
-            return Ok(true);
-        };
-        if Scope::of(gateway, plan, self.snapshot, |_| true)?.asked.len() <= FEW_PARTITIONS {
-            return Ok(true);
-        }
-        match hindrance {
-            Hindrance::WaveUnderWay => self.detour = gateway.detours.try_acquire().ok(),
-            Hindrance::OutOfReach(partition) => {
-                self.waiting_for =
-                    Some(Error::unavailable(format!("partition {partition} is out of reach")));
-            }
-        }
-        Ok(self.detour.is_some())
     }
 
     pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {

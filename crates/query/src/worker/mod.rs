@@ -240,7 +240,8 @@ impl Worker {
     async fn merge(self: Arc<Self>, Merge(task, pieces): Merge) -> Result<Folded> {
         let _running = self.admit()?;
         let (plan, layout) = (self.plan(&task).await?, self.follower.layout());
-        let gathered = self.tree.gather(&plan, &task, &layout, &pieces).await?;
+        let gathered =
+            self.tree.gather(&plan, &task, &layout, &pieces, &Default::default()).await?;
         let Gathered { partial, unreached, unregistered, rows_scanned, edges: below } = gathered;
         let (coverage, salt) = (partial.coverage().clone(), self.tree.host.random());
         let states = self.tree.host.compute(move || partial.encode(salt)).await?;

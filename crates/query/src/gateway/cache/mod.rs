@@ -8,6 +8,7 @@
 //! every district's last hour, and the sums alone. So each new batch is fetched once for a gateway,
 //! however many dashboards are open.
 
+mod normal;
 mod sheet;
 mod standing;
 
@@ -19,10 +20,11 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
 use tokio::time::Instant;
 
-pub use self::standing::Hindrance;
+pub use self::standing::{Outcome, Wanted};
 use self::{
+    normal::Normal,
     sheet::Reading,
-    standing::{Normal, Standing, Status},
+    standing::{Standing, Status},
 };
 use super::{Shared, Stats};
 use crate::plan::Plan;
@@ -72,40 +74,41 @@ impl Cache {
         Self { budget_bytes, kept: Mutex::default() }
     }
 
-    /// A question's groups at a snapshot or, if `or_later`, at any that is no older.
+    /// A question's groups, from whichever standing question serves it best.
     pub async fn serve(
         &self,
         gateway: &Arc<Shared>,
         question: &Arc<Plan>,
-        snapshot: Snapshot,
-        or_later: bool,
+        wanted: Wanted,
         stats: &Stats,
-    ) -> Result<Option<Served>> {
+    ) -> Result<Outcome<Served>> {
         let may_keep = self.budget_bytes > 0 && question.encoded.len() <= LONGEST_QUESTION_BYTES;
         let Some(groups) = question.groups().filter(|_| may_keep).cloned() else {
-            return Ok(None);
+            return Ok(Outcome::Unfit);
         };
-        let Some(route) = self.route(gateway, question)? else { return Ok(None) };
+        let Some(route) = self.route(gateway, question)? else { return Ok(Outcome::Unfit) };
         {
             let mut status = route.standing.status.lock();
             (status.used, status.askings) = (Instant::now(), status.askings + 1);
             status.wanted = if route.is_own { status.used } else { status.wanted };
         }
-        let sheet = match route.standing.sheet(gateway, snapshot, or_later, stats).await {
+        let sheet = match route.standing.sheet(gateway, wanted, stats).await {
+            Ok(Outcome::Ready(sheet)) => sheet,
+            Ok(Outcome::OutOfReach(partition)) => return Ok(Outcome::OutOfReach(partition)),
+            Ok(Outcome::Slow) => return Ok(Outcome::Slow),
+            Ok(Outcome::Unfit) => return Ok(Outcome::Unfit),
+            Err(error) if error.code.is_retryable() => return Err(error),
             // The fault may lie in rows or measures that this question does not ask about.
-            Err(error) if !error.code.is_retryable() => {
+            Err(error) => {
                 self.kept.lock().forget(route.standing.number);
-                if error.code == Code::TooLarge && route.is_own {
-                    return Err(error);
-                }
-                None
+                let is_ours = error.code == Code::TooLarge && route.is_own;
+                return if is_ours { Err(error) } else { Ok(Outcome::Unfit) };
             }
-            sheet => sheet?,
         };
-        let Some(sheet) = sheet else { return Ok(None) };
         let read = move || {
             let (snapshot, edges) = (sheet.snapshot, route.reading.fit.edges.clone());
-            Ok(route.reading.read(&sheet, &groups)?.map(|rows| Served { snapshot, rows, edges }))
+            let served = |rows| Outcome::Ready(Served { snapshot, rows, edges });
+            Ok(route.reading.read(&sheet, &groups)?.map_or(Outcome::Unfit, served))
         };
         gateway.tree.host.compute(read).await
     }
@@ -114,12 +117,6 @@ impl Cache {
     pub fn has(&self, gateway: &Shared, question: &Plan) -> bool {
         let is_routed = self.kept.lock().routes.contains_key(&question.encoded);
         is_routed || self.describe(gateway, question).is_some()
-    }
-
-    /// What keeps the standing question that serves this one from being brought up to date.
-    pub fn hindrance(&self, question: &Plan) -> Option<Hindrance> {
-        let route = self.kept.lock().routes.get(&question.encoded).cloned();
-        route?.standing.hindrance()
     }
 
     /// For `EXPLAIN`: the standing question that would serve this one, and its snapshot.
@@ -176,7 +173,7 @@ impl Cache {
                 let is_shared = sheet.is_some()
                     && askings > 1
                     && wanted.elapsed() < WANTED_FOR
-                    && !standing.is_troubled();
+                    && standing.trouble().is_none();
                 (is_own || is_shared).then_some((standing, sheet, is_own))
             })
             .collect();

@@ -2,93 +2,60 @@
 
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join},
+};
 use parking_lot::Mutex;
-use tallyfold_model::{Code, ColumnType, Error, PartitionId, Result, Snapshot, Table};
-use tallyfold_sql::{Fragment, Shape, Sieve};
+use tallyfold_host::Backlog;
+use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
+use tallyfold_sql::Fragment;
 use tokio::{
-    sync::oneshot,
+    sync::{OwnedMutexGuard, oneshot, watch},
     time::{Instant, sleep},
 };
+use tokio_util::sync::CancellationToken;
 
-use super::sheet::Sheet;
+use super::{normal::Normal, sheet::Sheet};
 use crate::{
-    cell_shape::{Bucket, CellShape},
+    cell_shape::CellShape,
     error::met_a_bug,
-    fold::{Keys, identifying_column},
+    fold::Keys,
     gateway::{
         Shared, Stats,
         gathering::{Gathering, Reached},
     },
-    grain::Grain,
     plan::{GroupPlan, Plan},
-    region::{window, within},
+    tree::cut_off,
 };
 
 /// After a partition was out of reach, questions go their own way for this long. Each has its own
 /// partitions, and its own idea of what to do.
 const TROUBLED_FOR: Duration = Duration::from_secs(1);
-/// A later wave that takes this long may be waiting for a call that was lost. Others stop waiting for
-/// it, and it outlives its own asker by no more.
+/// A wave that takes this long may be waiting for a call that was lost. It ends with what it has, and
+/// the next asks for the rest. That one is given twice as long, in case the workers are only slow.
 const LONG_WAVE: Duration = Duration::from_secs(2);
+const LONGEST_WAVE: Duration = Duration::from_secs(600);
 
-/// A question as it is kept: by the start of each bucket of time, over whole buckets only. Every
-/// way of writing the bucket, and every window that slides over it, then has the same `family`.
-pub struct Normal {
-    pub family: Fragment,
-    pub fragment: Fragment,
-    pub bucket: Option<Bucket>,
-}
-
-impl Normal {
-    pub fn of(plan: &Plan) -> Self {
-        let mut fragment = plan.fragment.clone();
-        if has_few_groups(plan) {
-            fragment.sieve = Sieve::default();
-        }
-        let by_bucket =
-            Self::by_bucket(&plan.table, &fragment).filter(|_| fragment.sieve.is_open());
-        by_bucket.unwrap_or_else(|| Self { family: fragment.clone(), fragment, bucket: None })
-    }
-
-    fn by_bucket(table: &Table, fragment: &Fragment) -> Option<Self> {
-        let time = &table.spec.columns[table.spec.time_column?];
-        let (column, mut family) = (time.name.clone(), fragment.clone());
-        let Shape::Groups { keys, .. } = &mut family.shape else { return None };
-        let (at, grain) =
-            (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, &column)?)))?;
-        keys.remove(at);
-        keys.insert(0, grain.start_of(&column));
-
-        let times;
-        (times, family.filter) = window(&family.filter, &column);
-        let mut fragment = family.clone();
-        if let Some(times) = times {
-            fragment.filter.extend(within(&column, grain.cut(times)?.0));
-        }
-        (time.column_type == ColumnType::Timestamp).then_some(Self {
-            family,
-            fragment,
-            bucket: Some(Bucket { column, grain }),
-        })
-    }
-}
-
-/// Whether it is a dashboard's: by buckets of time, and perhaps by `cluster_by`. Kept without its
-/// sieve, such a question can slide and be shared, which spares more than the sieve would.
-fn has_few_groups(plan: &Plan) -> bool {
-    let (spec, Some(groups)) = (&plan.table.spec, plan.groups()) else { return false };
-    let grain = |key| Grain::naming(key, spec.time_column_name()?).filter(|it| it.width > 1);
-    let is_cluster =
-        |key| identifying_column(key, spec).is_some_and(|at| Some(at) == spec.cluster_by);
-    let keys = &groups.grouping.keys;
-    keys.iter().any(|key| grain(key).is_some())
-        && keys.iter().all(|key| grain(key).is_some() || is_cluster(key))
-}
-
-pub enum Hindrance {
+/// What came of asking a standing question.
+pub enum Outcome<T> {
+    Ready(T),
+    /// Its waves cannot get past this partition.
     OutOfReach(PartitionId),
-    WaveUnderWay,
+    /// They are slow. It is worth asking again.
+    Slow,
+    /// It is of no use to this question.
+    Unfit,
+}
+
+/// What a question asks of a standing one.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub snapshot: Snapshot,
+    /// Whether any newer snapshot will do as well.
+    pub or_later: bool,
+    /// Whether it waits for any number of slow waves.
+    pub is_patient: bool,
 }
 
 pub struct Standing {
@@ -100,6 +67,10 @@ pub struct Standing {
     groups: Arc<GroupPlan>,
     /// Held for a wave, so that all the questions that wait share the next one.
     work: Arc<tokio::sync::Mutex<Work>>,
+    /// Each question that waits has a receiver.
+    interest: watch::Sender<()>,
+    /// The same questions, once there is a sheet that a quick wave should bring up to date.
+    backlog: Backlog,
 }
 
 /// The partial, and the numbers of the sheet's rows. `None` before the first wave, and after a failure.
@@ -115,6 +86,8 @@ pub struct Status {
     pub wanted: Instant,
     pub askings: u64,
     troubled: Option<(Instant, PartitionId)>,
+    /// How long the next wave may take.
+    patience: Duration,
 }
 
 impl Standing {
@@ -137,6 +110,7 @@ impl Standing {
             wanted: now,
             askings: 0,
             troubled: None,
+            patience: LONG_WAVE,
         };
         Ok(Self {
             number,
@@ -146,95 +120,118 @@ impl Standing {
             status: status.into(),
             groups,
             work: Arc::default(),
+            interest: watch::Sender::default(),
+            backlog: Backlog::default(),
         })
     }
 
-    pub fn is_troubled(&self) -> bool {
-        matches!(self.hindrance(), Some(Hindrance::OutOfReach(_)))
+    /// The partition that was out of reach just now, if any.
+    pub fn trouble(&self) -> Option<PartitionId> {
+        let (at, partition) = self.status.lock().troubled?;
+        (at.elapsed() < TROUBLED_FOR).then_some(partition)
     }
 
-    pub fn hindrance(&self) -> Option<Hindrance> {
-        match self.status.lock().troubled {
-            Some((at, partition)) if at.elapsed() < TROUBLED_FOR => {
-                Some(Hindrance::OutOfReach(partition))
-            }
-            _ => self.work.try_lock().is_err().then_some(Hindrance::WaveUnderWay),
-        }
-    }
-
-    /// The groups at a snapshot or, if `or_later`, at any that is no older. `None` if they are
-    /// better had some other way.
+    /// The groups, after a wave if need be.
     pub async fn sheet(
         self: &Arc<Self>,
         gateway: &Arc<Shared>,
-        snapshot: Snapshot,
-        or_later: bool,
+        Wanted { snapshot, or_later, is_patient }: Wanted,
         stats: &Stats,
-    ) -> Result<Option<Arc<Sheet>>> {
+    ) -> Result<Outcome<Arc<Sheet>>> {
         let will_do = |sheet: &Arc<Sheet>| {
             sheet.snapshot == snapshot || or_later && sheet.snapshot > snapshot
         };
-        let ready = || self.status.lock().sheet.clone().filter(will_do);
-        if let Some(sheet) = ready() {
-            return Ok(Some(sheet));
+        let ready = || self.status.lock().sheet.clone().filter(will_do).map(Outcome::Ready);
+        if let Some(ready) = ready() {
+            return Ok(ready);
         }
-        let has_sheet = self.status.lock().sheet.is_some();
-        let mut work = tokio::select! {
-            biased;
-            work = self.work.clone().lock_owned() => work,
-            () = sleep(LONG_WAVE), if has_sheet => return Ok(None),
-        };
-        let target = if or_later { gateway.ledger.applied().max(snapshot) } else { snapshot };
-        let is_past = work.as_ref().is_some_and(|(gathering, _)| gathering.furthest > target);
-        if is_past || self.is_troubled() || ready().is_some() {
-            return Ok(ready());
-        }
-
-        let (standing, shared, stats) = (self.clone(), gateway.clone(), stats.clone());
-        // A later wave is short, and goes on for a while if its asker hangs up, for those who wait.
-        let grace = if has_sheet { LONG_WAVE } else { Duration::ZERO };
-        let (mut done, sheet) = oneshot::channel();
-        gateway.tree.host.spawn(async move {
-            let abandoned = async {
-                done.closed().await;
-                sleep(grace).await;
+        let (_interest, has_sheet) =
+            (self.interest.subscribe(), self.status.lock().sheet.is_some());
+        let behind = || Error::new(Code::Overloaded, "the workers are behind with this question");
+        let _admitted = has_sheet.then(|| self.backlog.admit().ok_or_else(behind)).transpose()?;
+        loop {
+            let work = tokio::select! {
+                biased;
+                work = self.work.clone().lock_owned() => work,
+                () = sleep(LONG_WAVE), if has_sheet && !is_patient => return Ok(Outcome::Slow),
             };
-            let wave = standing.wave(&shared, &mut work, target, &stats, abandoned);
-            let sheet = AssertUnwindSafe(wave).catch_unwind().await;
-            drop(done.send(sheet.unwrap_or_else(|_| Err(met_a_bug()))));
+            if let Some(outcome) = ready().or_else(|| self.trouble().map(Outcome::OutOfReach)) {
+                return Ok(outcome);
+            }
+            let target = if or_later { gateway.ledger.applied().max(snapshot) } else { snapshot };
+            if work.as_ref().is_some_and(|(gathering, _)| gathering.furthest > target) {
+                return Ok(Outcome::Unfit);
+            }
+            match self.launch(gateway, work, target, stats).await? {
+                Outcome::Slow if is_patient => {}
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Runs a wave in a task of its own, since it is for all who wait and not only for this asker.
+    async fn launch(
+        self: &Arc<Self>,
+        gateway: &Arc<Shared>,
+        mut work: OwnedMutexGuard<Work>,
+        target: Snapshot,
+        stats: &Stats,
+    ) -> Result<Outcome<Arc<Sheet>>> {
+        let (standing, shared, stats) = (self.clone(), gateway.clone(), stats.clone());
+        let (mut done, outcome) = oneshot::channel();
+        gateway.tree.host.spawn(async move {
+            let (cutoff, Status { patience, sheet, .. }) =
+                (CancellationToken::new(), standing.status.lock().clone());
+            // A first wave may be a long scan, and is not held to a time while its asker waits.
+            let is_first = sheet.is_none();
+            let overdue =
+                join(sleep(patience), OptionFuture::from(is_first.then(|| done.closed())));
+            let watch = async {
+                tokio::select! {
+                    biased;
+                    () = standing.interest.closed(), if is_first => {}
+                    _ = overdue => standing.status.lock().patience = LONGEST_WAVE.min(2 * patience),
+                }
+                cutoff.cancel();
+                std::future::pending().await
+            };
+            let wave = standing.wave(&shared, &mut work, target, &stats, &cutoff);
+            let outcome = tokio::select! {
+                biased;
+                outcome = AssertUnwindSafe(wave).catch_unwind() => outcome,
+                never = watch => never,
+            };
+            drop(done.send(outcome.unwrap_or_else(|_| Err(met_a_bug()))));
         });
-        sheet.await.map_err(|_| Error::unavailable("this node is stopping"))?
+        outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 
     /// Where it ends early, it keeps what it can: to begin again would cost a first asking.
     async fn wave(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         gateway: &Shared,
         work: &mut Work,
         target: Snapshot,
         stats: &Stats,
-        abandoned: impl Future<Output = ()>,
-    ) -> Result<Option<Arc<Sheet>>> {
+        cutoff: &CancellationToken,
+    ) -> Result<Outcome<Arc<Sheet>>> {
         let no_keys = || Keys::new(&self.groups.types.keys);
         let (mut gathering, keys) = match work.take() {
             Some(work) => work,
             None => (Gathering::new(gateway, self.plan.clone(), Some(self.number))?, no_keys()?),
         };
-        let reached = tokio::select! {
-            biased;
-            reached = gathering.reach(gateway, target, |_| true, stats) => reached,
-            () = abandoned => Err(Error::new(Code::Overloaded, "nobody waits for this wave")),
-        };
-        let (rows, is_anew) = match reached {
+        gathering.cutoff = cutoff.clone();
+        let (rows, is_anew) = match gathering.reach(gateway, target, |_| true, stats).await {
             Ok(Reached::Whole { rows, is_anew }) => (rows, is_anew),
             Ok(Reached::Short(unreached)) => {
-                (self.status.lock().troubled, *work) =
-                    (Some((Instant::now(), unreached[0].0)), Some((gathering, keys)));
-                return Ok(None);
+                *work = Some((gathering, keys));
+                let lost = unreached.into_iter().find(|(_, why)| *why != cut_off());
+                self.status.lock().troubled =
+                    lost.map(|(partition, _)| (Instant::now(), partition));
+                return Ok(self.trouble().map_or(Outcome::Slow, Outcome::OutOfReach));
             }
             Err(error) => {
-                let can_go_on = error.code == Code::Overloaded && gathering.is_intact();
-                *work = can_go_on.then_some((gathering, keys));
+                *work = (error.code == Code::Overloaded).then_some((gathering, keys));
                 return Err(error);
             }
         };
@@ -249,7 +246,8 @@ impl Standing {
         let (sheet, keys) = gateway.tree.host.compute(patch).await?;
         let mut status = self.status.lock();
         status.heap_bytes = gathering.heap_bytes() + keys.heap_bytes() + sheet.heap_bytes();
+        status.patience = LONG_WAVE.max(status.patience / 2);
         (status.sheet, *work) = (Some(sheet.clone()), Some((gathering, keys)));
-        Ok(Some(sheet))
+        Ok(Outcome::Ready(sheet))
     }
 }
