@@ -286,7 +286,7 @@ impl Lexicons {
             }
         };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let (seen, rows) = self.scanner.fold(RoaringBitmap::new(), rows, add).await?;
+        let (seen, rows) = self.scanner.fold(span, RoaringBitmap::new(), rows, add).await?;
         lexicon.words.write().settle(span, rows, seen)
     }
 }

@@ -82,7 +82,7 @@ impl Folding<'_> {
         let (first, encode) = (FirstRows::new(wanted), |first| encode_rows(&first));
         let states;
         (states, self.rows_scanned) =
-            self.worker.scanner.fold_then(first, rows, add, encode).await?;
+            self.worker.scanner.fold_then(self.piece.span, first, rows, add, encode).await?;
         Ok(states)
     }
 
@@ -266,7 +266,8 @@ impl Folding<'_> {
             room.fit(cells, &export.folder).map(|()| Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
-        let (finished, rows) = self.worker.scanner.fold_then(cells, rows, add, finish).await?;
+        let (finished, rows) =
+            self.worker.scanner.fold_then(span, cells, rows, add, finish).await?;
         self.rows_scanned += rows;
         Ok(finished)
     }

@@ -1,5 +1,7 @@
 //! Runs a scan in short steps, so that it can be cancelled and others get their turn at a core.
-//! One that needs more than a step goes on in the background, out of the way of the short ones.
+//!
+//! One that reads a shard from its beginning, and needs more than a step, goes on in the background.
+//! One that only catches up with new batches does not: on a busy machine it would never do so.
 
 use std::{
     ops::ControlFlow::{Break, Continue},
@@ -11,7 +13,7 @@ use std::{
 
 use arrow::array::RecordBatch;
 use tallyfold_host::Host;
-use tallyfold_model::Result;
+use tallyfold_model::{Result, Snapshot, Span};
 use tallyfold_store::Scanned;
 
 /// A few milliseconds of work.
@@ -43,20 +45,22 @@ impl Scanner {
         self.steps.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// The state, and how many rows were read for it.
+    /// The state, and how many rows were read for it. `span` is that of the rows.
     pub async fn fold<State: Send + 'static>(
         &self,
+        span: Span,
         state: State,
         rows: impl Iterator<Item = Result<Scanned>> + Send + 'static,
         add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
     ) -> Result<(State, u64)> {
-        self.fold_then(state, rows, add, Ok).await
+        self.fold_then(span, state, rows, add, Ok).await
     }
 
     /// The same, with `finish` as a part of the last step. For a batch or two, going to another
     /// thread and back costs as much as the work.
     pub async fn fold_then<State: Send + 'static, T: Send + 'static>(
         &self,
+        span: Span,
         mut state: State,
         mut rows: impl Iterator<Item = Result<Scanned>> + Send + 'static,
         mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
@@ -64,7 +68,7 @@ impl Scanner {
     ) -> Result<(T, u64)> {
         let mut seen = 0;
         loop {
-            let is_long = seen > 0;
+            let is_long = seen > 0 && span.after == Snapshot::EMPTY;
             let step = move || -> Result<_> {
                 Ok(match step(&mut state, &mut rows, &mut add, &mut seen)? {
                     Appetite::More => Continue((state, rows, add, finish, seen)),

@@ -177,7 +177,7 @@ impl Rollups {
             let Rollup { view, folder, cells } = &*rollup;
             cells.write().extend((view, folder), (span, floor), news, room_bytes)
         };
-        self.scanner.fold_then(empty, rows, add, extend).await.map(drop)
+        self.scanner.fold_then(span, empty, rows, add, extend).await.map(drop)
     }
 
     fn room_for(&self, rollup: &Arc<Rollup>) -> usize {
