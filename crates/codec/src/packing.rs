@@ -18,10 +18,48 @@ pub fn packed_bytes(count: usize, width: u8) -> usize {
     (count * usize::from(width)).div_ceil(8)
 }
 
+/// Calls the function that was made for a width, if there is one. Eight values take `width` whole
+/// bytes, so every eight lie alike, and with their shifts known they go three times as fast.
+macro_rules! by_width {
+    ($width:expr, $function:ident $arguments:tt) => {
+        by_width!($width, $function $arguments, 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16
+            17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+    };
+    ($width:expr, $function:ident $arguments:tt, $($known:literal)*) => {
+        match $width {
+            $($known => Some($function::<$known> $arguments),)*
+            _ => None,
+        }
+    };
+}
+
 pub fn pack(values: &[i64], base: i64, width: u8, out: &mut Vec<u8>) {
     if width > 0 {
-        pack_each(values.iter().map(|it| (it.wrapping_sub(base) as u64, width)), width, out);
+        let rest = by_width!(width, pack_eights(values, base, out)).unwrap_or(values);
+        pack_each(rest.iter().map(|it| (it.wrapping_sub(base) as u64, width)), width, out);
     }
+}
+
+/// Returns the values that are left over.
+fn pack_eights<'a, const WIDTH: usize>(
+    values: &'a [i64],
+    base: i64,
+    out: &mut Vec<u8>,
+) -> &'a [i64] {
+    let (eights, rest) = values.as_chunks::<8>();
+    out.reserve(values.len() * WIDTH / 8 + WINDOW_BYTES);
+    for eight in eights {
+        let mut words = [0u64; WINDOW_BYTES / 8];
+        for (lane, value) in eight.iter().enumerate() {
+            let placed = u128::from(value.wrapping_sub(base) as u64) << (lane * WIDTH % 64);
+            words[lane * WIDTH / 64] |= placed as u64;
+            words[lane * WIDTH / 64 + 1] |= (placed >> 64) as u64;
+        }
+        for (at, word) in words.iter().enumerate().take(WIDTH.div_ceil(8)) {
+            out.extend_from_slice(&word.to_le_bytes()[..(WIDTH - 8 * at).min(8)]);
+        }
+    }
+    rest
 }
 
 /// Numbers one after another, each in a width of its own: up to 56 bits, or else all of them 64.
@@ -90,31 +128,47 @@ impl Packed {
     }
 
     pub fn all(&self) -> Vec<i64> {
-        macro_rules! by_width {
-            ($($width:literal)*) => {
-                match self.width {
-                    0 => vec![self.base; self.count],
-                    $($width => self.all_of_width::<$width>(),)*
-                    _ => (0..self.count).map(|row| self.get(row)).collect(),
-                }
-            };
+        if self.is_constant() {
+            return vec![self.base; self.count];
         }
-        by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+        by_width!(self.width, unpack_eights(&self.bits.0, self.count, self.base))
+            .unwrap_or_else(|| (0..self.count).map(|row| self.get(row)).collect())
     }
+}
 
-    /// Eight values take `WIDTH` whole bytes, so every eight lie alike. With the shifts known and
-    /// one bounds check for the eight, this is three times as fast as getting each.
-    fn all_of_width<const WIDTH: usize>(&self) -> Vec<i64> {
-        let (bytes, base) = (&self.bits.0[..], self.base);
-        let eights = (0..self.count.div_ceil(8)).map(move |at| {
-            let (window, mut eight) = (&bytes[at * WIDTH..][..WINDOW_BYTES], [0; 8]);
-            for (lane, value) in eight.iter_mut().enumerate() {
-                *value = base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64);
+fn unpack_eights<const WIDTH: usize>(bytes: &[u8], count: usize, base: i64) -> Vec<i64> {
+    let eights = (0..count.div_ceil(8)).map(move |at| {
+        // Within a window of fixed size the compiler needs no bounds checks.
+        let (window, mut eight) = (&bytes[at * WIDTH..][..WINDOW_BYTES], [0; 8]);
+        for (lane, value) in eight.iter_mut().enumerate() {
+            *value = base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64);
+        }
+        eight
+    });
+    let mut values = eights.collect::<Vec<_>>().into_flattened();
+    values.truncate(count);
+    values
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_width_lays_its_bits_end_to_end() {
+        for (width, count) in (1..=56).chain([64]).flat_map(|width| [(width, 16), (width, 29)]) {
+            let distance = |row: u64| (!row).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - width);
+            let values =
+                Vec::from_iter((0..count).map(|row| (distance(row) as i64).wrapping_sub(5)));
+            let mut expected = vec![0; packed_bytes(values.len(), width)];
+            for bit in 0..count * u64::from(width) {
+                let is_set = distance(bit / u64::from(width)) >> (bit % u64::from(width)) & 1;
+                expected[bit as usize / 8] |= (is_set as u8) << (bit % 8);
             }
-            eight
-        });
-        let mut values = eights.collect::<Vec<_>>().into_flattened();
-        values.truncate(self.count);
-        values
+            let mut packed = Vec::new();
+            pack(&values, -5, width, &mut packed);
+            assert_eq!(packed, expected);
+            assert_eq!(Packed::new(&packed, values.len(), -5, width).all(), values);
+        }
     }
 }

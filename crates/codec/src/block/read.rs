@@ -32,7 +32,7 @@ pub struct BlockReader {
 }
 
 enum Source {
-    Roster(Unpacked),
+    Roster(Box<Unpacked>),
     /// At this place among a page's own columns.
     Page(usize),
 }
@@ -56,7 +56,7 @@ impl BlockReader {
             let place = is_shared[..at].iter().filter(|&&other| other == is_shared[at]).count();
             *source = match is_shared[at] {
                 0 => Source::Page(place),
-                _ => Source::Roster(roster.unpack(place, schema.field(at).data_type())?),
+                _ => Source::Roster(roster.unpack(place, schema.field(at).data_type())?.into()),
             };
         }
         reader.own_columns = is_shared.iter().filter(|&&is_shared| is_shared == 0).count();
@@ -85,7 +85,7 @@ impl BlockReader {
     /// Which tuples meet a condition, if the roster has all that it looks at and some do not.
     fn test_roster(&self, condition: &Condition) -> Option<Vec<bool>> {
         let columns = condition.columns.iter().map(|&at| match self.sources.get(at)? {
-            Source::Roster(column) => Some(column),
+            Source::Roster(column) => Some(&**column),
             Source::Page(_) => None,
         });
         match &columns.collect::<Option<Vec<_>>>()?[..] {

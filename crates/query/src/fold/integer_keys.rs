@@ -12,6 +12,7 @@ use hashbrown::HashTable;
 use tallyfold_codec::is_uniform;
 use tallyfold_model::Result;
 
+use super::keys::unknown;
 use crate::error::OrModelError;
 
 /// A smaller table stays in the cache.
@@ -66,8 +67,25 @@ impl IntegerKeys {
     }
 
     pub fn find(&self, column: &ArrayRef) -> Result<Vec<usize>> {
-        let mut trail = Trail::default();
-        by_runs(column, |key| self.follow(&mut trail, key))
+        if self.values.len() < TRAIL_FROM_KEYS || column.null_count() > 0 {
+            return by_runs(column, |key| self.find_one(key));
+        }
+        let keys = cast(column, &DataType::Int64).or_model()?;
+        let keys = keys.as_primitive::<Int64Type>().values();
+        let (mut numbers, mut trail) = (Vec::with_capacity(keys.len()), Trail::default());
+        while let Some(&key) = keys.get(numbers.len()).filter(|_| trail.trust > 0) {
+            numbers.push(self.follow(&mut trail, Some(key)).ok_or_else(unknown)?);
+        }
+        // First by the hash alone and then by the key: in a short loop many cache misses overlap.
+        let followed = numbers.len();
+        let guess = |&key: &i64| self.numbers.find(hash(key), |_| true).map(|&it| it as usize);
+        numbers.extend(keys[followed..].iter().map(|key| guess(key).unwrap_or(usize::MAX)));
+        for (number, key) in numbers.iter_mut().zip(keys).skip(followed) {
+            if self.values.get(*number) != Some(key) {
+                *number = self.find_one(Some(*key)).ok_or_else(unknown)?;
+            }
+        }
+        Ok(numbers)
     }
 
     /// As [`Self::find_one`], but it first looks just beyond the last key that was found.
@@ -142,7 +160,7 @@ fn by_runs(
     for key in keys.as_primitive::<Int64Type>() {
         let number = match last {
             Some((same, number)) if same == key => number,
-            _ => look_up(key).ok_or_else(super::keys::unknown)?,
+            _ => look_up(key).ok_or_else(unknown)?,
         };
         numbers.push(number);
         last = Some((key, number));
@@ -153,6 +171,8 @@ fn by_runs(
 #[cfg(test)]
 mod tests {
     use std::{collections::BTreeMap, sync::Arc};
+
+    use arrow::compute::{filter, is_not_null};
 
     use super::*;
 
@@ -175,6 +195,11 @@ mod tests {
             let column: ArrayRef = Arc::new(Int64Array::from(column));
             assert_eq!(keys.number(&column).unwrap(), expected);
             assert_eq!(keys.find(&column).unwrap(), expected);
+            let present = (0..column.len()).filter(|&row| column.is_valid(row));
+            let expected: Vec<_> = present.map(|row| expected[row]).collect();
+            let present = filter(&column, &is_not_null(&column).unwrap()).unwrap();
+            assert_eq!(keys.find(&present).unwrap(), expected);
         }
+        assert!(keys.find(&(Arc::new(Int64Array::from(vec![1])) as ArrayRef)).is_err());
     }
 }
