@@ -32,7 +32,7 @@ pub enum Lane {
     /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
-    /// Needs both, for long, and nobody waits for it. It has a low priority and no queue.
+    /// Keeps a core busy for long, and nobody waits for it. It has a low priority and no queue.
     Chore,
 }
 

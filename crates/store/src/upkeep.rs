@@ -94,12 +94,10 @@ fn staggered(folder: &Folder) -> StoreConfig {
 }
 
 async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: bool) -> Result<()> {
-    let Surroundings { host, settling, config: usual, .. } = &*folder.around;
+    let Surroundings { host, config: usual, .. } = &*folder.around;
     loop {
-        let (turn, job) = (settling.lock().await, folder.clone());
-        let sizes = if is_quiet { usual } else { &*config }.clone();
-        let settled = host.chore(move || job.settle(&sizes, is_quiet)).await;
-        drop(turn);
+        let settled =
+            settle(folder, if is_quiet { usual } else { &*config }.clone(), is_quiet).await;
         // The log is freed even if settling failed, since that may have been for want of space.
         let job = folder.clone();
         host.io(move || job.tidy_log()).await?;
@@ -112,9 +110,34 @@ async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: boo
     }
 }
 
+/// Writes one segment, and says whether there was one to write.
+///
+/// Only the coding has a low priority. A thread that waits long for a core must not be inside the
+/// file system, where it would hold up the syncs of every process on the machine.
+async fn settle(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
+    let Surroundings { host, settling, config, .. } = &*folder.around;
+    let (_turn, reader, writer) = (settling.lock().await, folder.clone(), folder.clone());
+    let Some((listing, copies)) = host.io(move || reader.read_ripe(&sizes, is_quiet)).await? else {
+        return Ok(false);
+    };
+    let (span, block_rows) = (listing.span, config.block_rows);
+    let draft = host.chore(move || Draft::new(listing, copies, block_rows)).await;
+    let write = move || {
+        let path = Segment::path(&writer.path, span);
+        let written = draft.write(&writer.around.host, &path);
+        writer.install(written.inspect_err(|_| writer.abandon(span, path))?);
+        Ok(true)
+    };
+    host.io(write).await
+}
+
 impl Folder {
-    /// Writes one segment, and says whether there was one to write.
-    fn settle(self: &Arc<Self>, config: &StoreConfig, is_quiet: bool) -> Result<bool> {
+    /// The batches that should be the next segment, and their copies. It empties the trash first.
+    fn read_ripe(
+        self: &Arc<Self>,
+        config: &StoreConfig,
+        is_quiet: bool,
+    ) -> Result<Option<(Listing, Vec<Bytes>)>> {
         let (trash, ripe, floor) = {
             let holdings = self.holdings.lock();
             (holdings.trash.clone(), holdings.ripe_span(config, is_quiet), holdings.floor())
@@ -126,7 +149,7 @@ impl Folder {
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
-        let Some(span) = ripe else { return Ok(false) };
+        let Some(span) = ripe else { return Ok(None) };
         let all = Selection { span, times: None, keys: KeySet::Any, floor };
         let mut batches = Vec::new();
         for copies in piece::copies(self.select(all)?) {
@@ -134,11 +157,7 @@ impl Folder {
         }
         batches.sort_unstable_by_key(|(batch, _)| batch.id.position());
         let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();
-        let path = Segment::path(&self.path, span);
-        let draft = Draft::new(Listing { span, batches }, copies, self.around.config.block_rows);
-        let written = draft.write(&self.around.host, &path);
-        self.install(written.inspect_err(|_| self.abandon(span, path))?);
-        Ok(true)
+        Ok(Some((Listing { span, batches }, copies)))
     }
 
     fn install(&self, segment: Segment) {

@@ -198,8 +198,8 @@ impl Machine for MemoryMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
         let mut state = self.state.lock();
         let (delay, longest_ms) = match lane {
-            Lane::Disk | Lane::Chore => (state.disk_delay, 4),
-            Lane::Compute | Lane::Background => (Duration::ZERO, 1),
+            Lane::Disk => (state.disk_delay, 4),
+            Lane::Compute | Lane::Background | Lane::Chore => (Duration::ZERO, 1),
         };
         let wait = delay + Duration::from_millis(state.chance.random_range(0..=longest_ms));
         Box::pin(async move {
