@@ -47,6 +47,9 @@ at a time if requests really do come twice as fast. A fixed load never speeds up
 try by itself, though its clients move on to others that still wait; and that a request comes *after* the answer, though the client may have had
 its own a moment sooner elsewhere. With either, eight clients got 28 answers a second each.
 
+On real processes and a very busy machine, two clients now got 408 queries a second, and eight 1,042. Sixteen fell back to 455, probably as their requests
+took more than a quarter of a tick to come back, which was the limit then. It is now half a tick; that has been run only in simulation.
+
 Rejected: lease reads, which would save the rounds but rest on clocks.
 
 ## Failover

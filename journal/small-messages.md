@@ -60,7 +60,8 @@ An answer's "bytes moved" still counts messages as encoded, so it now overstates
 | ingest alone, before | 265 | 113 | 40 | 21 | 91 | |
 | ingest alone, now | 179 | 68 | 18 | 9 | 85 | |
 
-An idle cluster went from 12.8 to 11.8 KB/s.
+An idle cluster went from 12.8 to 11.8 KB/s. All these runs were on a busy machine. Three more of the last version, starved of CPU, took 249, 272 and 327 KB/s. In the last two
+distinct counts were no longer exact, so we believe that batches of the history had missed their homes and made strays.
 
 ## Left alone
 

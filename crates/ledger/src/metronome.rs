@@ -104,7 +104,8 @@ impl Metronome {
     }
 
     pub fn note_request(&mut self, now: Instant) {
-        if now - self.answered > self.tick / 4 {
+        // Clients that take longer to come back could not go twice as fast without the wait.
+        if now - self.answered > self.tick / 2 {
             self.first_unprompted.get_or_insert(now);
         }
     }
