@@ -37,6 +37,7 @@ merge, in return for one path to test. A shard that is quiet for a second settle
 small neighbours merge, up to 8 MiB of copies. One shard of a node does so at a time, beside the fsyncs and not before them.
 
 **pco with 16 bins.** With its usual 256, choosing the bins was the largest cost of settling. Sixteen take 1.70 B for 1.66.
+A coding of our own has since taken its place for most measurements; [cpu.md](cpu.md) has that, and the scan as it is now.
 
 ## Figures
 
