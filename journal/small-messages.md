@@ -57,10 +57,14 @@ An answer's "bytes moved" still counts messages as encoded, so it now overstates
 | before | 335 | 144 | 41 | 21 | 93 | 37 |
 | lingering and echoes | 243 | 106 | 20 | 11 | 90 | 16 |
 | and [ticks on the leader's beat](ledger.md#one-beat-for-all) | 236 | 101 | 18 | 10 | 89 | 18 |
+| the same, when the machine was quieter | 228 | 94 | 18 | 10 | 91 | 15 |
+| roaming, now | 247 | 100 | 18 | 10 | 98 | 21 |
+| scattered, before | 1,055 | 146 | 41 | 21 | 95 | 752 |
+| scattered, now | 917 | 94 | 18 | 11 | 89 | 705 |
 | ingest alone, before | 265 | 113 | 40 | 21 | 91 | |
 | ingest alone, now | 179 | 68 | 18 | 9 | 85 | |
 
-An idle cluster went from 12.8 to 11.8 KB/s. All these runs were on a busy machine. Three more of the last version, starved of CPU, took 249, 272 and 327 KB/s. In the last two
+An idle cluster went from 12.8 to 11.8 KB/s. Most of these runs were on a busy machine. Three more of the last version, starved of CPU, took 249, 272 and 327 KB/s. In the last two
 distinct counts were no longer exact, so we believe that batches of the history had missed their homes and made strays.
 
 ## Left alone
