@@ -18,6 +18,7 @@ mod folder;
 mod frame;
 mod holdings;
 mod log;
+mod lull;
 mod piece;
 mod reader;
 mod recovery;

@@ -29,7 +29,7 @@ pub struct StoreConfig {
     pub segment_batches: usize,
     /// or once they take this much,
     pub segment_bytes: u64,
-    /// or, if no more have come for a second, once they take this much.
+    /// or, if they have stopped coming, once they take this much.
     pub quiet_segment_bytes: u64,
     /// About so many rows of a segment are coded together. It is the most that one flaw can cost.
     pub block_rows: usize,

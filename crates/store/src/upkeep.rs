@@ -14,6 +14,7 @@ use crate::{
     StoreConfig,
     batch::{CopyName, Listing},
     folder::{Folder, Selection, Surroundings},
+    lull::Lull,
     piece,
     segment::{Draft, Segment},
 };
@@ -65,11 +66,11 @@ async fn keep_up(folder: &Arc<Folder>) {
         folder.may_need_upkeep.notified().await;
         tokio::time::sleep(REST).await;
     };
-    let (mut was_failing, mut last_commit) = (false, Snapshot::EMPTY);
+    let (mut was_failing, mut lull) = (false, Lull::default());
     let mut config = staggered(folder);
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.holdings.lock().changed(Snapshot(u64::MAX));
-        let is_quiet = std::mem::replace(&mut last_commit, commit) == commit;
+        let is_quiet = lull.step(commit, || folder.around.host.random());
         match is_quiet {
             true => config = staggered(folder),
             false => folder.may_need_upkeep.notify_one(),
