@@ -18,6 +18,8 @@ use tallyfold_store::Scanned;
 
 /// A few milliseconds of work.
 const ROWS_PER_STEP: u64 = 200_000;
+/// The first step is shorter, since all the workers of a machine take it at once and at full priority.
+const ROWS_AT_FIRST: u64 = 20_000;
 
 /// Whether a fold wants more rows.
 pub enum Appetite {
@@ -94,7 +96,7 @@ fn step<State>(
     mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite>,
     seen: &mut u64,
 ) -> Result<Appetite> {
-    let pause = *seen + ROWS_PER_STEP;
+    let pause = if *seen == 0 { ROWS_AT_FIRST } else { *seen + ROWS_PER_STEP };
     for scanned in rows {
         let Scanned { rows: batch, read_rows } = scanned?;
         *seen += read_rows as u64;
