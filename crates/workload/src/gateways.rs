@@ -114,7 +114,7 @@ impl Gateways {
 }
 
 impl Gateway {
-    /// Leaves it out until it is healthy, as a load balancer would.
+    /// Leaves it out until it is ready, as a load balancer would.
     fn pass_over(self: &Arc<Self>) {
         if self.silent.swap(true, Relaxed) {
             return;
@@ -122,7 +122,7 @@ impl Gateway {
         let watched = Arc::downgrade(self);
         tokio::spawn(async move {
             while let Some(gateway) = watched.upgrade() {
-                if gateway.client.with_timeout(LONGEST_PAUSE).get("/healthz").await.is_ok() {
+                if gateway.client.with_timeout(LONGEST_PAUSE).get("/readyz").await.is_ok() {
                     return gateway.silent.store(false, Relaxed);
                 }
                 sleep(LONGEST_PAUSE).await;

@@ -25,7 +25,10 @@ use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_sql::{Fragment, Planner, Statement};
-use tokio::{sync::Semaphore, time::timeout_at};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout_at,
+};
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{cache::Cache, directory::Directories, run::Run, session::Session};
@@ -55,6 +58,7 @@ struct Shared {
     planner: Arc<Planner>,
     running: Arc<Semaphore>,
     directories: Directories,
+    is_warm: watch::Sender<bool>,
     cache: Cache,
     log: Log,
     asked: AtomicU32,
@@ -74,6 +78,7 @@ impl Gateway {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
             directories: Directories::default(),
+            is_warm: watch::Sender::new(false),
             log: Log::new(),
             // So that ids differ from those of its last life.
             asked: AtomicU32::new(host.random() as u32),
@@ -93,6 +98,11 @@ impl Gateway {
             std::future::ready(recaller.check(origin).and_then(|()| recaller.cache.recall(number)))
         });
         Self(shared)
+    }
+
+    /// Returns once it has learned what makes dashboards quick. It answers rightly before that, too.
+    pub async fn warm(&self) {
+        self.0.is_warm.subscribe().wait_for(|&is_warm| is_warm).await.ok();
     }
 
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.

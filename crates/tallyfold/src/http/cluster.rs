@@ -6,6 +6,7 @@ use axum::{
     Json,
     extract::{Path, Request, State},
 };
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_ingest::ClusterStatus;
@@ -29,6 +30,10 @@ pub async fn health(State(app): Shared) -> Json<Identity> {
 pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
     let otherwise = "this node has not heard from a majority of the ledger";
     within(Duration::from_secs(1), otherwise, app.node.ready()).await?;
+    if let Ok(front) = app.node.front() {
+        let otherwise = "this gateway is still learning which partition holds which values";
+        within(Duration::from_secs(1), otherwise, front.gateway.warm().map(Ok)).await?;
+    }
     Ok(health(app).await)
 }
 

@@ -17,8 +17,20 @@ const QUIET_PAUSE: Duration = Duration::from_secs(30);
 /// Questions wait for a census, and one of its calls may have been lost. The partitions that have
 /// answered by then stay registered.
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a start, the first censuses are waited for this long.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn run(gateway: Arc<Shared>) {
+    // A restarted gateway has forgotten its directories, and is no good to a dashboard without them.
+    let warm_up = async {
+        gateway.ledger.newest().await.ok();
+        for (table, column) in counted_columns(&gateway, &gateway.ledger.catalog()) {
+            while timeout(CENSUS_TIMEOUT, count(&gateway, &table, column)).await.is_err() {}
+        }
+    };
+    timeout(WARM_UP_TIMEOUT, warm_up).await.ok();
+    gateway.is_warm.send_replace(true);
+
     let (mut catalog, mut counted) = (Arc::<Catalog>::default(), Vec::new());
     let mut quiet_until = BTreeMap::new();
     loop {
