@@ -16,8 +16,8 @@ An answer is the rollup through snapshot B, plus a scan of the batches in (B, S]
 that had to exist anyway. It also makes a rollup that is still being built, over its budget or
 newer than an `as_of` no special case: B is then 0.
 
-A second proved too short. A question that is delayed by more than the lag cannot use the rollup, and its scan delays the next; 600 nodes on one machine
-collapsed, most likely of that. The lag is now 12 s while batches keep coming ([`lag.rs`](../crates/query/src/worker/rollup/lag.rs)).
+A second proved too short. A question that is delayed by more than the lag cannot use the rollup, and its scan delays the next.
+The lag is now 12 s while batches keep coming ([`lag.rs`](../crates/query/src/worker/rollup/lag.rs)).
 
 A view's time bucket is stored as the bucket's start, however the view wrote it. One test then
 decides every question: can this expression tell two times of one bucket apart? That serves
@@ -34,8 +34,18 @@ merged twice. A planned tree would need repairing when a merger dies; this one h
 
 The usual hedge asks a second replica after a fixed delay. Our questions take from 1 ms to many
 seconds, so any delay short enough for a dashboard would run every scan twice, and move its bytes
-twice. Instead an overdue worker is probed, for about 20 B. A second replica is asked only if the
-first is silent, behind the ledger, or has got no work done since the last probe.
+twice. Instead an overdue worker is probed, for about 20 B.
+
+The first version hedged whenever that probe was late or said "behind", and asked the node last for 3 s. At the full scale it was wrong three ways:
+
+| what happened | now |
+| --- | --- |
+| On a busy cluster every probe is late, so all work was done three times. | The other replicas are probed too, and one is asked only if it is *fitter* than all that were. |
+| Suspicion wore off, so some wave always met one of ten frozen workers again. A successor was asked before it had its rollups. | A doubt is lifted only by a probe that no question waits for, and a worker says that it is *cold* until its rollups are built. |
+| A slow wave left so much news that the next went through mergers, which had to find the frozen worker for themselves. | A gateway keeps the pieces that it has doubts about, and a wave's fan-in is four times wider. |
+
+The cost is one more round trip before the first hedge. A shuffle's sources have no other replica to hedge with. They are given up after 300 ms of silence
+instead of 1.5 s, since a source that was only slow still has what it parked; a second try is patient.
 
 ## Sessions without state
 

@@ -50,11 +50,10 @@ queries some fifty to one. With several gateways in a site each keeps its own, f
 
 - **A wave that outlived everyone.** A wave runs on if its asker hangs up, since to lose it costs a first
   asking, and under overload that feeds on itself. The simulation then lost one call of a wave while the
-  worker kept answering probes, and the question was stuck for good in 3% of seeds. A wave now outlives
-  its asker by two seconds, and others wait for it no longer than that.
+  worker kept answering probes, and the question was stuck for good in 3% of seeds. A wave now ends after
+  two seconds with what it has, and the next asks for the rest.
 - **An avalanche of first askings.** When a wave fell short, every waiting question asked the workers for itself.
-  With 200 partitions on a starved machine, that is our best explanation for a collapse seen with a site down
-  ([full-scale.md](full-scale.md)). A wide question that may wait now waits for the wave.
+  With 200 partitions on a starved machine, that kept [a collapse](overload.md) going. A wide question that may wait now waits for the wave.
 - **Hedges that were never cancelled.** A node did not poll its other calls while it merged a reply. With
   large partials both the first call and its hedge then delivered: 34 MB for scattered Q7, against 22.
 

@@ -73,7 +73,7 @@ it to the next power loss.
 
 ## Left out
 
-- Rot is found by a scan or the scrubber, not at start-up, which reads only logs and indexes. Until then the batch counts as held.
+- Start-up reads only logs and indexes, so that a worker serves at once. It is called whole only when a first, quick round of the scrubber has ended.
 - If both indexes of a segment are destroyed, its batches are fetched again, even those that are whole.
 - A disk with no free byte frees only log files in which nothing is alive.
 - Until a new replica has caught up, each entry that it lacks is in memory.

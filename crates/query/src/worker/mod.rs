@@ -155,6 +155,7 @@ impl Worker {
     }
 
     fn pulse(&self, Probe(shard): Probe) -> Pulse {
+        shard.into_iter().for_each(|(_, through)| self.follower.expect(through));
         let health = shard.map_or(Health::Fit, |(it, through)| self.readiness.health(it, through));
         Pulse { health, progress: self.scanner.progress() }
     }
