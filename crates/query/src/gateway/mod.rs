@@ -162,7 +162,8 @@ impl Shared {
             newest = timeout_at(deadline, self.ledger.newest()) => newest.ok(),
             () = self.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
-        let no_ledger = || Error::unavailable("this gateway cannot reach a majority of the ledger");
+        let no_ledger =
+            || Error::unavailable("no majority of the ledger answered this gateway in time");
         heard.ok_or_else(no_ledger)??;
         let catalog = self.ledger.catalog();
         let newest = self.ledger.applied().max(catalog.version);
