@@ -178,3 +178,14 @@ are parsed, printed and parsed again. The parser's printer does not double a quo
 **The loader rounded 64-bit ids.** In NDJSON one integer above 2⁶³, as half of all hashes are, made `--create` choose a double. It now chooses `DECIMAL(20,0)`.
 
 **`verify` applied one table's gap to all tables** of a partial answer. No right answer was seen to fail by it, since so far a partition is left out of all alike.
+
+## By running 600 nodes, and by reading logs
+
+**A worker that had rotted while it was down was called whole** (independent check). Start-up read only logs and indexes, and the scrubber began after 30 s.
+An operator who trusted `healthy` and stopped the other replicas lost service, and would have lost data by wiping them. The scrubber now makes a quick round
+first, and the worker counts as whole only after it.
+
+**A folder could be used before it was durable** (by reading; not reproduced). Whoever found a folder in place did not sync its parent, though its maker might have been
+killed before doing so. Syncing a folder now syncs all above it.
+
+**Overload fed on itself** at the full scale. That has [a page of its own](overload.md).

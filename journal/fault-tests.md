@@ -87,3 +87,9 @@ The fault run's flood keeps at most 900 requests open, and so reached only 1.5 t
 run once, by hand, at `5fff571`: three nodes on two cores, half batches and half scans. They carried 181 requests a second, and were offered 542
 for 20 s. Of 10,850 requests, 5,523 were served, 5,327 got 429 and none failed otherwise. The largest node peaked at 263 MiB, all had drained
 4.4 s after the flood, and the count of rows matched the acknowledgements.
+
+## A run that failed for want of cores
+
+With the seed 1533196617 the fault run failed twice, with 9 and 22 requests refused that should not have been, and none answered wrongly. It ran at the lowest priority beside
+600 other nodes, at a load average of 300, and a process that only slept was seen to wake up to 4.2 s late. Nodes used to have sessions of their own, which had hidden
+their starter's priority. At the usual priority the same seed kept every promise on the code of a few commits later. The test was not changed.

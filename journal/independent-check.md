@@ -123,4 +123,60 @@ takes a question with thousands of groups through the tree.
 ## After the change to the rollups' lag
 
 Only the nine-node run of worker faults was repeated: 13,347 acknowledgements and 10,650 answers, none wrong and no batch lost. It failed the
-service check again where a replica is left as the sole copy: questions timed out at 3 s. That is not yet mended.
+service check again where a replica is left as the sole copy: questions timed out at 3 s. The logs showed rot that the restarted worker had not yet found, while it was called whole.
+
+## The third check
+
+The commit checked is `5345d06`, again by someone who had written none of it. Every run of the second check was repeated, with its limits, timing
+and workload unchanged, and six were added. Eight clusters ran at a time, at a load average of up to about 46 on 32 cores. The power losses were not repeated.
+
+**In 22 clusters, 252 faults and 285,262 requests, no answer was wrong, no batch was lost or counted twice, and no check of service failed.** There were
+153,217 acknowledgements of 130,250 batches, 104,381 answers (963 partial, 13,530 on PostgreSQL's wire) and 4,465 listings. None of 567,129 estimates missed
+its bound, all 533 probes of the interface passed, and the five planted faults were caught. Losing the leader paused service for 0.7 to 1.1 s. Of 1,904
+plans, 1,370 had a standing question, 1,081 finished locally, 740 used a rollup and 20 were shuffled.
+
+| promised since | how it was judged, in one run each |
+| --- | --- |
+| A frozen or cold worker costs little. | One was frozen for 15 s, frozen and thawed by turns, restarted, and wiped. No request failed, and the slowest question took 0.17 s. While it was frozen the p99 was 70 ms, against 66 before. |
+| A slow wave keeps what it has. | In two clusters whole partitions stalled for up to 4 s, again and again, while askers gave up after 5 ms to 9 s. 51 answers took longer than a wave may, and all were exact. From 3 s after it had healed, nothing failed. |
+| Overload gets 429, and passes. | Nine nodes on two cores carried 123 batches a second, and were offered 369 for 20 s. They saved 116 a second, and refused 4,751 batches, each within 2.2 s. Two questions timed out. The last refusal came within 2.5 s of the end. Every acknowledged batch was listed, and no refused one. |
+| A worker is not whole until it has read its disk. | Twice a replica came back with a bit flipped in every file, and both others were wiped the instant that the cluster said `healthy`. Nothing was lost. |
+| News that lingers makes no stale answer. | On a quiet cluster 40 questions each followed a save. All counted it, in 5 ms at the median and 43 at most. |
+| Coded messages outlast their connections. | 76 were reset under load. Packets could not be reordered or doubled there, so that was not tried. |
+| Haste gives up no promise. | Four clients saved at one gateway and at once asked the others, while leaders were killed and paused. One client alone was answered in 2 ms at the median. |
+| A gateway that is ready can answer. | After a restart `/readyz` took 0.6 to 1.5 s, and five dashboards then took 0.2 s at most together. Cut off, it said 503. |
+| Integers come back from segments. | 480,000 rows of 12 shapes (skewed, mostly zero, at both ends of 64 bits, with NULLs) gave the right count, sum, extremes and distinct count under five filters, before and after that repair. Which coding each took cannot be seen from outside. |
+| Four never vote. | Of five voters one was retired. Three were left, one a site, and service went on without each site in turn. |
+| A bound parameter is only a value. | 28 texts with quotes, backslashes and comments, in six statements, as text and binary: all 336 were right. |
+
+The flood's 8,107 batches and the table's other special questions are not among the requests counted above.
+
+### The two that failed last time
+
+- **The sole copy is mended.** Left alone after a wipe and after rot, it failed no request, and its slowest answer took 0.18 s.
+- **Forced shuffles pass, but narrowly.** With a worker killed, paused or cut off, none failed, and the slowest took 2.8 s of the 3 allowed. Those faults come
+  first, while the table is small. Later in the run **38 questions timed out**, ten of them around a wiped worker, where the check demands only that service go on.
+  The cause seems to be the shuffle's own cost with such tiny slices: one of them makes about 1,300 calls, and at the end, with 920,000 rows and no fault or other client, such questions took up to 2.8 s.
+  So this run shows that their answers are right, and not that a lost worker never fails one.
+
+### What else was found
+
+1. **A short timeout is blamed on the ledger.** With a timeout of 5 or 30 ms, which is less than a tick, 100 questions were told that "this gateway cannot reach
+   a majority of the ledger". It could, and no question with 200 ms or more was told so. The 503 is right, and its message misled. It has been reworded.
+2. **`/readyz` waits for an attempt at a census, not for a whole one.** With all replicas of a partition frozen, a restarted gateway was ready after 2.1 s.
+   That is sensible, but [the operator's page](../docs/operations.md#monitoring) said more, and has been corrected.
+
+The check was wrong once. A new run of nine nodes demanded a partition with no voter among its replicas, found none, and stopped before that fault. What it
+had judged until then was right; its record has no final listing, and is not counted. It now has twelve nodes and three voters.
+
+### Changes to our own tests
+
+**No fault test became looser** since `d62cf63`. The simulation is unchanged, and the fault run only reads a node's peak memory through a shared function, which still
+fails if the node has died. The loader's and the benchmark's clients now wait for `/readyz` before they return to a gateway. The fault tests choose their gateways
+otherwise, and still ask one that is warming up; but a benchmark's latencies after a gateway's restart are no longer comparable with earlier ones.
+
+- **The tests of shortcuts begin half a second later.** They count all bytes of queries while a question runs, and a gateway's own census, on whole seconds, was
+  charged to the question. No budget, fault or check of an answer changed, so this mends the test. It does rest on the census's phase, and questions there no longer begin
+  in the same instant as a census. Counting a census's bytes apart would need neither.
+- **The feed's test asks for less, as the design now does.** News had to arrive in 50 ms. It must now do so only if someone waits for it, and otherwise in 500 ms.
+- The ledger's budget under load was tightened, from 250 to 120 KB/s.
