@@ -14,7 +14,22 @@ use crate::{
     tree::Tree,
 };
 
+/// Work on less memory than this is brief, and would spend far longer waiting at a low priority.
+const BRIEF_BYTES: usize = 1 << 20;
+
 impl Tree {
+    /// Runs one step of a shuffle, on about so many bytes.
+    pub async fn shuffle_step<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match bytes < BRIEF_BYTES {
+            true => self.host.compute(step).await,
+            false => self.host.background(step).await,
+        }
+    }
+
     /// Pulls a slice from every source, and finishes its groups.
     pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
         let MergeSlice { ticket, sources, slice, is_patient, .. } = request;
@@ -43,6 +58,7 @@ impl Tree {
         let whole = sources.iter().map(|&(partition, end, _)| (partition, Span::through(end)));
         let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
         let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
+        let bytes = pulled.iter().map(|it| it.states.len()).sum();
         let finish = move || {
             let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
             for Pulled { coverage, states } in pulled {
@@ -56,7 +72,7 @@ impl Tree {
             rows.columns().iter().try_for_each(|column| out.column(column))?;
             Ok(Merged::Rows { rows: out.into_bytes().into(), pulled_bytes })
         };
-        self.host.background(finish).await
+        self.shuffle_step(bytes, finish).await
     }
 }
 

@@ -1,13 +1,13 @@
 //! Runs a scan in short steps, so that it can be cancelled and others get their turn at a core.
 //!
-//! One that reads a shard from its beginning, and needs more than a step, goes on in the background.
+//! One that reads a shard from its beginning, and is long, goes on in the background.
 //! One that only catches up with new batches does not: on a busy machine it would never do so.
 
 use std::{
     ops::ControlFlow::{Break, Continue},
     sync::{
         Arc,
-        atomic::{AtomicU16, Ordering},
+        atomic::{AtomicBool, AtomicU16, Ordering},
     },
 };
 
@@ -20,6 +20,8 @@ use tallyfold_store::Scanned;
 const ROWS_PER_STEP: u64 = 200_000;
 /// The first step is shorter, since all the workers of a machine take it at once and at full priority.
 const ROWS_AT_FIRST: u64 = 20_000;
+/// A scan of fewer is over too soon to hurt others, and on a busy machine would wait long for a core.
+const LONG_ROWS: u64 = 500_000;
 
 /// Whether a fold wants more rows.
 pub enum Appetite {
@@ -32,11 +34,13 @@ pub enum Appetite {
 pub struct Scanner {
     host: Host,
     steps: Arc<AtomicU16>,
+    /// Whether the last scan from a beginning was long, so that the next is taken to be.
+    was_long: Arc<AtomicBool>,
 }
 
 impl Scanner {
     pub fn new(host: Host) -> Self {
-        Self { host, steps: Arc::default() }
+        Self { host, steps: Arc::default(), was_long: Arc::default() }
     }
 
     pub fn progress(&self) -> u16 {
@@ -68,9 +72,10 @@ impl Scanner {
         mut add: impl FnMut(&mut State, RecordBatch) -> Result<Appetite> + Send + 'static,
         mut finish: impl FnOnce(State) -> Result<T> + Send + 'static,
     ) -> Result<(T, u64)> {
-        let mut seen = 0;
+        let (mut seen, is_whole) = (0, span.after == Snapshot::EMPTY);
+        let long_rows = if self.was_long.load(Ordering::Relaxed) { 1 } else { LONG_ROWS };
         loop {
-            let is_long = seen > 0 && span.after == Snapshot::EMPTY;
+            let is_long = is_whole && seen >= long_rows;
             let step = move || -> Result<_> {
                 Ok(match step(&mut state, &mut rows, &mut add, &mut seen)? {
                     Appetite::More => Continue((state, rows, add, finish, seen)),
@@ -84,7 +89,12 @@ impl Scanner {
             self.note_progress();
             (state, rows, add, finish, seen) = match next? {
                 Continue(more) => more,
-                Break(done) => return Ok(done),
+                Break((done, seen)) => {
+                    if is_whole && seen > ROWS_AT_FIRST {
+                        self.was_long.store(seen >= LONG_ROWS, Ordering::Relaxed);
+                    }
+                    return Ok((done, seen));
+                }
             };
         }
     }

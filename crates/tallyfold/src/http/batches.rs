@@ -19,7 +19,7 @@ use tallyfold_node::Listed;
 
 use super::{Failure, Reply, Shared, TIMEOUT, body, within};
 
-const NO_LEDGER: &str = "this gateway cannot reach a majority of the ledger";
+const NO_LEDGER: &str = "no majority of the ledger answered this gateway in time";
 
 #[derive(Deserialize)]
 pub struct Name {

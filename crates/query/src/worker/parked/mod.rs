@@ -121,7 +121,7 @@ impl Worker {
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let parked = Arc::new(Parked { coverage, runs: runs.clone(), export });
-        host.background(move || runs.write().write(&last, salt)).await?;
+        self.tree.shuffle_step(last.heap_bytes(), move || runs.write().write(&last, salt)).await?;
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
         Ok(Outline { samples: parked.samples(), rows_scanned: folding.rows_scanned })
     }
@@ -131,7 +131,9 @@ impl Worker {
         let lost = || Error::unavailable(format!("{} has lost what it parked", self.net.me()));
         let parked = self.lot.get(ticket, partition).ok_or_else(lost)?;
         let _turn = self.tree.memory.serving.take().await;
-        let serve = self.tree.host.background(move || {
+        let parked_bytes = Sample::total_bytes(&parked.runs.read().samples) as usize;
+        let bytes = parked_bytes.min(self.tree.config.slice_bytes);
+        let serve = self.tree.shuffle_step(bytes, move || {
             let cells = parked.runs.read().read(&parked.export.folder, &slice, &memory)?;
             Ok(Pulled { coverage: parked.coverage.clone(), states: parked.export.all(&cells)? })
         });
