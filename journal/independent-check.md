@@ -180,3 +180,23 @@ otherwise, and still ask one that is warming up; but a benchmark's latencies aft
   in the same instant as a census. Counting a census's bytes apart would need neither.
 - **The feed's test asks for less, as the design now does.** News had to arrive in 50 ms. It must now do so only if someone waits for it, and otherwise in 500 ms.
 - The ledger's budget under load was tightened, from 250 to 120 KB/s.
+
+### Power losses, once more
+
+We ran the independent client and checker ourselves against `e404330` on 9 virtual machines. Power was cut during ingest on one, two and all three replicas of a partition, and three
+times on all nine. None of 9,050 requests broke a promise, and none of 3,532 batches was lost or counted twice.
+
+## The fourth and fifth checks
+
+The reworded message was a fix, so the whole check was repeated, unchanged, each time by someone who had written none of the code.
+
+| commit | clusters, faults | requests | answers | wrong, lost or counted twice | checks of service |
+| --- | --- | --- | --- | --- | --- |
+| `e404330` | 22, 252 | 277,168 | 100,576 | none | **one failed** |
+| `4e0dbed` | 22, 252 | 269,265 | 98,216 | none | all passed |
+
+**The fourth failed where the third had been narrow.** Six forced shuffles timed out at 3 s while a worker was killed, paused or cut off, and 46 in that whole run. They had been slow before
+any fault. Each of their many tiny steps ran at a low priority, on a machine with no core to spare. Brief steps now keep their priority.
+
+In the fifth, none of the 980 questions during those three faults timed out, and the slowest took 1.4 s. Twelve shuffles still did later in that run, with a larger table and under faults that allow it,
+two of them around a wiped worker. So a timeout of 3 s is still too short for a shuffle that is forced into slices of 50 KB. No estimate missed its bound in either check, and all 533 probes of the interface passed.
