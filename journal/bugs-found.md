@@ -189,3 +189,13 @@ first, and the worker counts as whole only after it.
 killed before doing so. Syncing a folder now syncs all above it.
 
 **Overload fed on itself** at the full scale. That has [a page of its own](overload.md).
+
+## By one seed in ten thousand
+
+**Acknowledged batches were lost when a voter was retired and another lost its disk** (simulation, seed 8572 at `e404330`; the other 9,999 passed). Six voters were becoming five while three
+were cut off. We had believed that the library always goes through a joint membership. It does not where old and new majorities must overlap, so the three others, a majority of five,
+committed the change and two batches. One of them then lost its disk, and the other two their power. It asked the three that had been cut off, who knew of no change and by their
+six voters were enough, and together they elected a leader without those batches. The two majorities had overlapped only in the voter that forgot.
+
+Voters now [always change through a joint membership](../crates/ledger/src/consensus/voters.rs), so that a majority of the old ones knows of a change before the new ones count alone.
+The seed passes. No test of its own pins this down yet, and the ten thousand seeds and the independent check have not been repeated since.

@@ -9,8 +9,8 @@ use std::{
 };
 
 use openraft::{
-    ChangeMembers, Instant as _, RaftMetrics, async_runtime::WatchReceiver,
-    type_config::alias::InstantOf,
+    ChangeMembers, EntryPayload, Instant as _, Membership, RaftMetrics,
+    async_runtime::WatchReceiver, type_config::alias::InstantOf,
 };
 use tallyfold_model::{Layout, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Life, Types,
     succession::{LEAST_REIGN, hand_over},
+    unavailable,
 };
 use crate::{
     node::Node,
@@ -47,7 +48,7 @@ pub(super) async fn tend(node: &Node, life: &Life) {
             if let Some(change) = change {
                 tracing::info!(%change, "changing the ledger's replicas");
                 // If it fails, the next look finds it still to do.
-                let _ = timeout(CHANGE_TIMEOUT, life.raft.change_membership(change, true)).await;
+                let _ = timeout(CHANGE_TIMEOUT, make(life, &metrics, change)).await;
             }
             let better = successors(&metrics).find(|&voter| node.rivals.is_better(voter));
             if let Some(better) = better.filter(|_| since.elapsed() >= LEAST_REIGN) {
@@ -58,6 +59,26 @@ pub(super) async fn tend(node: &Node, life: &Life) {
             sleep(LOOK_EVERY).await;
         }
     }
+}
+
+/// Voters always change by way of a joint membership, which the next look completes. The library
+/// would skip that where old and new majorities must overlap, as from six to five. But they may overlap
+/// only in a voter that then loses its disk, and none of those it asks would know of the change.
+async fn make(
+    life: &Life,
+    metrics: &RaftMetrics<Types>,
+    change: ChangeMembers<NodeId, Member>,
+) -> Result<()> {
+    let now = metrics.membership_config.membership();
+    let made = match (change, &now.get_joint_config()[..]) {
+        (ChangeMembers::ReplaceAllVoters(next), [voters]) => {
+            let nodes: BTreeMap<_, _> = now.nodes().map(|(id, it)| (*id, it.clone())).collect();
+            let joint = Membership::new(vec![voters.clone(), next], nodes).map_err(unavailable)?;
+            life.raft.append_membership(joint, EntryPayload::Blank, []).await
+        }
+        (change, _) => life.raft.change_membership(change, true).await,
+    };
+    made.map(drop).map_err(unavailable)
 }
 
 pub(crate) async fn step_down(node: &Node, life: &Life) -> Result<()> {
@@ -111,7 +132,7 @@ fn next_change(
     let membership = metrics.membership_config.membership();
     let voters = match &membership.get_joint_config()[..] {
         [voters] => voters,
-        // An earlier leader got half way.
+        // A change is half made.
         joint => return joint.last().cloned().map(ChangeMembers::ReplaceAllVoters),
     };
     let replicas = layout.members.values().filter(|member| member.roles.keeps_ledger());
