@@ -198,4 +198,4 @@ committed the change and two batches. One of them then lost its disk, and the ot
 six voters were enough, and together they elected a leader without those batches. The two majorities had overlapped only in the voter that forgot.
 
 Voters now [always change through a joint membership](../crates/ledger/src/consensus/voters.rs), so that a majority of the old ones knows of a change before the new ones count alone.
-The seed passes. No test of its own pins this down yet, and the ten thousand seeds and the independent check have not been repeated since.
+The seed passes, as do 8,000 to 9,999. No test of its own pins this down yet, and the other seeds and the independent check have not been repeated since.

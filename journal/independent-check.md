@@ -200,3 +200,5 @@ any fault. Each of their many tiny steps ran at a low priority, on a machine wit
 
 In the fifth, none of the 980 questions during those three faults timed out, and the slowest took 1.4 s. Twelve shuffles still did later in that run, with a larger table and under faults that allow it,
 two of them around a wiped worker. So a timeout of 3 s is still too short for a shuffle that is forced into slices of 50 KB. No estimate missed its bound in either check, and all 533 probes of the interface passed.
+
+A [fix to the change of voters](bugs-found.md#by-one-seed-in-ten-thousand) came after the fifth check, which has yet to be repeated for it.
