@@ -16,6 +16,9 @@ pub struct Error {
 }
 
 impl Error {
+    /// What a client is told when its gateway cannot learn the newest snapshot.
+    pub const NO_LEDGER: &str = "no majority of the ledger answered this gateway in time";
+
     /// An error of the given kind.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
@@ -29,6 +32,11 @@ impl Error {
     /// Something that the request needs is out of reach for now.
     pub fn unavailable(message: impl Into<String>) -> Self {
         Self::new(Code::Unavailable, message)
+    }
+
+    /// A query has panicked. It runs a client's expressions, and must not stop the node.
+    pub fn met_a_bug() -> Self {
+        Self::new(Code::Internal, "the query met a bug")
     }
 
     /// Puts the place before the message.

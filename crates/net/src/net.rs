@@ -67,9 +67,8 @@ impl Net {
                     }
                     // A query runs a client's expressions through libraries that may panic. If that
                     // stopped the node, its retries would stop every other replica in turn.
-                    let panicked = |_| Err(Error::new(Code::Internal, "the query met a bug"));
                     let reply = AssertUnwindSafe(reply).catch_unwind().await;
-                    reply.unwrap_or_else(panicked).unwrap_or_else(refusal)
+                    reply.unwrap_or_else(|_| Err(Error::met_a_bug())).unwrap_or_else(refusal)
                 })
             }),
         );

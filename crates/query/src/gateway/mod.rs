@@ -162,9 +162,7 @@ impl Shared {
             newest = timeout_at(deadline, self.ledger.newest()) => newest.ok(),
             () = self.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
-        let no_ledger =
-            || Error::unavailable("no majority of the ledger answered this gateway in time");
-        heard.ok_or_else(no_ledger)??;
+        heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let catalog = self.ledger.catalog();
         let newest = self.ledger.applied().max(catalog.version);
         if newest < session.snapshot {

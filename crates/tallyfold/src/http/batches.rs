@@ -19,8 +19,6 @@ use tallyfold_node::Listed;
 
 use super::{Failure, Reply, Shared, TIMEOUT, body, within};
 
-const NO_LEDGER: &str = "no majority of the ledger answered this gateway in time";
-
 #[derive(Deserialize)]
 pub struct Name {
     table: String,
@@ -76,7 +74,7 @@ pub async fn list(
     Query(range): Query<Range>,
 ) -> Reply {
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);
-    let (snapshot, pages) = within(TIMEOUT, NO_LEDGER, listing).await?;
+    let (snapshot, pages) = within(TIMEOUT, Error::NO_LEDGER, listing).await?;
     let line = |batch: &Listed| format!("{}\n", json!(batch));
     let lines = pages.map_ok(move |page| page.iter().map(line).collect::<String>().into_bytes());
     let response = body::respond("application/x-ndjson", lines).await?;

@@ -19,7 +19,6 @@ use tokio_util::sync::CancellationToken;
 use super::{normal::Normal, sheet::Sheet};
 use crate::{
     cell_shape::CellShape,
-    error::met_a_bug,
     fold::Keys,
     gateway::{
         Shared, Stats,
@@ -201,7 +200,7 @@ impl Standing {
                 outcome = AssertUnwindSafe(wave).catch_unwind() => outcome,
                 never = watch => never,
             };
-            drop(done.send(outcome.unwrap_or_else(|_| Err(met_a_bug()))));
+            drop(done.send(outcome.unwrap_or_else(|_| Err(Error::met_a_bug()))));
         });
         outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }

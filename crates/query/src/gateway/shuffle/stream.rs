@@ -22,7 +22,6 @@ use tokio::{
 use super::Shuffle;
 use crate::{
     Edge,
-    error::met_a_bug,
     gateway::RETRY,
     merger::read_rows,
     messages::{MergeSlice, Merged, Piece, Probe},
@@ -107,7 +106,7 @@ impl Outflow {
             };
             drop(done.send(match outcome {
                 Ok(Ok(outcome)) => outcome,
-                Ok(Err(_)) => Err(met_a_bug()),
+                Ok(Err(_)) => Err(Error::met_a_bug()),
                 Err(_) => Err(Error::new(Code::Timeout, "the rows were not all ready in time")),
             }));
         });
