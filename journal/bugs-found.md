@@ -186,7 +186,7 @@ An operator who trusted `healthy` and stopped the other replicas lost service, a
 first, and the worker counts as whole only after it.
 
 **A folder could be used before it was durable** (by reading; not reproduced). Whoever found a folder in place did not sync its parent, though its maker might have been
-killed before doing so. Syncing a folder now syncs all above it.
+killed before doing so. The first sync of a folder in each life, and the first after any folder is made, now syncs all above it.
 
 **Overload fed on itself** at the full scale. That has [a page of its own](overload.md).
 

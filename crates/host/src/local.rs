@@ -1,6 +1,7 @@
 //! The machine that this process runs on.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{ErrorKind, Result},
     os::unix::fs::FileExt,
@@ -11,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -25,6 +27,9 @@ const BACKGROUND_NICENESS: i32 = 15;
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
     root: PathBuf,
+    /// The folders to which the whole way from the root is known to be durable. It is held while a
+    /// folder is made, so that none is taken for an earlier one of the same name.
+    anchored: Mutex<BTreeSet<PathBuf>>,
     cores: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
     /// Only for its threads, which give way to all others. Present until it is dropped.
@@ -44,7 +49,22 @@ impl LocalMachine {
             .thread_stack_size(stack_bytes)
             .on_thread_start(give_way)
             .build()?;
-        Ok(Self { root, cores, background_cores, background: Some(background) })
+        let anchored = Mutex::default();
+        Ok(Self { root, anchored, cores, background_cores, background: Some(background) })
+    }
+
+    /// Syncs a folder. The first time, it syncs those above it too: whoever made them has not, or may
+    /// have been killed before it could.
+    fn sync_with(&self, folder: &str, mut sync: impl FnMut(&Path) -> Result<()>) -> Result<()> {
+        let folder = self.root.join(folder);
+        sync(&folder)?;
+        let mut anchored = self.anchored.lock();
+        if !anchored.contains(&folder) {
+            let mut above = folder.ancestors().skip(1).take_while(|it| it.starts_with(&self.root));
+            above.try_for_each(sync)?;
+            anchored.insert(folder);
+        }
+        Ok(())
     }
 }
 
@@ -68,7 +88,11 @@ fn make_folder(folder: &Path) -> Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
     make_folder(parent)?;
     fs::create_dir_all(folder)?;
-    fs::File::open(parent)?.sync_all()
+    sync_names(parent)
+}
+
+fn sync_names(folder: &Path) -> Result<()> {
+    fs::File::open(folder)?.sync_all()
 }
 
 impl Machine for LocalMachine {
@@ -120,7 +144,11 @@ impl Machine for LocalMachine {
 impl Disk for LocalMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
         let path = self.root.join(path);
-        fs::create_dir_all(path.parent().unwrap_or(&self.root))?;
+        if let Some(folder) = path.parent().filter(|folder| !folder.is_dir()) {
+            let mut anchored = self.anchored.lock();
+            anchored.clear();
+            fs::create_dir_all(folder)?;
+        }
         let mut options = fs::File::options();
         Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(path)?))
     }
@@ -150,10 +178,7 @@ impl Disk for LocalMachine {
     }
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
-        // Whoever made the folders above it may have been killed before syncing them.
-        let path = self.root.join(folder);
-        let mut folders = path.ancestors().take_while(|it| it.starts_with(&self.root));
-        folders.try_for_each(|folder| fs::File::open(folder)?.sync_all())
+        self.sync_with(folder, sync_names)
     }
 }
 
@@ -189,6 +214,33 @@ mod tests {
 
     use super::*;
     use crate::Host;
+
+    #[test]
+    fn the_way_to_a_folder_is_synced_once_and_again_if_that_fails_or_it_is_made_anew() {
+        let root = tempfile::tempdir().unwrap();
+        let machine = LocalMachine::new(&root, 1, 1 << 20).unwrap();
+        let synced = || {
+            let mut names = Vec::new();
+            let note = |folder: &Path| {
+                names.push(folder.strip_prefix(&root).unwrap().display().to_string());
+                Ok(())
+            };
+            machine.sync_with("a/b", note).unwrap();
+            names
+        };
+        for _made_anew in 0..2 {
+            machine.create("a/b/first").unwrap();
+            let fail_at_root = |folder: &Path| match folder == root.path() {
+                true => Err(ErrorKind::Other.into()),
+                false => Ok(()),
+            };
+            assert!(machine.sync_with("a/b", fail_at_root).is_err());
+            assert_eq!(synced(), ["a/b", "a", ""]);
+            machine.create("a/b/second").unwrap();
+            assert_eq!(synced(), ["a/b"]);
+            machine.remove("a").unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn a_job_that_is_put_aside_does_not_keep_a_core() {
