@@ -54,6 +54,9 @@ queries some fifty to one. With several gateways in a site each keeps its own, f
   two seconds with what it has, and the next asks for the rest.
 - **An avalanche of first askings.** When a wave fell short, every waiting question asked the workers for itself.
   With 200 partitions on a starved machine, that kept [a collapse](overload.md) going. A wide question that may wait now waits for the wave.
+- **Waiting for a partition that was not needed** (by reading). That wait also caught a question which a kept one with a longer window served, and it timed out on a dark
+  partition that held only older rows. It now gets a standing question of its own.
+- **Unfinished waves weighed nothing** (by reading). Only a wave that ended whole noted its memory, so with a partition dark, up to 1,024 nearly complete partials lay outside the budget.
 - **Hedges that were never cancelled.** A node did not poll its other calls while it merged a reply. With
   large partials both the first call and its hedge then delivered: 34 MB for scattered Q7, against 22.
 

@@ -4,16 +4,18 @@
 //! - `same_bits::*` gives every setup the same random batches in another order, and demands the
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
+//! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
+//! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer.
 //! - `shedding` gives a rollup too little memory.
-//! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
+mod darkness;
 mod frozen;
 mod medley;
 mod random;
@@ -25,9 +27,12 @@ mod shuffles;
 
 use std::ops::Range;
 
+use futures::future::LocalBoxFuture;
 use sqllogictest::harness::{Arguments, Trial, glob, run};
 
 use crate::{cluster::SETUPS, random::Postgres};
+
+type Story = fn() -> LocalBoxFuture<'static, anyhow::Result<()>>;
 
 fn main() {
     let mut trials = Vec::new();
@@ -38,17 +43,18 @@ fn main() {
             trials.push(trial(name, async move || script::run(&file, setup).await));
         }
     }
-    for &(name, story) in shortcuts::STORIES {
-        trials.push(trial(format!("shortcuts::{name}"), async move || story().await));
-    }
-    for &(name, story) in shuffles::STORIES {
-        trials.push(trial(format!("shuffles::{name}"), async move || story().await));
+    for (module, stories) in [
+        ("shortcuts", shortcuts::STORIES),
+        ("rounds", rounds::STORIES),
+        ("shuffles", shuffles::STORIES),
+        ("darkness", darkness::STORIES),
+    ] {
+        for &(name, story) in stories {
+            trials.push(trial(format!("{module}::{name}"), async move || story().await));
+        }
     }
     trials.push(trial("shedding".into(), shedding::run));
     trials.push(trial("frozen".into(), frozen::run));
-    for &(name, story) in rounds::STORIES {
-        trials.push(trial(format!("rounds::{name}"), async move || story().await));
-    }
     for seed in seeds(0..4) {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;

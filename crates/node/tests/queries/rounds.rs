@@ -9,8 +9,8 @@ use tallyfold_net::Purpose;
 use tallyfold_query::{Question, RoundsConfig};
 
 use crate::{
+    Story,
     cluster::{Cluster, IN_ROUNDS, PLAIN, Setup, catch_up, text},
-    shortcuts::Story,
 };
 
 pub const STORIES: &[(&str, Story)] = &[

@@ -8,15 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use futures::{
     FutureExt,
-    future::{LocalBoxFuture, try_join, try_join_all},
+    future::{try_join, try_join_all},
 };
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
 use tallyfold_query::{OnUnreachable, Question};
 
-use crate::cluster::{Cluster, Reply, Setup, catch_up, text};
-
-pub type Story = fn() -> LocalBoxFuture<'static, Result<()>>;
+use crate::{
+    Story,
+    cluster::{Cluster, Reply, Setup, catch_up, text},
+};
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_meter_roams_between_two_askings", || a_meter_roams().boxed_local()),

@@ -11,8 +11,8 @@ use tallyfold_query::{Answer, OnUnreachable, Passing, Question};
 use tokio::time::sleep;
 
 use crate::{
+    Story,
     cluster::{Cluster, PLAIN, Setup, catch_up},
-    shortcuts::Story,
 };
 
 pub const STORIES: &[(&str, Story)] = &[

@@ -134,7 +134,9 @@ impl Cache {
     fn route(&self, gateway: &Shared, question: &Plan) -> Result<Option<Arc<Route>>> {
         let known = self.kept.lock().routes.get(&question.encoded).cloned();
         let is_good = |it: &Arc<Route>| {
-            it.chosen.elapsed() < ROUTE_KEPT_FOR && it.standing.plan.table == question.table
+            it.chosen.elapsed() < ROUTE_KEPT_FOR
+                && it.standing.plan.table == question.table
+                && !it.standing.holds_up(gateway, question)
         };
         if let Some(route) = known.filter(is_good) {
             return Ok(Some(route));
@@ -161,9 +163,7 @@ impl Cache {
     /// The widest standing question that can serve this one, so that as many as possible share it.
     fn best(&self, gateway: &Shared, question: &Plan, normal: &Normal) -> Option<Route> {
         let groups = question.groups()?;
-        let same_table = |it: &&Arc<Standing>| {
-            it.plan.table.id == question.table.id && it.plan.table == question.table
-        };
+        let same_table = |it: &&Arc<Standing>| it.plan.table == question.table;
         let candidates: Vec<_> =
             self.kept.lock().standing.values().filter(same_table).cloned().collect();
         let mut ranked: Vec<_> = (candidates.into_iter())
@@ -174,7 +174,8 @@ impl Cache {
                     && askings > 1
                     && wanted.elapsed() < WANTED_FOR
                     && standing.trouble().is_none();
-                (is_own || is_shared).then_some((standing, sheet, is_own))
+                let will_do = is_shared || is_own && !standing.holds_up(gateway, question);
+                will_do.then_some((standing, sheet, is_own))
             })
             .collect();
         ranked.sort_by_key(|(_, sheet, _)| {

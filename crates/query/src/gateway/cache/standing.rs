@@ -8,6 +8,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyfold_host::Backlog;
+use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
 use tallyfold_sql::Fragment;
 use tokio::{
@@ -130,6 +131,15 @@ impl Standing {
         (at.elapsed() < TROUBLED_FOR).then_some(partition)
     }
 
+    /// Whether it would keep a question waiting for a partition which that one has no need of.
+    pub fn holds_up(&self, gateway: &Shared, question: &Plan) -> bool {
+        let Some(lost) = self.trouble() else { return false };
+        let is_needed =
+            |it: &ShardStatus| it.partition == lost && question.region.meets(&it.extent);
+        let shards = gateway.shards(&question.table, gateway.ledger.applied());
+        shards.is_ok_and(|shards| !shards.iter().any(is_needed))
+    }
+
     /// The groups, after a wave if need be.
     pub async fn sheet(
         self: &Arc<Self>,
@@ -200,9 +210,17 @@ impl Standing {
                 outcome = AssertUnwindSafe(wave).catch_unwind() => outcome,
                 never = watch => never,
             };
+            standing.weigh(&work);
             drop(done.send(outcome.unwrap_or_else(|_| Err(Error::met_a_bug()))));
         });
         outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+
+    /// Notes what a wave has left in memory, whether or not it came to its end.
+    fn weigh(&self, work: &Work) {
+        let mut status = self.status.lock();
+        let of_work = work.as_ref().map_or(0, |(it, keys)| it.heap_bytes() + keys.heap_bytes());
+        status.heap_bytes = of_work + status.sheet.as_ref().map_or(0, |sheet| sheet.heap_bytes());
     }
 
     /// Where it ends early, it keeps what it can: to begin again would cost a first asking.
@@ -244,7 +262,6 @@ impl Standing {
         };
         let (sheet, keys) = gateway.tree.host.compute(patch).await?;
         let mut status = self.status.lock();
-        status.heap_bytes = gathering.heap_bytes() + keys.heap_bytes() + sheet.heap_bytes();
         status.patience = LONG_WAVE.max(status.patience / 2);
         (status.sheet, *work) = (Some(sheet.clone()), Some((gathering, keys)));
         Ok(Outcome::Ready(sheet))

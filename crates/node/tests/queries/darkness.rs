@@ -1,0 +1,102 @@
+//! What standing questions do while all the replicas of one partition are out of reach.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, TryStreamExt};
+use tallyfold_model::NodeId;
+use tallyfold_query::{OnUnreachable, Question};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, catch_up},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_wider_question_holds_up_none_that_can_do_without", || held_up().boxed_local()),
+    ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
+];
+
+/// Enough partitions that a question about all but one would rather wait than go its own way.
+const WIDE: Setup = Setup { name: "wide", nodes: 36, sites: 3, tune: |_| {} };
+const PRODUCERS: u64 = 36;
+
+/// Each producer has saved a row at one o'clock, and another at two unless it lives in the
+/// partition that will go dark.
+struct Dusk {
+    cluster: Cluster,
+    dark_nodes: Vec<NodeId>,
+    dark_rows: u64,
+}
+
+impl Dusk {
+    async fn start(setup: &'static Setup) -> Result<Self> {
+        let cluster = Cluster::start(setup).await;
+        cluster.ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')", None).await?;
+        let save = async |producer: &str, hour| {
+            cluster.save("t", producer, hour, &format!("ts\n2026-12-31 0{hour}:00:00")).await
+        };
+        for producer in 0..PRODUCERS {
+            save(&format!("p{producer}"), 1).await?;
+        }
+        let (homes, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+        let replicas = |partition| &layout.partitions[partition].replicas;
+        let dark = homes.values().find(|&it| replicas(it).iter().all(|node| node.0 > 2));
+        let dark = dark.context("every partition is on a gateway")?;
+        for ((producer, _), _) in homes.iter().filter(|(_, home)| *home != dark) {
+            save(producer, 2).await?;
+        }
+        catch_up().await;
+        let lit = cluster.partitions_of("t").await?.into_iter().filter(|((_, seq), _)| *seq == 2);
+        let lit: Vec<_> = lit.map(|(_, home)| home).collect();
+        ensure!(!lit.contains(dark), "a producer has moved");
+        let dark_rows = PRODUCERS - lit.len() as u64;
+        Ok(Self { dark_nodes: replicas(dark).clone(), dark_rows, cluster })
+    }
+
+    fn fall(&self) {
+        self.dark_nodes.iter().for_each(|&node| self.cluster.wires.isolate(node));
+    }
+}
+
+fn since(hour: u64) -> Question {
+    Question::new(format!(
+        "SELECT count(*) FROM t WHERE ts >= '2026-12-31 0{hour}:00:00' \
+         GROUP BY date_trunc('hour', ts)"
+    ))
+}
+
+async fn held_up() -> Result<()> {
+    let dusk = Dusk::start(&WIDE).await?;
+    dusk.fall();
+    let narrower = async {
+        sleep(Duration::from_millis(10)).await;
+        let began = Instant::now();
+        (dusk.cluster.put_at(0, since(2)).await, began.elapsed())
+    };
+    let (wider, (narrower, took)) = tokio::join!(dusk.cluster.put_at(0, since(1)), narrower);
+    ensure!(wider.is_err(), "the wider question needs the partition");
+    ensure!(narrower?.rows == [[PRODUCERS - dusk.dark_rows]]);
+    ensure!(took < Duration::from_secs(3), "it took {took:?}");
+    Ok(())
+}
+
+async fn unfinished() -> Result<()> {
+    const CRAMPED: Setup = Setup { tune: |it| it.query.cache_budget_bytes = 1, ..WIDE };
+    for (setup, has_room) in [(&WIDE, true), (&CRAMPED, false)] {
+        let dusk = Dusk::start(setup).await?;
+        dusk.fall();
+        let refused = Question { on_unreachable: OnUnreachable::Refuse, ..since(1) };
+        ensure!(dusk.cluster.put_at(0, refused).await.is_err());
+        dusk.cluster.wires.heal();
+        catch_up().await;
+        // What it has to scan now is what the gateway has not kept.
+        let answer = dusk.cluster.gateway(0).ask(since(1)).await?;
+        answer.rows.try_collect::<Vec<_>>().await?;
+        let due = if has_room { dusk.dark_rows } else { 2 * PRODUCERS - dusk.dark_rows };
+        let scanned = answer.stats.rows_scanned();
+        ensure!(scanned == due, "{scanned} rows were scanned, and not {due}");
+    }
+    Ok(())
+}
