@@ -44,7 +44,7 @@ impl Writer {
     }
 
     /// A whole column of wide integers. Its length is not written.
-    pub fn i128s(&mut self, values: &[i128]) {
+    pub(crate) fn i128s(&mut self, values: &[i128]) {
         // What is left over the signed low half: nothing, for a value that fits 64 bits.
         let high = |value: &i128| (value.wrapping_sub((*value as i64).into()) >> 64) as i64;
         let wide = values.iter().any(|value| high(value) != 0);
@@ -61,11 +61,6 @@ impl Reader<'_> {
     pub fn floats(&mut self, count: usize) -> Result<Vec<f64>> {
         let digits = self.u8()?;
         from_wholes(digits, self.ints(count)?)
-    }
-
-    /// The inverse of [`Writer::i128s`].
-    pub fn i128s(&mut self, count: usize) -> Result<Vec<i128>> {
-        self.halves(count).map(|(low, high)| joined_halves(low, high))
     }
 
     /// The low halves of wide integers, and the high ones if any is needed.

@@ -4,11 +4,7 @@ use std::sync::Arc;
 
 use arrow::{array::*, compute::cast, datatypes::*};
 use proptest::{
-    collection::vec,
-    prelude::*,
-    sample::Index,
-    strategy::ValueTree,
-    test_runner::{RngSeed, TestRunner},
+    collection::vec, prelude::*, sample::Index, strategy::ValueTree, test_runner::TestRunner,
 };
 use tallyfold_codec::{Reader, Writer, digest};
 use tallyfold_mutate::{Mutator, for_cases};
@@ -86,11 +82,7 @@ fn table_digest(rows: &RecordBatch) -> [u8; 16] {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig {
-        rng_seed: RngSeed::Fixed(1),
-        failure_persistence: None,
-        ..ProptestConfig::with_cases(400)
-    })]
+    #![proptest_config(ProptestConfig::with_cases(400))]
 
     #[test]
     fn numbers_come_back(values in ints(), small: u64, signed: i64) {

@@ -142,8 +142,11 @@ async fn noise_on_the_port_harms_only_its_own_connection() {
     for round in 0..300 {
         let mut stream = TcpStream::connect(&b.me.peer).await.unwrap();
         // The node's own hello gets the noise past the door, and a right checksum into the frames.
-        let mut hello = vec![0; 20];
+        let mut hello = vec![0; b"TFLD".len() + 2];
         stream.read_exact(&mut hello).await.unwrap();
+        let mut rest = vec![0; usize::from(hello[5]) + size_of::<u32>()];
+        stream.read_exact(&mut rest).await.unwrap();
+        hello.extend(rest);
         let frames: Vec<u8> = (0..100).map(|_| chance.random_range(0..24)).collect();
         let checksum = crc32c::crc32c(&frames).to_le_bytes();
         let parts = [&hello[..], &[100], &frames, &checksum];
