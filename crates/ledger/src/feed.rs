@@ -20,13 +20,21 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Cursor, Fences, cluster::message, node::Node, rules::Amendment, storage::View};
+use crate::{
+    Cursor, Fences,
+    cluster::message,
+    node::Node,
+    rules::Amendment,
+    storage::{View, encode},
+};
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
-const PAGE_ENTRIES: usize = 4096;
+/// The entries of a page, which must arrive within a second even over a slow link. Each partition has
+/// an equal share, and exceeds it only to finish a snapshot.
+const PAGE_BYTES: usize = 256 << 10;
 /// After 40 ms a packet would leave anyway, to acknowledge the page. A page's lingering is how much
 /// later a replica may learn that it has missed a copy.
 const LINGER: Linger =
@@ -137,19 +145,10 @@ fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
 
 fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let (state, through) = (&view.head.state, view.head.snapshot());
+    let held: Vec<_> = held(&state.layout, worker, &follow.cursor).collect();
     let mut all_news = BTreeMap::new();
-    for (partition, after) in held(&state.layout, worker, &follow.cursor) {
-        let mut news = News::default();
-        for shard in state.changed_shards(partition, after) {
-            let span = Span { after, through: news.cut.unwrap_or(through) };
-            let entries = view.entries(shard, span, PAGE_ENTRIES)?;
-            news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
-            news.entries.sort_by_key(|(_, entry)| entry.snapshot);
-            if let Some(cut) = news.entries.get(PAGE_ENTRIES - 1).map(|(_, entry)| entry.snapshot) {
-                news.entries.retain(|(_, entry)| entry.snapshot <= cut);
-                news.cut = Some(cut);
-            }
-        }
+    for &(partition, after) in &held {
+        let news = news(view, partition, after, PAGE_BYTES.div_ceil(held.len()))?;
         if !news.entries.is_empty() {
             all_news.insert(partition, news);
         }
@@ -163,4 +162,25 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         news: all_news,
     })
+}
+
+fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize) -> Result<News> {
+    let bytes_of = |entry: &Entry| encode(entry).len();
+    let mut news = News::default();
+    for shard in view.head.state.changed_shards(partition, after) {
+        let span = Span { after, through: news.cut.unwrap_or(view.head.snapshot()) };
+        let entries = view.entries(shard, span, limit_bytes, bytes_of)?;
+        news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
+        news.entries.sort_by_key(|(_, entry)| entry.snapshot);
+        let mut bytes = 0;
+        let cut = news.entries.iter().find_map(|(_, entry)| {
+            bytes += bytes_of(entry);
+            (bytes >= limit_bytes).then_some(entry.snapshot)
+        });
+        if let Some(cut) = cut {
+            news.entries.retain(|(_, entry)| entry.snapshot <= cut);
+            news.cut = Some(cut);
+        }
+    }
+    Ok(news)
 }

@@ -213,7 +213,7 @@ impl Ledger {
     /// The first `limit` batches of a span, in order, and any more that share the last one's snapshot.
     pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
         self.read(span.through.max(self.catalog().version), |view| {
-            let entries = view.entries(shard, span, limit)?;
+            let entries = view.entries(shard, span, limit, |_| 1)?;
             // Checked last: the records of a dropped table go only after it has left the catalog.
             self.0.state(|state| state.statuses(shard.table).map(|_| entries))
         })

@@ -97,15 +97,22 @@ impl View {
         Ok(None)
     }
 
-    /// The first `limit` entries of a span, and any more that share the last one's snapshot.
-    pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
-        let mut entries: Vec<Entry> = Vec::new();
+    /// The first entries of a span until they weigh `limit`, and any more that share the last one's
+    /// snapshot.
+    pub fn entries(
+        &self,
+        shard: Shard,
+        span: Span,
+        limit: usize,
+        weigh: fn(&Entry) -> usize,
+    ) -> Result<Vec<Entry>> {
+        let (mut entries, mut weight) = (Vec::<Entry>::new(), 0);
         for record in self.live_records(shard, span) {
             let entry = record?.entry;
-            if entries.len() >= limit && entries.last().is_none_or(|e| e.snapshot < entry.snapshot)
-            {
+            if weight >= limit && entries.last().is_none_or(|e| e.snapshot < entry.snapshot) {
                 break;
             }
+            weight += weigh(&entry);
             entries.push(entry);
         }
         Ok(entries)

@@ -75,6 +75,39 @@ async fn a_backlog_comes_in_pages_and_fences_only_with_the_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_page_is_bounded_in_bytes_however_long_its_entries_and_many_its_partitions() {
+    let cluster = Cluster::new(3, 9, 3, |_| {}).await;
+    let writer = Writer::open(cluster.ledger(0)).await;
+    for partition in 3..6 {
+        writer.ledger.add_partition(PartitionId(partition), ids([8])).await.unwrap();
+    }
+    let longest = |seq| {
+        let mut request = writer.request(seq);
+        request.batch.producer = "p".repeat(1024);
+        let keys = (0..16).map(|key| ClusterKey::Text(format!("{key:128}")));
+        request.extent.keys = KeySet::Only(keys.collect());
+        writer.ledger.commit(request)
+    };
+    for first in (0..600).step_by(20) {
+        soon(futures::future::try_join_all((first..first + 20).map(longest))).await.unwrap();
+    }
+
+    let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());
+    let sent_bytes = || cluster.network.traffic().bytes_for(tallyfold_net::Purpose::Feed);
+    let (mut fed, mut is_level) = (Vec::new(), false);
+    while !is_level {
+        let before = sent_bytes();
+        let update = step(follower, &mut cursor).await;
+        let page_bytes = sent_bytes() - before;
+        assert!(page_bytes < 350_000, "{page_bytes}");
+        fed.extend(seqs(&update));
+        is_level = update.fences.is_some();
+    }
+    fed.sort();
+    assert_eq!(fed, Vec::from_iter((0..600).filter(|seq| ![1, 2].contains(&(seq % 6)))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_s_status_can_be_read_at_any_snapshot_until_its_table_is_dropped() {
     let mut cluster = Cluster::new(4, 1, 1, |_| {}).await;
     cluster.save(0, 0..5).await;

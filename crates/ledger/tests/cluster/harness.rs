@@ -42,6 +42,15 @@ pub fn member(i: u32, voters: u32) -> Member {
     }
 }
 
+/// A replica that votes only in place of another.
+pub fn gateway(i: u32) -> Member {
+    Member { roles: Roles { ledger: false, gateway: true, worker: false }, ..member(i, 0) }
+}
+
+pub fn ids<const N: usize>(numbers: [u32; N]) -> Vec<NodeId> {
+    numbers.map(NodeId).into()
+}
+
 pub fn table(name: &str) -> TableSpec {
     let column = Column { name: "x".into(), column_type: ColumnType::Int, nullable: true };
     TableSpec {

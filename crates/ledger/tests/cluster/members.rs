@@ -5,14 +5,6 @@ use tallyfold_model::*;
 
 use crate::{feed::step, harness::*};
 
-fn gateway(i: u32) -> Member {
-    Member { roles: Roles { ledger: false, gateway: true, worker: false }, ..member(i, 0) }
-}
-
-fn ids<const N: usize>(numbers: [u32; N]) -> Vec<NodeId> {
-    numbers.map(NodeId).into()
-}
-
 #[tokio::test(start_paused = true)]
 async fn only_init_creates_a_cluster_and_only_once() {
     let members: Vec<_> = (0..3).map(|i| member(i, 3)).collect();
