@@ -13,7 +13,11 @@
 //! Its former self may also have voted for a candidate that nobody else has heard of yet. The
 //! candidate sees to that, by asking twice: see `peers`.
 //!
-//! This holds while one voter at a time has lost anything. The model in the tests checks it.
+//! The voters may have changed since. But they do so only by way of a joint membership, so enough of
+//! the old ones always include one who names the new. Only a voter that was the sole one has no such
+//! witness: it hears out whoever answers, and if its disk is old and none does, it is misled.
+//!
+//! Otherwise this holds while one voter at a time has lost anything. The model in the tests checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,7 +33,8 @@ pub(super) struct Report {
     pub ballot: Option<Ballot>,
     /// The end of its log, read after the ballot.
     pub last: Option<LogId>,
-    /// Each set of voters that may be in force by that log: more than one during a change.
+    /// The voters by that log's last membership, committed or not: two sets if it is a joint one.
+    /// Earlier voters are not needed, and may be gone for good.
     pub voters: Vec<BTreeSet<NodeId>>,
 }
 
@@ -43,10 +48,23 @@ pub(super) enum Verdict {
     Return { ballot: Ballot, floor: Option<LogId> },
 }
 
+fn best(reports: &BTreeMap<NodeId, Report>) -> Option<&Report> {
+    reports.values().max_by_key(|report| report.last).filter(|best| !best.voters.is_empty())
+}
+
+/// Whether this node is the only voter, by the best log among these.
+pub(super) fn is_alone(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
+    best(reports).is_some_and(|best| best.voters == [[me].into()])
+}
+
 /// Judges the reports of one poll, this node's own among them.
 pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
-    let best = reports.values().max_by_key(|report| report.last);
-    let Some(best) = best.filter(|best| !best.voters.is_empty()) else { return Verdict::Wait };
+    let Some(best) = best(reports) else { return Verdict::Wait };
+    // A sole voter that lacks an entry of its own writing may have forgotten later voters as well.
+    let is_mine = best.last.is_some_and(|last| last.leader_id.node_id == me);
+    if is_alone(me, reports) && is_mine && reports.get(&me).is_none_or(|own| own.last < best.last) {
+        return Verdict::Wait;
+    }
     let votes = |node| best.voters.iter().any(|voters| voters.contains(&node));
     let ballots = reports.iter().filter(|&(&node, _)| votes(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
@@ -75,3 +93,5 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod tests;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     Ballot, Life, LogId, Vote,
-    returning::{Report, Verdict, judge},
+    returning::{Report, Verdict, is_alone, judge},
     unavailable,
 };
 use crate::{cluster::message, node::Node};
@@ -71,13 +71,15 @@ impl Life {
     }
 
     async fn report(&self) -> Result<(Report, Vec<Member>)> {
-        let (ballot, last) = (self.log.ballot(), self.log.last());
-        let read = self.raft.with_raft_state(|state| state.membership_state.clone());
-        let memberships = read.await.map_err(unavailable)?;
-        let both = [memberships.committed(), memberships.effective()];
-        let voters = both.iter().flat_map(|membership| membership.get_joint_config()).cloned();
-        let replicas = memberships.effective().nodes().map(|(_, member)| member.clone());
-        Ok((Report { ballot, last, voters: voters.collect() }, replicas.collect()))
+        let ballot = self.log.ballot();
+        // In one step, so that the voters are those of this very log.
+        let read = self.raft.with_raft_state(|state| {
+            (state.log_ids.last().copied(), state.membership_state.effective().clone())
+        });
+        let (last, membership) = read.await.map_err(unavailable)?;
+        let voters = membership.get_joint_config().clone();
+        let replicas = membership.nodes().map(|(_, member)| member.clone());
+        Ok((Report { ballot, last, voters }, replicas.collect()))
     }
 }
 
@@ -113,6 +115,10 @@ pub(super) fn serve(node: &Arc<Node>) {
 
 /// Takes a replica from suspect to sound.
 pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
+    let me = node.config.me.id;
+    if is_alone(me, &[(me, life.report().await?.0)].into()) {
+        node.cluster.ask_seeds().await;
+    }
     let mut raise = None;
     loop {
         let asked = raise.take();
@@ -169,6 +175,8 @@ async fn poll(node: &Node, raise: Option<Ballot>) -> Verdict {
         match verdict {
             Verdict::Wait => {}
             Verdict::Raise(_) => deadline = deadline.min(Instant::now() + STRAGGLER_WAIT),
+            // Any of the rest may know that it is alone no longer.
+            Verdict::Return { .. } if is_alone(me.id, &reports) => {}
             Verdict::Return { .. } => break,
         }
     }

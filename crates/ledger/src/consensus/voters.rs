@@ -9,7 +9,7 @@ use std::{
 };
 
 use openraft::{
-    ChangeMembers, EntryPayload, Instant as _, Membership, RaftMetrics,
+    ChangeMembers, EntryPayload, Instant as _, Membership, Precondition, RaftMetrics,
     async_runtime::WatchReceiver, type_config::alias::InstantOf,
 };
 use tallyfold_model::{Layout, Member, NodeId, Result};
@@ -70,13 +70,16 @@ async fn make(
     change: ChangeMembers<NodeId, Member>,
 ) -> Result<()> {
     let now = metrics.membership_config.membership();
+    // Made from voters that have since changed, even a joint membership could skip a step.
+    let last_membership_log_id = *metrics.membership_config.log_id();
+    let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id }];
     let made = match (change, &now.get_joint_config()[..]) {
         (ChangeMembers::ReplaceAllVoters(next), [voters]) => {
             let nodes: BTreeMap<_, _> = now.nodes().map(|(id, it)| (*id, it.clone())).collect();
             let joint = Membership::new(vec![voters.clone(), next], nodes).map_err(unavailable)?;
-            life.raft.append_membership(joint, EntryPayload::Blank, []).await
+            life.raft.append_membership(joint, EntryPayload::Blank, unchanged).await
         }
-        (change, _) => life.raft.change_membership(change, true).await,
+        (change, _) => life.raft.change_membership_if(change, true, unchanged).await,
     };
     made.map(drop).map_err(unavailable)
 }

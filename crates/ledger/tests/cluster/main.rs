@@ -6,6 +6,7 @@ mod harness;
 mod load;
 mod members;
 mod on_disk;
+mod reseating;
 mod retention;
 mod starved;
 mod succession;

@@ -1,23 +1,58 @@
 //! A model of Raft with a voter that forgets, searched exhaustively by stateright. It calls the real
 //! [`judge`].
 //!
-//! Voters 0 and 1 each campaign once, in any order and at any time; a leader writes one entry. The
-//! claim is Raft's own: a leader holds every entry committed under a lower ballot.
+//! Voters 0 and 1 each campaign once, in any order and at any time, and a leader writes one entry.
+//! If the voters are to change, a leader that has committed all it wrote takes the next step: to the
+//! joint membership, and from there to the new one. Either may begin that, and either finish it.
+//!
+//! The claim is Raft's own: a leader holds every entry committed under a lower ballot, and so does
+//! whoever could win a further election.
 //!
 //! A request may be delivered at any time after it was sent, or never, which covers voters that are
 //! down, lag or are cut off. A reply is counted whenever its receiver pleases, also after its sender
 //! has lost its disk: those are the messages of a last life still in flight.
-//!
-//! Beyond three voters the whole search takes minutes, and is made only if `LEDGER_THOROUGH` is set.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 use super::*;
 
 /// A ballot's term and node. The term is 0 until a voter has seen one.
 type Rank = (u8, u8);
-/// Which of the two candidates' entries a log holds.
-type Log = [bool; 2];
+/// The last entry that a log holds of each candidate.
+type Log = [Option<Phase>; 2];
+/// Where a log ends. A better log's end is greater.
+type End = (Rank, Phase);
+
+/// Which voters count, by an entry. A leader writes at most one entry in each phase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Phase {
+    #[default]
+    Old,
+    Joint,
+    New,
+}
+
+const PHASES: [Phase; 3] = [Phase::Old, Phase::Joint, Phase::New];
+
+/// Whether a replica votes before the change, and after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Seat {
+    #[default]
+    Stays,
+    Leaves,
+    Joins,
+}
+
+impl Phase {
+    /// For each set of voters that counts, the seat that is not in it.
+    fn outsiders(self) -> &'static [Seat] {
+        match self {
+            Self::Old => &[Seat::Joins],
+            Self::Joint => &[Seat::Joins, Seat::Leaves],
+            Self::New => &[Seat::Leaves],
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Disk {
@@ -27,9 +62,12 @@ struct Disk {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Voter {
+    seat: Seat,
     disk: Disk,
-    /// What it has told each candidate, in any life: 1 a vote, 2 a vote again, 3 an acknowledgement.
-    told: [u8; 2],
+    /// How often it has granted each candidate its vote, in any life.
+    votes: [u8; 2],
+    /// What it has acknowledged, in any life.
+    acknowledged: Log,
     /// Its answer to the poll that is under way.
     reported: Option<Disk>,
 }
@@ -42,8 +80,9 @@ struct Campaign {
     log: Log,
     /// Whether the life that began it is over.
     abandoned: bool,
-    won: bool,
-    committed: bool,
+    /// The last entry that it wrote: none until it has won.
+    wrote: Option<Phase>,
+    committed: Option<Phase>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,19 +95,19 @@ enum Stage {
         raise: Option<Rank>,
     },
     Back {
-        floor: Rank,
+        floor: End,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct World {
+pub struct World {
     voters: Vec<Voter>,
     campaigns: [Campaign; 2],
     stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+pub enum Step {
     Campaign(usize),
     Vote {
         candidate: usize,
@@ -78,8 +117,10 @@ enum Step {
     Append {
         leader: usize,
         voter: usize,
+        through: Phase,
     },
     Commit(usize),
+    Change(usize),
     BackUp,
     Forget,
     Report(usize),
@@ -90,20 +131,23 @@ enum Step {
 
 /// The rule, or the rule with one part left out.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Rule {
+pub enum Rule {
     Whole,
     None,
     NoRaise,
     NoFloor,
     AskOnce,
+    NoJoint,
 }
 
-struct Raft {
-    voters: usize,
-    forgetful: usize,
-    rule: Rule,
-    /// Whether disks are also rolled back, and polls are interleaved with all else.
-    thorough: bool,
+pub struct Raft {
+    pub seats: Vec<Seat>,
+    pub forgetful: usize,
+    pub rule: Rule,
+    /// Whether a disk may go back to any earlier state, or is only ever wiped.
+    pub rolls_back: bool,
+    /// Whether a poll is interleaved with all else, or is one step.
+    pub interleaves: bool,
 }
 
 impl World {
@@ -111,12 +155,27 @@ impl World {
         (self.campaigns[candidate].term, candidate as u8)
     }
 
-    fn last(&self, log: Log) -> Rank {
-        (0..2).filter(|&entry| log[entry]).map(|entry| self.rank(entry)).max().unwrap_or_default()
+    fn last(&self, log: Log) -> End {
+        (0..2).filter_map(|by| Some((self.rank(by), log[by]?))).max().unwrap_or_default()
     }
 
-    fn quorum(&self, says: impl Fn(&Voter) -> bool) -> bool {
-        self.voters.iter().filter(|voter| says(voter)).count() > self.voters.len() / 2
+    fn quorum(&self, phase: Phase, says: impl Fn(usize, &Voter) -> bool) -> bool {
+        phase.outsiders().iter().all(|&outsider| {
+            let voters = || self.voters.iter().enumerate().filter(|(_, it)| it.seat != outsider);
+            voters().filter(|&(id, voter)| says(id, voter)).count() > voters().count() / 2
+        })
+    }
+
+    /// Whether enough have voted so often for a candidate, by the voters of its own log.
+    fn is_backed(&self, candidate: usize, times: u8) -> bool {
+        let (_, phase) = self.last(self.campaigns[candidate].log);
+        self.quorum(phase, |_, voter| voter.votes[candidate] >= times)
+    }
+
+    fn write(&mut self, leader: usize, phase: Phase) {
+        self.campaigns[leader].wrote = Some(phase);
+        self.voters[leader].disk.log[leader] = Some(phase);
+        self.voters[leader].acknowledged[leader] = Some(phase);
     }
 
     fn is_running(&self, candidate: usize) -> bool {
@@ -126,8 +185,13 @@ impl World {
 }
 
 impl Raft {
+    /// The phase in which a leader has nothing more to write.
+    fn goal(&self) -> Phase {
+        if self.seats.iter().all(|&seat| seat == Seat::Stays) { Phase::Old } else { Phase::New }
+    }
+
     /// The worst log that a voter may vote for, or `None` while it may do nothing at all.
-    fn floor(&self, world: &World, voter: usize) -> Option<Rank> {
+    fn floor(&self, world: &World, voter: usize) -> Option<End> {
         let own = world.last(world.voters[voter].disk.log);
         match world.stage {
             Stage::Polling { .. } if voter == self.forgetful => None,
@@ -139,14 +203,41 @@ impl Raft {
     fn verdict(&self, world: &World) -> Verdict {
         let ballot =
             |(term, node): Rank| Ballot { term: term.into(), node_id: NodeId(node.into()) };
-        let report = |disk: Disk| Report {
-            ballot: Some(ballot(disk.ballot)),
-            last: Some(LogId::new(ballot(world.last(disk.log)), 0)),
-            voters: vec![(0..self.voters as u32).map(NodeId).collect()],
+        let all_but = |outsider| {
+            (0..)
+                .zip(&self.seats)
+                .filter(|(_, seat)| *seat != outsider)
+                .map(|it| NodeId(it.0))
+                .collect()
         };
-        let answers = (0..).zip(&world.voters);
-        let reports = answers.filter_map(|(id, voter)| Some((NodeId(id), report(voter.reported?))));
+        let report = |(id, voter): (usize, &Voter)| {
+            let disk = voter.reported?;
+            let (rank, phase) = world.last(disk.log);
+            // Unless it is rolled back, it loses even the entry that founded the cluster.
+            let has_log = id != self.forgetful || self.rolls_back;
+            let report = Report {
+                ballot: Some(ballot(disk.ballot)),
+                last: has_log.then(|| LogId::new(ballot(rank), phase as u64)),
+                voters: phase.outsiders().iter().filter(|_| has_log).map(all_but).collect(),
+            };
+            Some((NodeId(id as u32), report))
+        };
+        let reports = world.voters.iter().enumerate().filter_map(report);
         judge(NodeId(self.forgetful as u32), &reports.collect())
+    }
+
+    /// One that is leaving may, since it cannot always tell that the change is committed.
+    fn may_campaign(&self, world: &World, replica: usize) -> bool {
+        let Voter { seat, disk, .. } = world.voters[replica];
+        let last = world.last(disk.log);
+        self.floor(world, replica) == Some(last) && (seat, last.1) != (Seat::Joins, Phase::Old)
+    }
+
+    /// Whether a replica would win, if it campaigned now under a ballot above all others.
+    fn could_win(&self, world: &World, replica: usize) -> bool {
+        let last = world.last(world.voters[replica].disk.log);
+        let grants = |voter| self.floor(world, voter).is_some_and(|floor| floor <= last);
+        self.may_campaign(world, replica) && world.quorum(last.1, |voter, _| grants(voter))
     }
 
     fn raft_step(&self, world: &mut World, step: Step) -> Option<()> {
@@ -155,44 +246,47 @@ impl Raft {
             Step::Campaign(candidate) => {
                 let Disk { ballot: (term, _), log } = world.voters[candidate].disk;
                 only_if(world.campaigns[candidate].term == 0)?;
-                only_if(self.floor(world, candidate)? == world.last(log))?;
+                only_if(self.may_campaign(world, candidate))?;
                 world.campaigns[candidate] =
                     Campaign { term: term + 1, log, ..Campaign::default() };
                 world.voters[candidate].disk.ballot = world.rank(candidate);
-                world.voters[candidate].told[candidate] = 2;
+                world.voters[candidate].votes[candidate] = 2;
             }
             Step::Vote { candidate, voter } => {
                 let (rank, campaign) = (world.rank(candidate), world.campaigns[candidate]);
                 only_if(campaign.term > 0 && rank >= world.voters[voter].disk.ballot)?;
                 only_if(world.last(campaign.log) >= self.floor(world, voter)?)?;
-                let again = self.rule == Rule::AskOnce || world.quorum(|v| v.told[candidate] >= 1);
-                let Voter { disk, told, .. } = &mut world.voters[voter];
+                let again = self.rule == Rule::AskOnce || world.is_backed(candidate, 1);
+                let Voter { disk, votes, .. } = &mut world.voters[voter];
                 disk.ballot = rank;
-                told[candidate] = told[candidate].max(if again { 2 } else { 1 });
+                votes[candidate] = votes[candidate].max(if again { 2 } else { 1 });
             }
             Step::Win(candidate) => {
-                only_if(world.is_running(candidate) && world.quorum(|v| v.told[candidate] >= 2))?;
-                world.campaigns[candidate].won = true;
-                world.voters[candidate].disk.log[candidate] = true;
+                only_if(world.is_running(candidate) && world.is_backed(candidate, 2))?;
+                world.write(candidate, world.last(world.campaigns[candidate].log).1);
                 // Votes have had their effect, and forgetting them keeps the search small.
-                world
-                    .voters
-                    .iter_mut()
-                    .for_each(|v| v.told[candidate] *= u8::from(v.told[candidate] == 3));
-                world.voters[candidate].told[candidate] = 3;
+                world.voters.iter_mut().for_each(|voter| voter.votes[candidate] = 0);
             }
-            Step::Append { leader, voter } => {
-                let (ballot, Campaign { won, mut log, .. }) =
-                    (world.rank(leader), world.campaigns[leader]);
-                only_if(won && ballot >= world.voters[voter].disk.ballot)?;
+            Step::Append { leader, voter, through } => {
+                let (ballot, mut log) = (world.rank(leader), world.campaigns[leader].log);
+                only_if(ballot >= world.voters[voter].disk.ballot)?;
                 self.floor(world, voter)?;
-                log[leader] = true;
-                world.voters[voter].disk = Disk { ballot, log };
-                world.voters[voter].told[leader] = 3;
+                let Voter { disk, acknowledged, .. } = &mut world.voters[voter];
+                log[leader] = disk.log[leader].max(Some(through));
+                *disk = Disk { ballot, log };
+                acknowledged[leader] = acknowledged[leader].max(Some(through));
             }
             Step::Commit(leader) => {
-                only_if(world.is_running(leader) && world.quorum(|v| v.told[leader] == 3))?;
-                world.campaigns[leader].committed = true;
+                let wrote = world.campaigns[leader].wrote;
+                only_if(world.is_running(leader))?;
+                only_if(world.quorum(wrote?, |_, voter| voter.acknowledged[leader] == wrote))?;
+                world.campaigns[leader].committed = wrote;
+            }
+            Step::Change(leader) => {
+                let Campaign { wrote, committed, .. } = world.campaigns[leader];
+                only_if(world.is_running(leader) && committed == wrote && wrote? < self.goal())?;
+                let is_begun = wrote? == Phase::Joint || self.rule == Rule::NoJoint;
+                world.write(leader, if is_begun { Phase::New } else { Phase::Joint });
             }
             _ => return self.return_step(world, step),
         }
@@ -211,7 +305,7 @@ impl Raft {
                     campaign.abandoned = true;
                 }
                 world.stage = match self.rule {
-                    Rule::None => Stage::Back { floor: Rank::default() },
+                    Rule::None => Stage::Back { floor: End::default() },
                     _ => Stage::Polling { raise: None },
                 };
             }
@@ -223,7 +317,7 @@ impl Raft {
                 *reported = Some(*disk);
             }
             (Step::Poll(heard), _) => {
-                for voter in (0..self.voters).filter(|voter| heard >> voter & 1 == 1) {
+                for voter in (0..self.seats.len()).filter(|voter| heard >> voter & 1 == 1) {
                     self.return_step(world, Step::Report(voter))?;
                 }
                 return self.return_step(world, Step::Judge);
@@ -232,8 +326,9 @@ impl Raft {
                 world.voters[me].reported?;
                 let rank = |ballot: Ballot| (ballot.term as u8, ballot.node_id.0 as u8);
                 let reports = || world.voters.iter().filter_map(|voter| voter.reported);
+                let end = |id: LogId| (rank(id.leader_id), PHASES[id.index as usize]);
                 let (ballot, floor) = match self.verdict(world) {
-                    Verdict::Return { ballot, floor } => (rank(ballot), rank(floor?.leader_id)),
+                    Verdict::Return { ballot, floor } => (rank(ballot), end(floor?)),
                     Verdict::Raise(_) if self.rule == Rule::NoRaise => (
                         reports().map(|disk| disk.ballot).max()?,
                         reports().map(|disk| world.last(disk.log)).max()?,
@@ -246,7 +341,7 @@ impl Raft {
                     }
                     _ => return None,
                 };
-                let floor = if self.rule == Rule::NoFloor { Rank::default() } else { floor };
+                let floor = if self.rule == Rule::NoFloor { End::default() } else { floor };
                 world.stage = Stage::Back { floor };
                 world.voters[me].disk.ballot = world.voters[me].disk.ballot.max(ballot);
                 world.voters.iter_mut().for_each(|voter| voter.reported = None);
@@ -262,17 +357,27 @@ impl Model for Raft {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let (voters, stage) =
-            (vec![Voter::default(); self.voters], Stage::Whole { backup: Disk::default() });
+        let voters = self.seats.iter().map(|&seat| Voter { seat, ..Voter::default() }).collect();
+        let stage = Stage::Whole { backup: Disk::default() };
         vec![World { voters, campaigns: Default::default(), stage }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        let replicas = self.seats.len();
         for (one, campaign) in world.campaigns.iter().enumerate() {
-            let others = (0..self.voters).filter(|&voter| voter != one);
-            if campaign.won {
-                steps.extend(others.map(|voter| Step::Append { leader: one, voter }));
-                steps.push(Step::Commit(one));
+            let others = (0..replicas).filter(|&voter| voter != one);
+            if let Some(last) = campaign.wrote {
+                let skipped = |&phase: &Phase| phase == Phase::Joint && self.rule == Rule::NoJoint;
+                let written = world.last(campaign.log).1..=last;
+                for through in PHASES.into_iter().filter(|it| written.contains(it) && !skipped(it))
+                {
+                    steps.extend(others.clone().map(|voter| Step::Append {
+                        leader: one,
+                        voter,
+                        through,
+                    }));
+                }
+                steps.extend([Step::Commit(one), Step::Change(one)]);
             } else if campaign.term > 0 {
                 steps.extend(others.map(|voter| Step::Vote { candidate: one, voter }));
                 steps.push(Step::Win(one));
@@ -281,17 +386,14 @@ impl Model for Raft {
             }
         }
         match world.stage {
-            Stage::Whole { .. } if !self.thorough => steps.push(Step::Forget),
-            Stage::Polling { .. } if !self.thorough => {
-                let quorums = (0..1_u8 << self.voters)
-                    .filter(|heard| heard.count_ones() as usize > self.voters / 2);
-                steps.extend(
-                    quorums.filter(|heard| heard >> self.forgetful & 1 == 1).map(Step::Poll),
-                );
+            Stage::Whole { .. } if self.rolls_back => steps.extend([Step::BackUp, Step::Forget]),
+            Stage::Whole { .. } => steps.push(Step::Forget),
+            Stage::Polling { .. } if self.interleaves => {
+                steps.extend((0..replicas).map(Step::Report).chain([Step::Judge]))
             }
-            Stage::Whole { .. } => steps.extend([Step::BackUp, Step::Forget]),
             Stage::Polling { .. } => {
-                steps.extend((0..self.voters).map(Step::Report).chain([Step::Judge]))
+                let sets = (0..1 << replicas).filter(|heard| heard >> self.forgetful & 1 == 1);
+                steps.extend(sets.map(Step::Poll));
             }
             Stage::Back { .. } => {}
         }
@@ -300,76 +402,29 @@ impl Model for Raft {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         self.raft_step(&mut next, step)?;
-        // Voters that neither campaign nor forget are interchangeable.
-        next.voters[(self.forgetful + 1).max(2)..].sort_unstable();
+        // Like voters that neither campaign nor forget are interchangeable.
+        let rest = &mut next.voters[(self.forgetful + 1).max(2)..];
+        rest.chunk_by_mut(|one, other| one.seat == other.seat).for_each(<[_]>::sort_unstable);
         Some(next).filter(|next| next != world)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let keeps_commits = |_: &Self, world: &World| {
-            [(0, 1), (1, 0)].into_iter().all(|(earlier, later)| {
-                let (entry, leader) = (world.campaigns[earlier], world.campaigns[later]);
-                let follows =
-                    entry.committed && leader.won && world.rank(earlier) < world.rank(later);
-                !follows || leader.log[earlier]
+        let keeps_commits = |raft: &Self, world: &World| {
+            [(0, 1), (1, 0)].into_iter().all(|(one, other)| {
+                let lacks = |log: Log| log[one] < world.campaigns[one].committed;
+                let Campaign { wrote, log, .. } = world.campaigns[other];
+                let follows = wrote.is_some() && world.rank(one) < world.rank(other);
+                let mut behind = (0..).zip(&world.voters).filter(|(_, it)| lacks(it.disk.log));
+                !(follows && lacks(log) || behind.any(|(id, _)| raft.could_win(world, id)))
             })
         };
-        let carries_on = |_: &Self, world: &World| {
-            let caught_up = matches!(world.stage, Stage::Back { floor } if floor.0 > 0);
-            caught_up && world.campaigns.iter().all(|campaign| campaign.committed)
+        let carries_on = |raft: &Self, world: &World| {
+            let caught_up = matches!(world.stage, Stage::Back { floor } if floor > End::default());
+            caught_up && world.campaigns.iter().all(|it| it.committed == Some(raft.goal()))
         };
         vec![
             Property::always("keeps commits", keeps_commits),
             Property::sometimes("carries on", carries_on),
         ]
-    }
-}
-
-/// The steps by which a committed entry is lost, if there are any.
-fn loss(voters: usize, forgetful: usize, rule: Rule) -> Option<Vec<Step>> {
-    let finish = stateright::HasDiscoveries::AnyFailures;
-    let thorough = voters == 3 || std::env::var_os("LEDGER_THOROUGH").is_some();
-    let model = Raft { voters, forgetful, rule, thorough };
-    let checker = model.checker().finish_when(finish).threads(4).spawn_bfs().join();
-    let loss = checker.discovery("keeps commits").map(|path| path.into_actions());
-    println!("{voters} voters, {rule:?}: {} states, {loss:?}", checker.unique_state_count());
-    assert!(loss.is_some() || checker.discovery("carries on").is_some());
-    loss
-}
-
-#[test]
-fn no_commit_is_lost_whichever_of_three_voters_forgets() {
-    assert_eq!([0, 1, 2].map(|forgetful| loss(3, forgetful, Rule::Whole)), [None, None, None]);
-}
-
-#[test]
-fn no_commit_is_lost_when_only_some_of_the_voters_are_heard() {
-    assert_eq!([4, 5, 6].map(|voters| loss(voters, 2, Rule::Whole)), [None, None, None]);
-}
-
-#[test]
-fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
-    for (voters, rule) in
-        [(3, Rule::None), (3, Rule::NoFloor), (5, Rule::NoRaise), (5, Rule::AskOnce)]
-    {
-        assert!(loss(voters, 2, rule).is_some(), "{rule:?}");
-    }
-}
-
-#[test]
-fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
-    for count in 1..=7 {
-        let voters: BTreeSet<_> = (0..count).map(NodeId).collect();
-        let ballot = Ballot { term: 1, node_id: NodeId(0) };
-        let report = Report { ballot: Some(ballot), last: None, voters: vec![voters] };
-        let with_me = || (0..1_u32 << count).filter(|set| set & 1 == 1);
-        for heard in with_me() {
-            let ids = (0..count).filter(|id| heard >> id & 1 == 1);
-            let verdict = judge(NodeId(0), &ids.map(|id| (NodeId(id), report.clone())).collect());
-            let mut quorums = with_me().filter(|set| set.count_ones() > count / 2);
-            let meets_all = quorums.all(|quorum| quorum & heard != 1 || count == 1);
-            assert_eq!(verdict != Verdict::Wait, meets_all, "{count} voters, heard {heard:b}");
-            assert!(count != 6 || meets_all == (heard.count_ones() >= 4));
-        }
     }
 }

@@ -1,0 +1,137 @@
+//! What the [model](super::model) is asked.
+//!
+//! The larger searches take minutes, and are made only if `LEDGER_THOROUGH` is set.
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use self::Depth::*;
+use super::{
+    model::{Raft, Rule, Seat, Step},
+    *,
+};
+
+/// How much of what may happen is searched.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Depth {
+    /// The disk is wiped, and a poll is one step.
+    Wiped,
+    /// The disk may also go back to any earlier state.
+    RolledBack,
+    /// And polls are interleaved with all else.
+    Interleaved,
+}
+
+fn is_thorough() -> bool {
+    std::env::var_os("LEDGER_THOROUGH").is_some()
+}
+
+/// The steps by which a committed entry is lost, if there are any. Each replica's seat is a sign:
+/// `=` for a voter that stays, `-` for one that leaves and `+` for one that joins.
+fn loss(signs: &str, forgetful: usize, rule: Rule, depth: Depth) -> Option<Vec<Step>> {
+    let seat = |sign| match sign {
+        '-' => Seat::Leaves,
+        '+' => Seat::Joins,
+        _ => Seat::Stays,
+    };
+    let (rolls_back, interleaves) = (depth >= RolledBack, depth >= Interleaved);
+    let seats = signs.chars().map(seat).collect();
+    let checker = Raft { seats, forgetful, rule, rolls_back, interleaves }.checker();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).threads(4).spawn_bfs().join();
+    let loss = checker.discovery("keeps commits").map(|path| path.into_actions());
+    let states = checker.unique_state_count();
+    println!("{signs}, {forgetful} forgets, {rule:?}, {depth:?}: {states} states, {loss:?}");
+    assert!(loss.is_some() || checker.discovery("carries on").is_some());
+    loss
+}
+
+fn holds(signs: &str, forgetful: usize, depth: Depth) {
+    assert_eq!(loss(signs, forgetful, Rule::Whole, depth), None);
+}
+
+#[test]
+fn no_commit_is_lost_whichever_of_three_voters_forgets() {
+    (0..3).for_each(|forgetful| holds("===", forgetful, Interleaved));
+}
+
+#[test]
+fn no_commit_is_lost_when_only_some_of_the_voters_are_heard() {
+    for seats in ["====", "=====", "======"] {
+        holds(seats, 2, if is_thorough() { Interleaved } else { Wiped });
+    }
+}
+
+#[test]
+fn no_commit_is_lost_while_a_voter_leaves_or_is_replaced() {
+    holds("===-", 2, Wiped);
+    holds("-+==", 2, RolledBack);
+}
+
+#[test]
+fn no_commit_is_lost_in_a_change_of_voters_whoever_leads_and_whoever_forgets() {
+    let quick = [("==+", Wiped), ("==-", Wiped)];
+    let thorough = [
+        ("==+", Interleaved),
+        ("==-", Interleaved),
+        ("==-+", RolledBack),
+        ("===-", RolledBack),
+        ("===++", Wiped),
+        ("===--", Wiped),
+    ];
+    for &(signs, depth) in if is_thorough() { &thorough[..] } else { &quick } {
+        for seats in castings(signs) {
+            (0..3).for_each(|forgetful| holds(&seats, forgetful, depth));
+        }
+    }
+}
+
+/// The orders of these seats that differ in their first three: only those campaign or forget.
+fn castings(signs: &str) -> impl Iterator<Item = String> {
+    let mut wanted = Vec::from(signs);
+    wanted.sort_unstable();
+    let count = signs.len() as u32;
+    (0..3_usize.pow(count)).filter_map(move |number| {
+        let mut seats = Vec::from_iter((0..count).map(|at| b"+-="[number / 3_usize.pow(at) % 3]));
+        let casting = seats[3..].is_sorted().then(|| String::from_utf8_lossy(&seats).into_owned());
+        seats.sort_unstable();
+        casting.filter(|_| seats == wanted)
+    })
+}
+
+#[test]
+fn a_sole_voter_that_gains_others_may_be_wiped_but_not_rolled_back_out_of_their_reach() {
+    holds("=++", 0, Wiped);
+    holds("=++", 1, RolledBack);
+    assert!(loss("=++", 0, Rule::Whole, RolledBack).is_some());
+}
+
+#[test]
+fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
+    for (seats, rule) in [
+        ("===", Rule::None),
+        ("===", Rule::NoFloor),
+        ("=====", Rule::NoRaise),
+        ("=====", Rule::AskOnce),
+        ("===-", Rule::None),
+        ("===-", Rule::NoJoint),
+    ] {
+        assert!(loss(seats, 2, rule, Wiped).is_some(), "{seats} {rule:?}");
+    }
+}
+
+#[test]
+fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
+    for count in 1..=7 {
+        let voters: BTreeSet<_> = (0..count).map(NodeId).collect();
+        let ballot = Ballot { term: 1, node_id: NodeId(0) };
+        let report = Report { ballot: Some(ballot), last: None, voters: vec![voters] };
+        let with_me = || (0..1_u32 << count).filter(|set| set & 1 == 1);
+        for heard in with_me() {
+            let ids = (0..count).filter(|id| heard >> id & 1 == 1);
+            let verdict = judge(NodeId(0), &ids.map(|id| (NodeId(id), report.clone())).collect());
+            let mut quorums = with_me().filter(|set| set.count_ones() > count / 2);
+            let meets_all = quorums.all(|quorum| quorum & heard != 1 || count == 1);
+            assert_eq!(verdict != Verdict::Wait, meets_all, "{count} voters, heard {heard:b}");
+            assert!(count != 6 || meets_all == (heard.count_ones() >= 4));
+        }
+    }
+}
