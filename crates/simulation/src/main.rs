@@ -7,6 +7,7 @@
 //! - [`world`] keeps the machines, and starts and stops their nodes.
 //! - [`doors`] lets the clients in.
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
+//! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -16,6 +17,7 @@
 mod audit;
 mod doors;
 mod fading;
+mod reseating;
 mod scene;
 mod storm;
 mod story;
@@ -149,7 +151,8 @@ mod tests {
     #[test]
     fn a_few_seeds_keep_every_promise() {
         let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
-        std::thread::scope(|scope| (0..6).for_each(|seed| drop(scope.spawn(move || passes(seed)))));
+        let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
+        std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 
     #[test]

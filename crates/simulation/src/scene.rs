@@ -109,6 +109,7 @@ pub async fn see_off(world: &World, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-fn ledger(world: &World) -> Result<Ledger> {
+/// The first gateway's replica.
+pub fn ledger(world: &World) -> Result<Ledger> {
     Ok(world.node(NodeId(0)).context("a gateway has stopped")?.ledger()?.clone())
 }

@@ -7,7 +7,7 @@ use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
-use crate::{audit, fading::Fading, scene, storm, world::World};
+use crate::{audit, fading::Fading, reseating, scene, storm, world::World};
 
 const PACE: Pace = Pace {
     producers: 4,
@@ -23,6 +23,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     audit::healthy(&world).await?;
     let load = Load::start(world.clone(), seed, PACE).await?;
     let trouble = match seed % 2 {
+        _ if seed >= reseating::FIRST_SEED => reseating::play(&world, &load).await,
         0 => trouble(&world, &load).await,
         _ => Fading::during(&world, trouble(&world, &load)).await,
     };

@@ -36,6 +36,8 @@ struct State {
     /// Whether all but the smallest results are spilled and shuffled.
     is_sliced: bool,
     slots: BTreeMap<NodeId, Slot>,
+    /// How many nodes there have been: one that has retired takes its id with it.
+    added: u32,
 }
 
 struct Slot {
@@ -67,6 +69,7 @@ impl World {
             is_cramped,
             is_sliced,
             slots: BTreeMap::new(),
+            added: 0,
         }));
         let world = Self { network, fair_weather, state };
         let founders: Vec<_> = (0..nodes).map(|_| world.add_node()).collect();
@@ -80,9 +83,23 @@ impl World {
 
     /// Starts a node on a new machine.
     pub fn add_node(&self) -> Member {
+        self.add(false)
+    }
+
+    /// Starts one that may vote, however many founders do.
+    pub fn add_voter(&self) -> Member {
+        self.add(true)
+    }
+
+    fn add(&self, may_vote: bool) -> Member {
         let mut state = self.state.lock();
-        let number = state.slots.keys().last().map_or(0, |last| last.0 + 1);
-        let roles = Roles { ledger: number < state.voters, gateway: number < SITES, worker: true };
+        let number = state.added;
+        state.added += 1;
+        let roles = Roles {
+            ledger: may_vote || number < state.voters,
+            gateway: number < SITES,
+            worker: true,
+        };
         let (id, site) = (NodeId(number), format!("s{}", number % SITES));
         let member = Member { id, site, peer: id.to_string(), roles, retiring: false };
         let machine = MemoryMachine::new(state.chance.random());
