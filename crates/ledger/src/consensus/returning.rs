@@ -7,8 +7,8 @@
 //! 2. Its former self may have acknowledged an entry that so far only a leader holds. So those it
 //!    hears must all have reached one ballot, which shuts out earlier leaders, and that ballot's
 //!    owner must be among them. If the owner is silent, it moves them to a new ballot of its own.
-//! 3. It takes that ballot, and the best log among them becomes its *floor*. Until its own log is as
-//!    good, it does not campaign, and votes only for a candidate whose log is.
+//! 3. It takes that ballot, and the best log among the voters becomes its *floor*. Until its own log is
+//!    as good, it does not campaign, and votes only for a candidate whose log is.
 //!
 //! Its former self may also have voted for a candidate that nobody else has heard of yet. The
 //! candidate sees to that, by asking twice: see `peers`.
@@ -38,6 +38,12 @@ pub(super) struct Report {
     pub voters: Vec<BTreeSet<NodeId>>,
 }
 
+impl Report {
+    fn seats(&self, node: NodeId) -> bool {
+        self.voters.iter().any(|voters| voters.contains(&node))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     /// Too few have answered.
@@ -65,8 +71,19 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     if is_alone(me, reports) && is_mine && reports.get(&me).is_none_or(|own| own.last < best.last) {
         return Verdict::Wait;
     }
-    let votes = |node| best.voters.iter().any(|voters| voters.contains(&node));
-    let ballots = reports.iter().filter(|&(&node, _)| votes(node) || node == me);
+    // Any report may be left out, as if it had not come. The log of one that cannot lead, such as a
+    // leader that has just lost its seat, could set a floor that no candidate ever reaches.
+    let mut seated = reports.clone();
+    seated.retain(|&node, _| best.seats(node) || node == me);
+    match weigh(me, &seated) {
+        Verdict::Wait => weigh(me, reports),
+        verdict => verdict,
+    }
+}
+
+fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
+    let Some(best) = best(reports) else { return Verdict::Wait };
+    let ballots = reports.iter().filter(|&(&node, _)| best.seats(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
@@ -80,8 +97,14 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
 
     if !enough(&|_| true) {
         Verdict::Wait
-    } else if votes(me) && !reports.contains_key(&top.node_id) {
-        Verdict::Raise(Ballot { term: top.term + 1, node_id: me })
+    } else if best.seats(me) && !reports.contains_key(&top.node_id) {
+        let ballot = Ballot { term: top.term + 1, node_id: me };
+        // A sole voter has nobody to move but itself.
+        if is_alone(me, reports) {
+            Verdict::Return { ballot, floor: best.last }
+        } else {
+            Verdict::Raise(ballot)
+        }
     } else if !reports.contains_key(&top.node_id) {
         Verdict::Wait
     } else if !enough(&|report| report.ballot == Some(top)) {

@@ -1,5 +1,6 @@
-//! A leader that would serve badly hands over to another voter: when it is about to stop, when its
-//! disk is much slower than that voter's, and when a gateway reaches that voter but not the leader.
+//! A leader that would serve badly hands over to another voter: when it is about to stop or has lost
+//! its seat, when its disk is much slower than that voter's, and when a gateway reaches that voter but
+//! not the leader.
 //!
 //! All of this is only advice. The successor wins an ordinary election, or does not.
 

@@ -50,7 +50,10 @@ pub(super) async fn tend(node: &Node, life: &Life) {
                 // If it fails, the next look finds it still to do.
                 let _ = timeout(CHANGE_TIMEOUT, make(life, &metrics, change)).await;
             }
-            let better = successors(&metrics).find(|&voter| node.rivals.is_better(voter));
+            // The library lets a leader without a seat go on, but a returning voter does not heed it.
+            let is_seated = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
+            let better =
+                successors(&metrics).find(|&voter| !is_seated || node.rivals.is_better(voter));
             if let Some(better) = better.filter(|_| since.elapsed() >= LEAST_REIGN) {
                 node.rivals.forget();
                 let _ = hand_over(node, life, better).await;

@@ -71,3 +71,39 @@ async fn a_voter_restored_to_when_it_was_alone_finds_the_others_by_its_seeds() {
     cluster.save(0, 10..15).await;
     cluster.check(0..3).await;
 }
+
+/// The leader that retires goes on writing for a moment, and so may end with the best log of all.
+#[tokio::test(start_paused = true)]
+async fn voters_that_all_lose_power_just_as_their_leader_retires_elect_another() {
+    for voters in [2, 3] {
+        // By its checkpoint it will know that the change is committed, and so never campaign again.
+        let eager = |config: &mut Config| config.checkpoint_entries = 1;
+        let mut cluster = Cluster::new(4, voters, voters, eager).await;
+        assert_eq!(cluster.leader(0).await, 0);
+        let writer = Writer::open(cluster.ledger(0)).await;
+        writer.ledger.retire(NodeId(0)).await.unwrap();
+        until(|| !cluster.ledger(1).voters().contains(&NodeId(0))).await;
+        // Long enough for it to hear that they have the change.
+        sleep(ms(30)).await;
+        cluster.network.isolate(NodeId(0));
+        timeout(ms(300), writer.save(0)).await.unwrap_err();
+
+        for i in 0..voters {
+            cluster.restart(i).await;
+        }
+        cluster.network.heal();
+        cluster.save(1, 0..5).await;
+        cluster.check(1..voters).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_without_a_seat_makes_way_and_keeps_no_voter_from_returning() {
+    let mut cluster = Cluster::new(5, 6, 6, |_| {}).await;
+    assert_eq!(cluster.leader(0).await, 0);
+    cluster.ledger(0).retire(NodeId(0)).await.unwrap();
+    until(|| cluster.ledger(1).voters() == ids([1, 2, 3, 4, 5])).await;
+    cluster.restart(1).await;
+    cluster.settle().await;
+    assert_ne!(cluster.leader(1).await, 0);
+}

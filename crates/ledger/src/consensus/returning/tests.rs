@@ -78,7 +78,8 @@ fn no_commit_is_lost_in_a_change_of_voters_whoever_leads_and_whoever_forgets() {
         ("===--", Wiped),
     ];
     for &(signs, depth) in if is_thorough() { &thorough[..] } else { &quick } {
-        for seats in castings(signs) {
+        // Two that have yet to join cannot elect the first leader.
+        for seats in castings(signs).filter(|seats| !seats.starts_with("++")) {
             (0..3).for_each(|forgetful| holds(&seats, forgetful, depth));
         }
     }
@@ -134,4 +135,25 @@ fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
             assert!(count != 6 || meets_all == (heard.count_ones() >= 4));
         }
     }
+}
+
+/// Node 9 led in term 1, gave up its seat, and holds an entry that it sent to nobody.
+fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Report> {
+    let former = Ballot { term: 1, node_id: NodeId(9) };
+    let report = |ballot, index| Report {
+        ballot: Some(ballot),
+        last: Some(LogId::new(former, index)),
+        voters: vec![voters.iter().copied().map(NodeId).collect()],
+    };
+    let seated = voters.iter().map(|&voter| (NodeId(voter), report(ballot, 7)));
+    seated.chain([(NodeId(9), report(former, 8))]).collect()
+}
+
+#[test]
+fn a_leader_that_has_lost_its_seat_is_shut_out_and_sets_no_floor() {
+    let [former, own] = [(1, 9), (2, 0)].map(|(term, id)| Ballot { term, node_id: NodeId(id) });
+    let back = Verdict::Return { ballot: own, floor: Some(LogId::new(former, 7)) };
+    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], former)), Verdict::Raise(own));
+    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], own)), back);
+    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0], former)), back);
 }
