@@ -45,6 +45,10 @@ tests. These eight were planted in the real engine, once, by hand:
 The last loses data only if the replica that leaves holds the one copy of a batch, and the storms do
 not seem to get there. The steward's own tests cover the rule.
 
+The check of the table with retention often could not. It passed over an answer if the fate of any batch was unknown, even of one sent long afterwards,
+such as the last. In seeds 0 to 1,599 it looked at 10,477 of 22,825 answers, and in 192 of the 800 seeds with that table at none. Now only a batch sent before the
+answer excuses it: 21,667 are checked, at least 7 in each seed, and all are right. A seed in which none can be checked fails.
+
 ## Figures
 
 Seeds 0 to 9,999 all passed: 857,072 batches and 1,445,714 answers, 6,047 of them partial. That took

@@ -60,6 +60,8 @@ struct Answered {
     since: Option<i64>,
     snapshot: u64,
     rows: Vec<Vec<i64>>,
+    /// How many batches had been sent when it came.
+    sent: usize,
 }
 
 /// What the table's clients saw.
@@ -72,7 +74,7 @@ pub struct Fading {
 }
 
 impl Fading {
-    /// Keeps the table busy for as long as `trouble` lasts, and then checks every answer.
+    /// Keeps the table busy for as long as `trouble` lasts, and then checks the answers.
     pub async fn during(world: &World, trouble: impl Future<Output = Result<()>>) -> Result<()> {
         for sql in SCHEMA {
             world.ask(0, Question::new(sql)).await?;
@@ -85,7 +87,10 @@ impl Fading {
             failure = fading.keep_saving(world) => failure?,
             failure = fading.keep_asking(world) => failure?,
         }
-        fading.answers.lock().iter().try_for_each(|answer| fading.check(answer))
+        let answers = fading.answers.lock();
+        let checked = answers.iter().map(|it| fading.check(it)).collect::<Result<Vec<_>>>()?;
+        ensure!(checked.contains(&true), "no answer about the fading table could be checked");
+        Ok(())
     }
 
     /// Gives the highest so far.
@@ -156,7 +161,9 @@ impl Fading {
                     self.note_floors(world);
                     let (snapshot, rows) = (answer.snapshot, answer.rows.into());
                     let rows = serde_json::from_value(rows)?;
-                    self.answers.lock().push(Answered { question, key, since, snapshot, rows });
+                    let sent = self.batches.lock().len();
+                    let answered = Answered { question, key, since, snapshot, rows, sent };
+                    self.answers.lock().push(answered);
                 }
                 Ok(Err(Failure::Refused(it)))
                     if it.code == "expired" && question.as_of.is_some() => {}
@@ -166,16 +173,19 @@ impl Fading {
         }
     }
 
-    fn check(&self, answer: &Answered) -> Result<()> {
+    /// Says whether it could be checked: not if it may hold a batch whose fate we never learnt.
+    fn check(&self, answer: &Answered) -> Result<bool> {
         let (floors, batches, at) = (self.floors.lock(), self.batches.lock(), answer.snapshot);
         let lowest = floors.iter().rfind(|(_, seen)| seen.0.0 <= at).context("no floor before")?;
         let highest = floors.iter().find(|(_, seen)| seen.1.0 >= at).context("no floor after")?;
         let (lowest, highest) = (*lowest.0, *highest.0);
-        if batches.iter().any(|it| it.snapshot.is_none() && it.newest_time >= lowest) {
-            return Ok(());
+        let is_in_doubt = |it: &Batch| it.snapshot.is_none() && it.newest_time >= lowest;
+        if batches[..answer.sent].iter().any(is_in_doubt) {
+            return Ok(false);
         }
         let truth = |floor| {
-            let counts = |it: &&Batch| it.snapshot <= Some(at) && it.newest_time >= floor;
+            let counts =
+                |it: &&Batch| it.snapshot.is_some_and(|it| it <= at) && it.newest_time >= floor;
             let rows = batches.iter().filter(counts).flat_map(|batch| &batch.rows);
             let mut groups = BTreeMap::<_, (i64, i64, BTreeSet<_>)>::new();
             for row in rows.filter(|row| row.time >= answer.since) {
@@ -195,7 +205,7 @@ impl Fading {
             answer.rows,
             truth(lowest)
         );
-        Ok(())
+        Ok(true)
     }
 }
 
