@@ -152,8 +152,9 @@ mod tests {
     fn no_value_becomes_more_than_a_constant() {
         for oid in [UNTYPED, 16, 20, TEXT, 701, 1009, 1114, 1700] {
             for value in ["1) OR (true", "'; DROP TABLE t; --", "\\'", "1e5--", "NaN"] {
-                if let Ok(constant) = constant(oid, Some(value.as_bytes()), false) {
-                    assert!(tallyfold_sql::words(&constant).unwrap().contains(&value.into()));
+                match constant(oid, Some(value.as_bytes()), false) {
+                    Ok(sql) => assert!(tallyfold_sql::words(&sql).unwrap().contains(&value.into())),
+                    Err(_) => assert!(![UNTYPED, TEXT].contains(&oid), "{value} is good text"),
                 }
             }
         }
