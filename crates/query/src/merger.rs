@@ -1,11 +1,12 @@
 //! One slice of a shuffle, from what the workers have parked to finished rows.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Coverage, Result, Span};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     fold::batch_of,
@@ -16,6 +17,8 @@ use crate::{
 
 /// Work on less memory than this is brief, and would spend far longer waiting at a low priority.
 const BRIEF_BYTES: usize = 1 << 20;
+/// A pull that has no reply after this long may have been lost, though its holder answers probes.
+const PULL_AGAIN_AFTER: Duration = Duration::from_secs(4);
 
 impl Tree {
     /// Runs one step of a shuffle, on about so many bytes.
@@ -39,8 +42,9 @@ impl Tree {
         let hedger = &if *is_patient { self.hedger.clone() } else { self.hedger.hasty() };
         let pull = |at: usize| async move {
             let (partition, _, holder) = sources[at];
-            let pull = Pull { ticket: *ticket, partition, slice: slice.clone() };
-            hedger.call(&[holder], &pull, Probe(None)).await
+            let (from, pull) =
+                ([holder], Pull { ticket: *ticket, partition, slice: slice.clone() });
+            until_answered(|| hedger.call(&from, &pull, Probe(None))).await
         };
         let pulls = stream::iter(0..sources.len()).map(pull).buffered(self.config.fan_in);
         let (mut pulled, mut lost) = (Vec::new(), Vec::new());
@@ -73,6 +77,26 @@ impl Tree {
             Ok(Merged::Rows { rows: out.into_bytes().into(), pulled_bytes })
         };
         self.shuffle_step(bytes, finish).await
+    }
+}
+
+/// Repeats a call, ever more seldom, beside the first, which may only be waiting for its turn. Else a
+/// lost message would keep one of the few turns to merge for good, if the gateway's cancel is lost too.
+async fn until_answered<Call: Future>(call: impl Fn() -> Call) -> Call::Output {
+    let again = async {
+        let mut patience = PULL_AGAIN_AFTER;
+        sleep(patience).await;
+        loop {
+            patience *= 2;
+            if let Ok(outcome) = timeout(patience, call()).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = call() => outcome,
+        outcome = again => outcome,
     }
 }
 

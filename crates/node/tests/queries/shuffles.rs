@@ -18,6 +18,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_hot_key_drowns_no_merger", || a_hot_key().boxed_local()),
     ("a_death_in_the_middle_costs_one_share", || a_death().boxed_local()),
+    ("a_pull_that_is_lost_is_made_again", || lost_pulls().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
@@ -126,6 +127,18 @@ async fn a_death() -> Result<()> {
         ensure!(again > 0 && again == share as u64 * 1000, "{again} rows were scanned again");
     }
     Ok(())
+}
+
+/// The cut is over before anyone is probed, so no node seems to be at fault.
+async fn lost_pulls() -> Result<()> {
+    let cluster = filled(&SLICED, skewed).await?;
+    let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+    cluster.wires.cut(NodeId(3), NodeId(6));
+    let heal = async {
+        sleep(Duration::from_millis(30)).await;
+        cluster.wires.heal();
+    };
+    tokio::join!(check_sums(answer, got, skewed), heal).0
 }
 
 async fn darkness() -> Result<()> {
