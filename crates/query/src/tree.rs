@@ -6,7 +6,7 @@
 //! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
 //! has doubts about, which each merger would otherwise have to find out anew.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc};
+use std::{borrow::Cow, collections::VecDeque, pin::pin, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
@@ -80,8 +80,10 @@ impl Tree {
             let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
             reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
         };
-        let shares = self.share_out(task, layout, pieces);
-        let mut asked: FuturesUnordered<_> = shares.iter().map(Vec::as_slice).map(ask).collect();
+        let fan_in = self.fan_in(task);
+        let (kept, rest) = self.keep_doubted(task, layout, pieces, fan_in);
+        let shares = kept.chunks(1).chain(rest.chunks(share_size(rest.len(), fan_in)));
+        let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
         let mut arrived = VecDeque::new();
         while let Some((reply, share)) = match arrived.pop_front() {
             None => asked.next().await,
@@ -118,23 +120,33 @@ impl Tree {
         Ok(Gathered { partial, unreached, unregistered, rows_scanned, edges })
     }
 
-    fn share_out(&self, task: &Task, layout: &Layout, pieces: &[Piece]) -> Vec<Vec<Piece>> {
+    fn fan_in(&self, task: &Task) -> usize {
         let widening = if let Wording::Numbered(_) = task.fragment { WAVE_WIDENING } else { 1 };
-        let fan_in = self.config.fan_in.saturating_mul(widening);
-        let (mut shares, mut rest) = (Vec::new(), Vec::new());
+        self.config.fan_in.saturating_mul(widening)
+    }
+
+    /// The pieces that no merger should be given, and the rest.
+    fn keep_doubted<'a>(
+        &self,
+        task: &Task,
+        layout: &Layout,
+        pieces: &'a [Piece],
+        fan_in: usize,
+    ) -> (Vec<Piece>, Cow<'a, [Piece]>) {
+        if pieces.len() <= fan_in {
+            return (Vec::new(), pieces.into());
+        }
+        let (mut kept, mut rest) = (Vec::new(), Vec::new());
         for piece in pieces {
-            let probe = probe_of(task, piece);
             let is_in_doubt = |&node: &NodeId| {
                 layout.site(node) == layout.site(self.hedger.me())
-                    && self.hedger.health(node, probe) < Health::Fit
+                    && self.hedger.health(node, probe_of(task, piece)) < Health::Fit
             };
-            let is_kept = pieces.len() > fan_in
-                && shares.len() < fan_in
-                && replicas(layout, piece.partition).iter().any(is_in_doubt);
-            if is_kept { shares.push(vec![piece.clone()]) } else { rest.push(piece.clone()) }
+            let is_kept =
+                kept.len() < fan_in && replicas(layout, piece.partition).iter().any(is_in_doubt);
+            if is_kept { &mut kept } else { &mut rest }.push(piece.clone());
         }
-        shares.extend(rest.chunks(share_size(rest.len(), fan_in)).map(<[_]>::to_vec));
-        shares
+        (kept, rest.into())
     }
 
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
