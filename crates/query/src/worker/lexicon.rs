@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use arrow::{
     array::{Array, ArrayRef, UInt32Array},
     compute::filter,
+    datatypes::DataType,
 };
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
@@ -28,7 +29,11 @@ const FEWEST_ROWS_PER_VALUE: u64 = 3;
 const FEW_VALUES: usize = 1024;
 
 pub struct Lexicon {
+    /// Written only when there are new values. A scan of low priority may lose its core while it
+    /// reads here, and a wave that had to write would wait until it had one again.
     words: RwLock<Words>,
+    held: RwLock<Held>,
+    is_bare: bool,
     /// Held by whoever is reading new batches into it.
     growing: tokio::sync::Mutex<()>,
 }
@@ -36,10 +41,8 @@ pub struct Lexicon {
 struct Words {
     /// Empty if it is bare, as are `fingerprints`.
     values: Keys,
-    is_bare: bool,
     /// Of the values that a finished scan has seen. A scan that was cancelled may have added more.
     fingerprints: Vec<u32>,
-    held: Held,
 }
 
 /// The values in the batches through some snapshot, under some floor.
@@ -69,50 +72,59 @@ impl Held {
     }
 }
 
-impl Words {
+impl Lexicon {
+    fn new(data_type: DataType, is_bare: bool) -> Result<Self> {
+        let words = Words { values: Keys::new(&[data_type])?, fingerprints: Vec::new() }.into();
+        Ok(Self { words, held: RwLock::default(), is_bare, growing: Default::default() })
+    }
+
     /// The new values that a scan has `seen` are its own until it settles. If it is cancelled, the
     /// next may be of a shorter span, in which they had not yet come.
-    fn add(&mut self, columns: &[ArrayRef], seen: &mut RoaringBitmap) -> Result<()> {
+    fn add(&self, columns: &[ArrayRef], seen: &mut RoaringBitmap) -> Result<()> {
         if self.is_bare {
-            let is_new = |&it: &u32| !self.held.fingerprints.contains(it);
+            let held = self.held.read();
+            let is_new = |&it: &u32| !held.fingerprints.contains(it);
             seen.extend(fingerprint::of_column(&columns[0]).filter(is_new));
             return Ok(());
         }
-        let numbers = self.values.number(columns)?;
-        self.held.is_held.resize(self.values.len(), false);
-        seen.extend(numbers.into_iter().filter(|&it| !self.held.is_held[it]).map(|it| it as u32));
+        let known = self.words.read().values.find(columns);
+        let numbers = known.or_else(|_| self.words.write().values.number(columns))?;
+        let held = self.held.read();
+        let is_new = |&it: &usize| held.is_held.get(it) != Some(&true);
+        seen.extend(numbers.into_iter().filter(is_new).map(|it| it as u32));
         Ok(())
     }
 
     fn heap_bytes(&self) -> usize {
-        self.values.heap_bytes()
-            + size_of_val(&self.fingerprints[..])
-            + if self.is_bare { 2 * self.held.arrivals.len() } else { self.held.is_held.len() }
-            + size_of_val(&self.held.arrivals[..])
-            + size_of_val(&self.held.growth[..])
+        let (words, held) = (self.words.read(), self.held.read());
+        words.values.heap_bytes()
+            + size_of_val(&words.fingerprints[..])
+            + if self.is_bare { 2 * held.arrivals.len() } else { held.is_held.len() }
+            + size_of_val(&held.arrivals[..])
+            + size_of_val(&held.growth[..])
     }
 
-    fn settle(&mut self, span: Span, rows: u64, seen: RoaringBitmap) -> Result<()> {
-        let (first, end) = (self.fingerprints.len(), self.values.len());
+    fn settle(&self, span: Span, rows: u64, seen: RoaringBitmap) -> Result<()> {
+        let (first, end) = (self.len(), self.words.read().values.len());
         if first < end {
-            let new = self.values.columns(&(first..end).collect::<Vec<_>>())?;
-            self.fingerprints.extend(fingerprint::of_column(&new[0]));
+            let new = self.values(&Vec::from_iter(first..end))?;
+            self.words.write().fingerprints.extend(fingerprint::of_column(&new));
         }
-        let held = &mut self.held;
+        let mut held = self.held.write();
+        held.is_held.resize(end, false);
         match self.is_bare {
             true => held.fingerprints |= &seen,
             false => seen.iter().for_each(|number| held.is_held[number as usize] = true),
         }
         held.arrivals.extend(seen);
-        if held.arrived_by(span.after) < held.arrivals.len() {
-            held.growth.push((span, held.arrivals.len()));
+        let arrived = held.arrivals.len();
+        if held.arrived_by(span.after) < arrived {
+            held.growth.push((span, arrived));
         }
         (held.through, held.rows) = (span.through, held.rows + rows);
         Ok(())
     }
-}
 
-impl Lexicon {
     pub fn len(&self) -> usize {
         self.words.read().fingerprints.len()
     }
@@ -148,21 +160,22 @@ impl Lexicon {
 
     /// Whether a value may have first come in this span.
     pub fn grew_in(&self, span: Span) -> bool {
-        let held = &self.words.read().held;
+        let held = self.held.read();
         let next = held.growth.get(held.spans_through(span.after));
         next.is_some_and(|(grown, _)| grown.after < span.through)
     }
 
     /// At least the values that first came after a snapshot, unless a directory would not pay.
     pub fn census(&self, after: Snapshot) -> Option<Values> {
-        let Words { fingerprints, held, is_bare, .. } = &*self.words.read();
+        let (words, held) = (self.words.read(), self.held.read());
         let all = &held.arrivals[..held.arrived_by(held.through)];
         if all.len() > FEW_VALUES && held.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
             return None;
         }
         let new = all[held.arrived_by(after)..].iter();
-        let mut new: Vec<_> =
-            new.map(|&it| if *is_bare { it } else { fingerprints[it as usize] }).collect();
+        let mut new: Vec<_> = new
+            .map(|&it| if self.is_bare { it } else { words.fingerprints[it as usize] })
+            .collect();
         new.sort_unstable();
         Some(Values { through: held.through, fingerprints: fingerprint::encode(new.into_iter()) })
     }
@@ -228,11 +241,7 @@ impl Lexicons {
         let lexicon = match known {
             Some(lexicon) => lexicon,
             None => {
-                let values = Keys::new(&[data_type])?;
-                let words =
-                    Words { values, is_bare, fingerprints: Vec::new(), held: Held::default() };
-                let fresh =
-                    Arc::new(Lexicon { words: RwLock::new(words), growing: Default::default() });
+                let fresh = Arc::new(Lexicon::new(data_type, is_bare)?);
                 self.kept.lock().entry(key).or_insert(Some(fresh)).clone()
             }
         };
@@ -254,7 +263,7 @@ impl Lexicons {
         reader: &ShardReader,
     ) -> Result<()> {
         let lacking = || {
-            let held = &lexicon.words.read().held;
+            let held = lexicon.held.read();
             let span = Span { after: held.through, through: reader.changed() };
             Some(span).filter(|_| held.floor == reader.floor())
         };
@@ -264,7 +273,7 @@ impl Lexicons {
         let _growing = lexicon.growing.lock().await;
         reader.check_floor()?;
         let span = lacking().unwrap_or_else(|| {
-            lexicon.words.write().held = Held { floor: reader.floor(), ..Held::default() };
+            *lexicon.held.write() = Held { floor: reader.floor(), ..Held::default() };
             Span::through(reader.changed())
         });
         if span.is_empty() {
@@ -272,28 +281,26 @@ impl Lexicons {
         }
         let others = self.kept.lock().values().flatten().cloned().collect::<Vec<_>>();
         let others = others.iter().filter(|other| !Arc::ptr_eq(other, lexicon));
-        let room_bytes =
-            self.budget_bytes.saturating_sub(others.map(|it| it.words.read().heap_bytes()).sum());
+        let room_bytes = self.budget_bytes.saturating_sub(others.map(|it| it.heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
         let growing = lexicon.clone();
         let add = move |seen: &mut RoaringBitmap, batch: arrow::array::RecordBatch| {
-            let mut words = growing.words.write();
-            words.add(batch.columns(), seen)?;
-            let each_bytes = size_of::<u32>() + if words.is_bare { 2 } else { 0 };
-            match words.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
+            growing.add(batch.columns(), seen)?;
+            let each_bytes = size_of::<u32>() + if growing.is_bare { 2 } else { 0 };
+            match growing.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
                 true => Err(Error::new(Code::TooLarge, "too many values")),
                 false => Ok(Appetite::More),
             }
         };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
         let (seen, rows) = self.scanner.fold(span, RoaringBitmap::new(), rows, add).await?;
-        lexicon.words.write().settle(span, rows, seen)
+        lexicon.settle(span, rows, seen)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::{array::Int64Array, datatypes::DataType};
+    use arrow::array::Int64Array;
 
     use super::*;
 
@@ -303,15 +310,14 @@ mod tests {
         let batch = |value| [Arc::new(Int64Array::from(vec![value])) as ArrayRef];
         let span = |at| Span { after: Snapshot(at - 1), through: Snapshot(at) };
         for is_bare in [false, true] {
-            let (values, held) = (Keys::new(&[DataType::Int64]).unwrap(), Held::default());
-            let mut words = Words { values, is_bare, fingerprints: Vec::new(), held };
-            words.add(&batch(2), &mut RoaringBitmap::new()).unwrap();
+            let lexicon = Lexicon::new(DataType::Int64, is_bare).unwrap();
+            lexicon.add(&batch(2), &mut RoaringBitmap::new()).unwrap();
             for at in [1, 2] {
                 let mut seen = RoaringBitmap::new();
-                words.add(&batch(at as i64), &mut seen).unwrap();
-                words.settle(span(at), 1, seen).unwrap();
+                lexicon.add(&batch(at as i64), &mut seen).unwrap();
+                lexicon.settle(span(at), 1, seen).unwrap();
             }
-            assert!(Lexicon { words: words.into(), growing: Default::default() }.grew_in(span(2)));
+            assert!(lexicon.grew_in(span(2)));
         }
     }
 }
