@@ -20,7 +20,7 @@ mod strays;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::try_join};
 use tallyfold_host::{Admitted, Backlog, Host};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
@@ -221,9 +221,12 @@ impl Worker {
     async fn folding(&self, task: &Task, piece: Piece, room: Room) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
+        // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
+        let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
         Ok(Folding {
             worker: self,
-            plan: self.plan(task).await?,
+            plan,
+            strays,
             shard,
             reader,
             piece,

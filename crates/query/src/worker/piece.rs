@@ -15,6 +15,7 @@ use super::{
     parked::Room,
     rollup::Taken,
     scan::Appetite,
+    strays::StraySet,
 };
 use crate::{
     fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
@@ -41,6 +42,8 @@ pub struct Memo {
 pub struct Folding<'a> {
     pub worker: &'a Worker,
     pub plan: Arc<Plan>,
+    /// For each of the piece's listings.
+    pub strays: Vec<Arc<StraySet>>,
     pub shard: Shard,
     pub reader: ShardReader,
     pub piece: Piece,
@@ -175,23 +178,22 @@ impl Folding<'_> {
         Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
     }
 
-    /// Fetches the lists of strays, and checks that the directories have seen all that is here.
+    /// Finds what the strays bear on, and checks that the directories have seen all that is here.
     async fn learn(&mut self, task: &Task, groups: &GroupPlan) -> Result<Known> {
         let Privacy::Proven(proofs) = &task.privacy else {
             return Ok(Known { is_alone: true, ..Known::default() });
         };
         let (plan, mut known) = (self.plan.clone(), Known::default());
         let (spec, grouping) = (&plan.table.spec, &groups.grouping);
-        for (proof, &listing) in proofs.iter().zip(&self.piece.listings) {
+        for ((proof, listing), strays) in proofs.iter().zip(&self.piece.listings).zip(&self.strays)
+        {
             let unseen = Span { after: listing.registered, through: self.piece.span.through };
             if !unseen.is_empty() {
                 let (lexicons, reader) = (&self.worker.lexicons, &self.reader);
                 let lexicon = lexicons.get_or_bare(&plan.table, self.shard, proof.column, reader);
                 self.is_unregistered |= needed(lexicon.await?)?.grew_in(unseen);
             }
-            let strays =
-                self.worker.strays.get(task.origin, proof.directory, self.shard.partition, listing);
-            let (strays, column) = (strays.await?, Some(proof.column));
+            let column = Some(proof.column);
             let keys = (0..)
                 .zip(&grouping.keys)
                 .filter(|(_, key)| identifying_column(key, spec) == column);

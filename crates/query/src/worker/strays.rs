@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tallyfold_model::{Error, PartitionId, Result};
@@ -10,7 +11,7 @@ use tallyfold_net::Net;
 use super::{lexicon::Lexicon, recent::Recent};
 use crate::{
     fingerprint,
-    messages::{Listing, Origin, Strays},
+    messages::{Listing, Origin, Piece, Privacy, Strays, Task},
 };
 
 const MOST_FINGERPRINTS: usize = 8 << 20;
@@ -65,8 +66,20 @@ impl StrayLists {
         self.known.forget_idle();
     }
 
+    /// A piece's strays in each directory that its task names.
+    pub async fn of(&self, task: &Task, piece: &Piece) -> Result<Vec<Arc<StraySet>>> {
+        let Privacy::Proven(proofs) = &task.privacy else { return Ok(Vec::new()) };
+        let listed = proofs.iter().zip(&piece.listings);
+        try_join_all(
+            listed.map(|(it, &listing)| {
+                self.get(task.origin, it.directory, piece.partition, listing)
+            }),
+        )
+        .await
+    }
+
     /// Exactly the version that the listing names. What is new is fetched from the gateway.
-    pub async fn get(
+    async fn get(
         &self,
         origin: Origin,
         directory: u32,
