@@ -88,7 +88,6 @@ pub fn code(values: &[i64]) -> Option<Vec<u8>> {
 }
 
 /// What [`code`] made, with the place of each value found.
-#[derive(Clone)]
 pub struct Binned {
     /// Each one's start, and the mask of its width.
     bins: [(i64, u64); MOST_BINS],

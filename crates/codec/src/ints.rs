@@ -218,8 +218,8 @@ impl Reader<'_> {
             }
             MULTIPLES if depth > 0 => {
                 let (base, step) = (self.signed()?, self.varint()? as i64);
-                let multiples = self.nested_ints(count, depth - 1)?.into_iter();
-                Ok(multiples.map(|times| base.wrapping_add(times.wrapping_mul(step))).collect())
+                let multiples = self.coded_ints(count, depth - 1)?;
+                return Ok(multiples.map(|times| base.wrapping_add(times.wrapping_mul(step))));
             }
             PCO => {
                 let mut values = vec![0; count];

@@ -2,7 +2,9 @@
 
 use crate::{bins::Binned, packing::Packed};
 
-#[derive(Clone)]
+/// Some rows of a column, in any order and as often as they are named; or `None` for all.
+pub(crate) type Rows<'a> = Option<&'a [u32]>;
+
 pub(crate) enum Ints {
     Plain(Vec<i64>),
     Packed(Packed),
@@ -15,6 +17,13 @@ impl Ints {
     pub fn into_vec(self) -> Vec<i64> {
         match self {
             Self::Plain(values) => values,
+            coded => coded.to_vec(),
+        }
+    }
+
+    fn to_vec(&self) -> Vec<i64> {
+        match self {
+            Self::Plain(values) => values.clone(),
             Self::Packed(packed) => packed.all(),
             Self::Binned(binned) => (0..binned.len()).map(|row| binned.get(row)).collect(),
             Self::Runs(runs) => {
@@ -25,8 +34,28 @@ impl Ints {
         }
     }
 
-    /// The values of some of its rows, in any order.
-    pub fn pick(&self, rows: &[u32]) -> Vec<i64> {
+    /// Changes each value. Runs stay runs.
+    pub fn map(self, change: impl Fn(i64) -> i64) -> Self {
+        match self {
+            Self::Runs(runs) => {
+                Self::Runs(runs.iter().map(|&(it, end)| (change(it), end)).collect())
+            }
+            other => Self::Plain(other.into_vec().into_iter().map(change).collect()),
+        }
+    }
+
+    /// Whether all its values are seen to pass, without a look at each row.
+    pub fn plainly_all(&self, passes: impl Fn(i64) -> bool) -> bool {
+        match self {
+            Self::Packed(packed) => packed.is_constant() && passes(packed.get(0)),
+            Self::Runs(runs) => runs.iter().all(|&(value, _)| passes(value)),
+            Self::Plain(_) | Self::Binned(_) => false,
+        }
+    }
+
+    /// The values of some rows.
+    pub fn pick(&self, rows: Rows) -> Vec<i64> {
+        let Some(rows) = rows else { return self.to_vec() };
         let rows = rows.iter().map(|&row| row as usize);
         match self {
             Self::Plain(values) => rows.map(|row| values[row]).collect(),
@@ -75,7 +104,7 @@ mod tests {
             let ints = Reader::new(&out.out).lazy_ints(values.len()).unwrap();
             let rows = Vec::from_iter(rows.iter().map(|row| row.index(values.len()) as u32));
             let picked = Vec::from_iter(rows.iter().map(|&row| values[row as usize]));
-            prop_assert_eq!(ints.pick(&rows), picked);
+            prop_assert_eq!(ints.pick(Some(&rows)), picked);
             prop_assert_eq!(ints.into_vec(), values);
         }
     }

@@ -81,7 +81,6 @@ pub fn pack_each(numbers: impl ExactSizeIterator<Item = (u64, u8)>, widest: u8, 
 }
 
 /// What was packed, with room to load words beyond its end.
-#[derive(Clone)]
 pub struct Bits(Vec<u8>);
 
 impl Bits {
@@ -102,7 +101,6 @@ fn word(bytes: &[u8], bit: usize) -> u64 {
     u64::from_le_bytes(word) >> (bit % 8)
 }
 
-#[derive(Clone)]
 pub struct Packed {
     bits: Bits,
     count: usize,

@@ -1,7 +1,7 @@
 //! A column that is out of its coding, and not yet in Arrow's form.
 //!
 //! That last step is the dear one: words must be spelled out, and decimals widened to 128 bits. A
-//! scan takes it only for the rows that it picks, and can pick them by testing each word just once.
+//! scan takes it only for the rows that it picks.
 
 use std::sync::Arc;
 
@@ -13,9 +13,12 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
-use crate::{corrupt, lazy::Ints, text::spell_out};
+use crate::{
+    corrupt,
+    lazy::{Ints, Rows},
+    text::spell_out,
+};
 
-#[derive(Clone)]
 pub(crate) struct Unpacked {
     pub data_type: DataType,
     pub nulls: Option<NullBuffer>,
@@ -24,7 +27,6 @@ pub(crate) struct Unpacked {
     pub limit_bytes: usize,
 }
 
-#[derive(Clone)]
 pub(crate) enum Values {
     /// One for each row, with zeros under the NULLs.
     Ints(Ints),
@@ -56,8 +58,8 @@ impl Unpacked {
         }
     }
 
-    /// Some of its rows, in any order and as often as they are named.
-    pub fn pick(&self, rows: &[u32]) -> Result<ArrayRef> {
+    /// Some of its rows.
+    pub fn pick(&self, rows: Rows) -> Result<ArrayRef> {
         let picked = |all: &Ints| Ints::Plain(all.pick(rows));
         let values = match &self.values {
             Values::Ints(ints) => Values::Ints(picked(ints)),
@@ -65,6 +67,7 @@ impl Unpacked {
                 Values::Words { words: words.clone(), codes: picked(codes) }
             }
             Values::Array(array) => {
+                let Some(rows) = rows else { return Ok(array.clone()) };
                 if let Some(text) = array.as_string_opt::<i32>() {
                     let lengths = rows.iter().map(|&row| text.value_length(row as usize) as usize);
                     if lengths.sum::<usize>() > self.limit_bytes {
@@ -74,32 +77,13 @@ impl Unpacked {
                 return take(array, &UInt32Array::from(rows.to_vec()), None).map_err(corrupt);
             }
         };
-        let nulls = self.nulls.as_ref().map(|nulls| {
-            BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)).into()
-        });
-        Self { data_type: self.data_type.clone(), nulls, values, ..*self }.whole()
+        Self { data_type: self.data_type.clone(), nulls: self.nulls_of(rows), values, ..*self }
+            .whole()
     }
 
-    /// Whether each row passes a test, if that can be told by testing its words.
-    pub fn test_words(
-        &self,
-        test: impl FnOnce(ArrayRef) -> Option<Vec<bool>>,
-    ) -> Option<Vec<bool>> {
-        let Values::Words { words, codes } = &self.values else { return None };
-        let passes = test(Arc::new(words.clone())).filter(|passes| passes.contains(&false))?;
-        // A code with no word passes, so that it is spelled out and found to be wrong.
-        Some(
-            codes
-                .clone()
-                .into_vec()
-                .iter()
-                .map(|&code| *passes.get(code as usize).unwrap_or(&true))
-                .collect(),
-        )
-    }
-
-    pub fn has_words(&self) -> bool {
-        matches!(self.values, Values::Words { .. })
+    pub fn nulls_of(&self, rows: Rows) -> Option<NullBuffer> {
+        let (nulls, Some(rows)) = (self.nulls.as_ref()?, rows) else { return self.nulls.clone() };
+        Some(BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)).into())
     }
 }
 

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, Int64Array, RecordBatch, UInt32Array},
+    array::{Int64Array, RecordBatch, UInt32Array},
     compute::{
         SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
     },
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use datafusion::logical_expr::Expr;
 use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
 use tallyfold_store::Condition;
@@ -18,7 +17,7 @@ use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
-    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of},
+    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of, condition},
     region::Region,
     rounds::Method,
     sieve::Sieve,
@@ -32,10 +31,10 @@ pub struct Plan {
     pub encoded: Bytes,
     /// No row outside it passes the filter.
     pub region: Region,
-    /// From a table's rows to the input of `target`.
-    pub selection: Arc<Selection>,
-    /// The parts of its filter, for the store to try on the columns that the selection reads.
+    /// Its filter, which the store applies.
     pub conditions: Vec<Condition>,
+    /// From the rows that have passed it to the input of `target`.
+    pub selection: Arc<Selection>,
     pub target: Target,
     /// The shape of the fragment's result.
     pub output: SchemaRef,
@@ -70,20 +69,12 @@ impl GroupPlan {
     }
 }
 
-fn condition(planner: &Planner, read: &Schema, conjunct: &Expr) -> Result<Condition> {
-    let truth = Selection::compile(planner, read, &[], std::slice::from_ref(conjunct))?;
-    let columns = truth.reads.clone();
-    let test = move |rows: &_| truth.apply(rows).ok()?.columns[0].as_boolean_opt().cloned();
-    Ok(Condition { columns, test: Arc::new(test) })
-}
-
 impl Plan {
     pub fn compile(planner: &Planner, table: Arc<Table>, fragment: Fragment) -> Result<Self> {
         let schema = table.spec.arrow_schema();
         let output = fragment.output_schema(&table)?;
-        let select = |outputs: &[_]| {
-            Selection::compile(planner, &schema, &fragment.filter, outputs).map(Arc::new)
-        };
+        let select =
+            |outputs: &[_]| Selection::compile(planner, &schema, &[], outputs).map(Arc::new);
         let (selection, target) = match &fragment.shape {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
@@ -113,8 +104,7 @@ impl Plan {
                 (select(columns)?, Target::Rows(wanted))
             }
         };
-        let read = schema.project(&selection.reads).or_model()?;
-        let conditions = fragment.filter.iter().map(|part| condition(planner, &read, part));
+        let conditions = fragment.filter.iter().map(|part| condition(planner, &schema, part));
         let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);

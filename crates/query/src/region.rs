@@ -132,7 +132,7 @@ fn keys_passing(test: &Expr, column: &Column) -> Option<BTreeSet<ClusterKey>> {
 }
 
 /// A comparison with a literal, turned so that the literal comes last.
-fn comparison(test: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
+pub fn comparison(test: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = test else { return None };
     match (left.as_literal(), right.as_literal()) {
         (None, Some(literal)) => Some((left, *op, literal)),

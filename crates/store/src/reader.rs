@@ -12,8 +12,10 @@ use crate::{
     piece,
 };
 
-/// Small batches are joined until they have about this many rows, or take this much memory.
-const ENOUGH_ROWS: usize = 4096;
+/// Small batches are joined until they have about this many rows, stand for this many, or take this
+/// much memory.
+const ENOUGH_ROWS: usize = 2048;
+const ENOUGH_READ_ROWS: usize = 1 << 16;
 const ENOUGH_BYTES: usize = 1 << 20;
 
 /// Which rows to read. Whole batches are skipped or read, so the caller still filters the rows.
@@ -31,7 +33,7 @@ pub struct Scan {
 
 /// One step of a scan.
 pub struct Scanned {
-    /// Those that may be wanted.
+    /// Those that meet the conditions.
     pub rows: RecordBatch,
     /// How many rows it stands for, with those that a condition has left out.
     pub read_rows: usize,
@@ -100,7 +102,7 @@ impl ShardReader {
         self.scan_where(scan, schema, Vec::new()).map(|scanned| Ok(scanned?.rows))
     }
 
-    /// As [`Self::scan`], but rows that fail one of the conditions may be left out.
+    /// As [`Self::scan`], but only the rows that meet all the conditions.
     pub fn scan_where(
         &self,
         scan: Scan,
@@ -127,12 +129,13 @@ impl ShardReader {
 }
 
 fn next_rows(rest: &mut impl Iterator<Item = Result<Scanned>>) -> Result<Option<Scanned>> {
-    let (mut parts, mut read_rows, mut bytes) = (Vec::new(), 0, 0);
-    while read_rows < ENOUGH_ROWS
+    let (mut parts, mut rows, mut read_rows, mut bytes) = (Vec::new(), 0, 0, 0);
+    while rows < ENOUGH_ROWS
+        && read_rows < ENOUGH_READ_ROWS
         && bytes < ENOUGH_BYTES
         && let Some(part) = rest.next().transpose()?
     {
-        read_rows += part.read_rows;
+        (rows, read_rows) = (rows + part.rows.num_rows(), read_rows + part.read_rows);
         bytes += part.rows.get_array_memory_size();
         parts.push(part.rows);
     }

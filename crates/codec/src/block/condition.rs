@@ -1,136 +1,113 @@
-//! Tests a roster, or a column's few words, instead of the many rows that point there.
+//! A filter's conjuncts, tried on columns that are still in their coding.
 //!
-//! `tariff = 'solar'` is decided once for each tariff. Where that column is in the roster, the meters
-//! that failed cost nothing from then on: a stretch of the roster is also a stretch of what is left.
+//! `tariff = 'solar'` is decided once for each tariff, and `ts >= '…'` once for each run of times.
+//! Where such a column is in the roster, the meters that failed cost nothing from then on: a stretch
+//! of the roster is also a stretch of what is left.
 
-use std::{ops::Range, sync::Arc};
+use std::{fmt, ops::RangeInclusive, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch},
-    datatypes::SchemaRef,
+    array::{Array, ArrayRef, BooleanArray},
+    datatypes::DataType,
+};
+use tallyfold_model::Result;
+
+use crate::{
+    lazy::Rows,
+    unpacked::{Unpacked, Values},
 };
 
-use super::stretches::Stretch;
-
-/// Something that is true of every row that a reader wants. It lets a block leave out rows where
-/// that is cheap, so the reader must still filter those that it gets.
+/// Something that a row must meet to be read.
 #[derive(Clone)]
 pub struct Condition {
-    /// The columns that it looks at, by their places among those that are decoded.
+    /// The columns that it looks at, by their places among all.
     pub columns: Vec<usize>,
-    /// Given those columns, says of each row whether it holds.
+    /// Given those columns and their length, says of each row whether it holds. It may be tried on
+    /// values that are not wanted. Its error counts only for rows that meet all the conditions before it.
     pub test: Arc<Test>,
+    /// If it holds just when its one column's integers lie in a range: that range.
+    pub range: Option<RangeInclusive<i64>>,
 }
 
-/// It may be given rows that were not asked for, and gives `None` if it fails on them.
-type Test = dyn Fn(&RecordBatch) -> Option<BooleanArray> + Send + Sync;
+type Test = dyn Fn(Vec<ArrayRef>, usize) -> Result<BooleanArray> + Send + Sync;
+
+impl fmt::Debug for Condition {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "a condition on columns {:?}, with the range {:?}", self.columns, self.range)
+    }
+}
+
+/// Which of some rows meet a condition.
+pub enum Verdict {
+    All,
+    Each(Vec<bool>),
+}
 
 impl Condition {
-    /// Whether it holds of each row of its `columns`. `schema` is that of all that are decoded.
-    pub(super) fn holds(&self, schema: &SchemaRef, columns: Vec<ArrayRef>) -> Option<Vec<bool>> {
-        let rows =
-            RecordBatch::try_new(schema.project(&self.columns).ok()?.into(), columns).ok()?;
-        let truths = (self.test)(&rows).filter(|truths| truths.len() == rows.num_rows())?;
-        Some(truths.iter().map(|truth| truth == Some(true)).collect())
-    }
-}
-
-/// Where both masks pass.
-pub fn both(mut one: Vec<bool>, other: Vec<bool>) -> Vec<bool> {
-    one.iter_mut().zip(other).for_each(|(one, other)| *one &= other);
-    one
-}
-
-/// Some rows of a page, in order.
-#[derive(Default)]
-pub struct Picked {
-    pub rows: Vec<u32>,
-    /// The place of each in the roster, unless that is not read.
-    pub places: Vec<u32>,
-}
-
-impl Picked {
-    pub fn ranges(ranges: &[Range<usize>]) -> Self {
-        let mut picked = Self::default();
-        ranges.iter().for_each(|range| picked.rows.extend(range.start as u32..range.end as u32));
-        picked
+    /// The verdict on so many rows of its `columns`.
+    pub(super) fn judge(&self, columns: Vec<ArrayRef>, count: usize) -> Result<Verdict> {
+        self.holds(columns, count).map(Verdict::of)
     }
 
-    pub fn stretches(stretches: &[Stretch]) -> Self {
-        let count = stretches.iter().map(|stretch| stretch.places.len()).sum();
-        let mut picked =
-            Self { rows: Vec::with_capacity(count), places: Vec::with_capacity(count) };
-        for Stretch { row, places } in stretches {
-            picked.rows.extend(*row as u32..(row + places.len()) as u32);
-            picked.places.extend(places.start as u32..places.end as u32);
-        }
-        picked
-    }
-
-    /// Keeps those that pass, by a mask over all the page's rows.
-    pub fn retain(&mut self, passes: &[bool]) {
-        // The places first, while they still match the rows.
-        let rows = self.rows.iter().map(|&row| passes[row as usize]);
-        self.places = kept(self.places.iter().copied().zip(rows.clone()));
-        self.rows = kept(self.rows.iter().copied().zip(rows));
-    }
-}
-
-/// Without a branch that depends on the item: which ones pass is seldom predictable.
-fn kept(items: impl ExactSizeIterator<Item = (u32, bool)>) -> Vec<u32> {
-    let (mut kept, mut count) = (vec![0; items.len()], 0);
-    for (item, passes) in items {
-        kept[count] = item;
-        count += usize::from(passes);
-    }
-    kept.truncate(count);
-    kept
-}
-
-/// Places are copied so many at a time: a loop of unforeseen length costs more than copying too much.
-const STRIDE: usize = 16;
-
-/// The tuples of a roster that meet the conditions.
-pub struct Passed {
-    /// With a stride to spare at the end.
-    places: Vec<u32>,
-    /// For each place and for the end, how many before it have passed.
-    ranks: Vec<u32>,
-}
-
-impl Passed {
-    pub fn new(passes: &[bool]) -> Self {
-        let (mut ranks, mut rank) = (Vec::with_capacity(passes.len() + 1), 0);
-        ranks.push(0);
-        ranks.extend(passes.iter().map(|&passes| {
-            rank += u32::from(passes);
-            rank
-        }));
-        let mut places = kept((0..passes.len() as u32).zip(passes.iter().copied()));
-        places.extend([0; STRIDE]);
-        Self { places, ranks }
-    }
-
-    /// The rows of these stretches that pass.
-    pub fn narrow(&self, stretches: &[Stretch]) -> Picked {
-        let part = |Stretch { places, .. }: &Stretch| {
-            self.ranks[places.start] as usize..self.ranks[places.end] as usize
-        };
-        let room = stretches.iter().map(|stretch| part(stretch).len()).sum::<usize>() + STRIDE;
-        let (mut rows, mut places) = (Vec::with_capacity(room), Vec::with_capacity(room));
-        for stretch in stretches {
-            let shift = stretch.row.wrapping_sub(stretch.places.start) as u32;
-            let (Range { mut start, end }, count) =
-                (part(stretch), rows.len() + part(stretch).len());
-            while start < end {
-                let stride = &self.places[start..][..STRIDE];
-                rows.extend(stride.iter().map(|place| place.wrapping_add(shift)));
-                places.extend(stride);
-                start += STRIDE;
+    /// The verdict on some rows of its only column, if they need not be put into Arrow's form for it.
+    pub(super) fn judge_quickly(&self, column: &Unpacked, rows: Rows) -> Option<Verdict> {
+        match &column.values {
+            Values::Ints(ints) => {
+                let (first, last) = self.range.clone()?.into_inner();
+                let is_within = |value| (first <= value) & (value <= last);
+                if column.nulls.is_none() && ints.plainly_all(is_within) {
+                    return Some(Verdict::All);
+                }
+                let mut passes = Vec::from_iter(ints.pick(rows).into_iter().map(is_within));
+                if let Some(nulls) = column.nulls_of(rows) {
+                    passes
+                        .iter_mut()
+                        .zip(&nulls)
+                        .for_each(|(passes, is_valid)| *passes &= is_valid);
+                }
+                Some(Verdict::of(passes))
             }
-            rows.truncate(count);
-            places.truncate(count);
+            Values::Words { words, codes } if column.data_type == DataType::Utf8 => {
+                let of_words = self.holds(vec![Arc::new(words.clone())], words.len()).ok()?;
+                if !of_words.contains(&false) {
+                    return Some(Verdict::All);
+                }
+                // A code with no word is left to be spelled out, and found to be wrong.
+                let mut is_sound = true;
+                let passes = Vec::from_iter(codes.pick(rows).into_iter().map(|code| {
+                    let passes = of_words.get(code as usize);
+                    is_sound &= passes.is_some();
+                    passes == Some(&true)
+                }));
+                is_sound.then(|| Verdict::of(passes))
+            }
+            _ => None,
         }
-        Picked { rows, places }
+    }
+
+    fn holds(&self, columns: Vec<ArrayRef>, count: usize) -> Result<Vec<bool>> {
+        let truths = (self.test)(columns, count)?;
+        assert_eq!(truths.len(), count, "a test gives one truth for each row");
+        Ok(match truths.nulls() {
+            None => truths.values().iter().collect(),
+            Some(known) => (truths.values() & known.inner()).iter().collect(),
+        })
+    }
+}
+
+impl Verdict {
+    fn of(passes: Vec<bool>) -> Self {
+        if passes.contains(&false) { Self::Each(passes) } else { Self::All }
+    }
+
+    /// Where both pass.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::All, verdict) | (verdict, Self::All) => verdict,
+            (Self::Each(mut one), Self::Each(other)) => {
+                one.iter_mut().zip(other).for_each(|(one, other)| *one &= other);
+                Self::Each(one)
+            }
+        }
     }
 }

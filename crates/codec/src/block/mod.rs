@@ -13,6 +13,7 @@
 //! that it does not need, and a damaged page costs no other.
 
 mod condition;
+mod picked;
 mod read;
 mod roster;
 mod stretches;

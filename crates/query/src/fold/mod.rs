@@ -1,6 +1,7 @@
 //! Folding rows into states. Plain functions of their input: no disk, no network, no clock.
 
 mod cells;
+mod condition;
 mod filter;
 mod first_rows;
 mod grouping;
@@ -17,6 +18,7 @@ use arrow::{
 use tallyfold_model::Result;
 
 pub use cells::{CellTypes, Cells, StateColumn};
+pub use condition::condition;
 pub use first_rows::{FirstRows, RowLimit};
 pub use grouping::{Grouping, Need, identifying_column};
 pub use keys::Keys;

@@ -70,8 +70,13 @@ impl Tail {
 
     /// Row i belongs to `groups[i]`.
     pub fn add(&mut self, groups: &[usize], columns: &[ArrayRef]) -> Result<()> {
-        groups.iter().for_each(|&group| self.counts[group] = self.counts[group].saturating_add(1));
-        let kept = self.keep(groups.iter().copied(), columns)?;
+        let mut has_small = false;
+        for run in groups.chunk_by(|a, b| a == b) {
+            let count = &mut self.counts[run[0]];
+            *count = count.saturating_add(run.len().try_into().unwrap_or(HOT));
+            has_small |= *count <= self.most_rows;
+        }
+        let kept = if has_small { self.keep(groups.iter().copied(), columns)? } else { 0 };
         self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         Ok(())
     }

@@ -243,8 +243,9 @@ impl<'a> Run<'a> {
         let rows =
             shards.iter().map(|shard| shard.rows as f64 * plan.region.share_of(&shard.extent));
         let rows = rows.sum::<f64>() as u64;
-        let read =
-            plan.selection.reads.iter().map(|&at| plan.table.spec.columns[at].column_type.arrow());
+        let tested = plan.conditions.iter().flat_map(|condition| &condition.columns);
+        let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads)).into_iter();
+        let read = read.map(|&at| plan.table.spec.columns[at].column_type.arrow());
         let width: usize =
             read.map(|data_type| data_type.primitive_width().unwrap_or(TEXT_BYTES)).sum();
         let mut costs = self.stats.costs();

@@ -57,7 +57,7 @@ pub fn write(
         }
     }
     if !small.is_empty() {
-        Selection::write_needed(&cells.rows_of(small)?, &mut out)?;
+        Selection::write_input(&cells.rows_of(small)?, &mut out)?;
     }
     Ok(out.into_bytes().into())
 }
@@ -117,7 +117,7 @@ pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
     }
     let mut rows = batch_of(&plan.finished, columns, count)?;
     if input.remaining() > 0 {
-        let small = finish_rows(plan, &plan.selection.read_needed(&mut input)?)?;
+        let small = finish_rows(plan, &plan.selection.read_input(&mut input)?)?;
         rows = concat_batches(&plan.finished, [&rows, &small]).or_model()?;
     }
     input.finish().map(|()| rows)
@@ -126,7 +126,7 @@ pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
 /// The groups of which these are all the rows.
 fn finish_rows(plan: &GroupPlan, rows: &RecordBatch) -> Result<RecordBatch> {
     let mut cells = Cells::new(&plan.types, |_| false)?;
-    cells.add(&plan.selection.compute(rows)?.columns, &[])?;
+    cells.add(&plan.selection.apply(rows)?.columns, &[])?;
     let groups: Vec<usize> = (0..cells.keys().len()).collect();
     let statistics =
         (0..plan.grouping.statistics.len()).map(|nth| statistic(plan, &cells, &groups, nth));

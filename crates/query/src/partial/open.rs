@@ -37,7 +37,7 @@ impl Outgoing {
         let groups: Vec<usize> = (0..self.keys[0].len()).collect();
         out.varint(groups.len() as u64 * 2 + u64::from(!self.rows.is_empty()));
         if !self.rows.is_empty() {
-            Selection::write_needed(&self.rows, out)?;
+            Selection::write_input(&self.rows, out)?;
         }
         if groups.is_empty() {
             return Ok(());
@@ -88,7 +88,7 @@ impl OpenGroups {
     pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
         let (head, selection) = (input.count()?, &self.plan.selection);
         if head % 2 == 1 {
-            let rows = selection.compute(&selection.read_needed(input)?)?;
+            let rows = selection.apply(&selection.read_input(input)?)?;
             let groups = self.cells.add(&rows.columns, &[])?;
             self.note(groups, vec![Vec::new(); self.tallies.len()]);
         }

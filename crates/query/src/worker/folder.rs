@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, BooleanArray, RecordBatch},
-    compute::filter_record_batch,
+    array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
     datatypes::TimestampMicrosecondType,
 };
 use tallyfold_model::{Result, Span, Table, TimeSpan};
-use tallyfold_store::{Scan, Scanned, ShardReader};
+use tallyfold_store::{Condition, Scan, Scanned, ShardReader};
 
 use super::{Passing, lexicon::Lexicon};
 use crate::{
-    error::OrModelError,
     fold::Cells,
     plan::{GroupPlan, Plan},
     region::Region,
@@ -35,7 +33,7 @@ impl Folder {
 
     pub fn empty(&self) -> Result<Cells> {
         let cells = Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())?;
-        let has_tail = self.passing != Passing::Never && self.plan.selection.has_needs();
+        let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
         Ok(if has_tail { cells.with_tail() } else { cells })
     }
 
@@ -44,20 +42,16 @@ impl Folder {
         self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
     }
 
-    pub fn add(&self, cells: &mut Cells, batch: &RecordBatch) -> Result<()> {
-        self.add_passed(cells, &self.plan.selection.filter(batch)?)
-    }
-
-    /// For rows that have passed the filter already.
-    pub fn add_passed(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
-        let mut columns = self.plan.selection.compute(passed)?.columns;
+    /// Folds rows that have passed the filter.
+    pub fn add(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
+        let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (values, lexicon) in arguments.iter_mut().zip(&self.lexicons) {
             if let Some(lexicon) = lexicon {
                 *values = lexicon.numbers(values)?;
             }
         }
-        cells.add(&columns, &self.plan.selection.needed(passed)).map(drop)
+        cells.add(&columns, passed.columns()).map(drop)
     }
 }
 
@@ -65,7 +59,7 @@ pub fn is_same(one: &Option<Arc<Lexicon>>, other: &Option<Arc<Lexicon>>) -> bool
     one.as_ref().map(Arc::as_ptr) == other.as_ref().map(Arc::as_ptr)
 }
 
-/// The rows of some batches that a plan may want, with the columns that it reads: all of them, or
+/// The rows of some batches that pass a plan's filter, with the columns that it reads: all of them, or
 /// only those whose time lies in `edge`.
 pub fn rows_for(
     plan: &Plan,
@@ -74,20 +68,16 @@ pub fn rows_for(
     edge: Option<TimeSpan>,
 ) -> impl Iterator<Item = Result<Scanned>> + Send + use<> {
     let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
-    let mut columns = plan.selection.reads.clone();
-    columns.extend(spec.time_column.filter(|_| edge.is_some()));
-    let scan = Scan { span, times: edge.or(times), keys, columns };
-    let rows = reader.scan_where(scan, &spec.arrow_schema(), plan.conditions.clone());
-    rows.map(move |scanned| match (scanned?, edge) {
-        (scanned, Some(edge)) => Ok(Scanned { rows: within(scanned.rows, edge)?, ..scanned }),
-        (scanned, None) => Ok(scanned),
-    })
+    let scan = Scan { span, times: edge.or(times), keys, columns: plan.selection.reads.clone() };
+    let edge = spec.time_column.zip(edge).map(|(column, edge)| within(column, edge));
+    let conditions = edge.into_iter().chain(plan.conditions.iter().cloned()).collect();
+    reader.scan_where(scan, &spec.arrow_schema(), conditions)
 }
 
-/// The rows whose last column, a time, lies in the span; without that column.
-fn within(mut batch: RecordBatch, span: TimeSpan) -> Result<RecordBatch> {
-    let times = batch.remove_column(batch.num_columns() - 1);
-    let times = times.as_primitive::<TimestampMicrosecondType>();
-    let inside = BooleanArray::from_unary(times, |time| (span.first..=span.last).contains(&time));
-    filter_record_batch(&batch, &inside).or_model()
+fn within(column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
+    let test = move |columns: Vec<ArrayRef>, _| {
+        let times = columns[0].as_primitive::<TimestampMicrosecondType>();
+        Ok(BooleanArray::from_unary(times, |time| (first..=last).contains(&time)))
+    };
+    Condition { columns: vec![column], test: Arc::new(test), range: Some(first..=last) }
 }

@@ -72,7 +72,7 @@ impl Runs {
             let rows: Vec<_> = rows.iter().map(|it| it.slice(first_row, count as usize)).collect();
             let mut out = Writer::for_scans();
             cells.write(&hot, &mut out)?;
-            Selection::write_needed(&rows, &mut out)?;
+            Selection::write_input(&rows, &mut out)?;
             pages.push(self.append(cells, [groups[start], groups[end - 1]], out)?);
             (start, page_bytes, first_row) = (end, 0, first_row + count as usize);
         }
@@ -110,11 +110,11 @@ impl Runs {
 fn read_page(cells: &mut Cells, folder: &Folder, slice: &Slice, mut page: Reader) -> Result<()> {
     let (types, selection) = (&folder.plan.types, &folder.plan.selection);
     cells.read(types, &mut page, |keys| slice.pick(keys))?;
-    let rows = selection.read_needed(&mut page)?;
+    let rows = selection.read_input(&mut page)?;
     if rows.num_rows() > 0 {
-        let picked = slice.pick(&selection.compute(&rows)?.columns[..types.keys.len()])?;
+        let picked = slice.pick(&selection.apply(&rows)?.columns[..types.keys.len()])?;
         // The rows are in the order of their keys, so those of a slice lie together.
-        folder.add_passed(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
+        folder.add(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
     }
     Ok(())
 }
