@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc};
 use arrow::{
     array::*,
     compute::{concat_batches, filter_record_batch},
+    datatypes::Decimal128Type,
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
 use rand_distr::LogNormal;
@@ -15,6 +16,7 @@ const METERS: i64 = 900;
 const BATCHES: i64 = 6;
 const TARIFF: usize = 1;
 const STATE: usize = 2;
+const WH: usize = 4;
 
 /// A meter and its tariff, which go into the roster; then words, runs and skewed numbers.
 fn report(round: i64, random: &mut Random) -> RecordBatch {
@@ -56,10 +58,17 @@ fn block(seed: i64) -> (Block, RecordBatch) {
 }
 
 fn is_short(column: usize) -> Condition {
-    let test = |rows: &RecordBatch| {
-        Some(BooleanArray::from_unary(rows.column(0).as_string::<i32>(), |text| text.len() < 9))
+    let test = |columns: Vec<ArrayRef>, _| {
+        Ok(BooleanArray::from_unary(columns[0].as_string::<i32>(), |text| text.len() < 9))
     };
-    Condition { columns: vec![column], test: Arc::new(test) }
+    Condition { columns: vec![column], test: Arc::new(test), range: None }
+}
+
+fn is_large() -> Condition {
+    let test = |columns: Vec<ArrayRef>, _| {
+        Ok(BooleanArray::from_unary(columns[0].as_primitive::<Decimal128Type>(), |wh| wh >= 200))
+    };
+    Condition { columns: vec![WH], test: Arc::new(test), range: Some(200..=i64::MAX) }
 }
 
 fn two_ranges(rows: usize, mut below: impl FnMut(usize) -> usize) -> [Range<usize>; 2] {
@@ -72,13 +81,16 @@ fn two_ranges(rows: usize, mut below: impl FnMut(usize) -> usize) -> [Range<usiz
 fn just_the_rows_that_pass_are_picked_from_any_ranges() {
     let mut random = Random::seed_from_u64(1);
     for (block, all) in (0..4).map(block) {
-        for tested in [&[][..], &[TARIFF], &[STATE], &[STATE, TARIFF]].repeat(5) {
+        for tested in [&[][..], &[TARIFF], &[STATE], &[WH], &[STATE, WH, TARIFF]].repeat(5) {
             let wanted = two_ranges(all.num_rows(), |end| random.random_range(0..end));
-            let conditions = Vec::from_iter(tested.iter().copied().map(is_short));
+            let conditions = Vec::from_iter(
+                tested.iter().map(|&at| if at == WH { is_large() } else { is_short(at) }),
+            );
             let parts = wanted.clone().map(|range| all.slice(range.start, range.len()));
             let mut expected = concat_batches(&all.schema(), &parts).unwrap();
-            for Condition { columns, test } in &conditions {
-                let passes = test(&expected.project(columns).unwrap()).unwrap();
+            for Condition { columns, test, .. } in &conditions {
+                let passes =
+                    test(vec![expected.column(columns[0]).clone()], expected.num_rows()).unwrap();
                 expected = filter_record_batch(&expected, &passes).unwrap();
             }
             let every = Vec::from_iter(0..all.num_columns());
@@ -110,8 +122,8 @@ fn no_change_to_a_long_column_makes_a_scan_panic() {
     for_cases(2000, 2 * LARGEST_COLUMN_BYTES, |mut mutator| {
         let (block, all) = mutator.pick(&blocks);
         let page = with_one_column(&block.pages[0], mutator.below(12), |it| mutator.bytes(it));
-        let conditions = [is_short(TARIFF), is_short(STATE)];
-        let (conditions, every) = (&conditions[mutator.below(3)..], Vec::from_iter(0..6));
+        let conditions = [is_short(TARIFF), is_short(STATE), is_large()];
+        let (conditions, every) = (&conditions[mutator.below(4)..], Vec::from_iter(0..6));
         let reader = BlockReader::new(&block.head, &all.schema(), &every, conditions).unwrap();
         reader.rows(&page, &two_ranges(all.num_rows(), |end| mutator.below(end))).ok();
         reader.all_rows(&page, all.num_rows()).ok();

@@ -6,7 +6,12 @@
 //! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
 //! has doubts about, which each merger would otherwise have to find out anew.
 
-use std::{borrow::Cow, collections::VecDeque, pin::pin, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, VecDeque},
+    pin::pin,
+    sync::Arc,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
@@ -161,7 +166,8 @@ impl Tree {
             };
             let others = share.iter().filter_map(best).filter(|&node| node != self.hedger.me());
             let mut mergers = self.hedger.rank(layout, &Vec::from_iter(others), Probe(None));
-            mergers.truncate(MERGERS_TRIED);
+            let mut listed = BTreeSet::new();
+            mergers.retain(|&node| listed.len() < MERGERS_TRIED && listed.insert(node));
             self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?
         };
         reply.below.iter_mut().for_each(|edge| edge.level = edge.level.saturating_add(1));

@@ -50,3 +50,35 @@ fn range(table: &Schema, conjunct: &Expr) -> Option<RangeInclusive<i64>> {
         _ => return None,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::Field;
+    use datafusion::logical_expr::{binary_expr, ident, lit};
+
+    use super::*;
+
+    #[test]
+    fn a_range_holds_just_the_values_that_pass_the_test() {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+        let kinds: [fn(i64) -> ScalarValue; _] = [
+            |it| ScalarValue::Int32(Some(it as i32)),
+            |it| ScalarValue::Date32(Some(it as i32)),
+            |it| ScalarValue::Int64(Some(it)),
+            |it| ScalarValue::TimestampMicrosecond(Some(it), None),
+            |it| ScalarValue::Decimal128(Some(it.into()), 12, 3),
+        ];
+        let (planner, values) = (Planner::new(1 << 20, None), [-8, -7, -6, 6, 7, 8]);
+        for (kind, operator) in
+            kinds.iter().flat_map(|it| [Eq, Gt, GtEq, Lt, LtEq].map(|op| (it, op)))
+        {
+            let table = Schema::new(vec![Field::new("x", kind(0).data_type(), true)]);
+            let column = ScalarValue::iter_to_array(values.map(kind)).unwrap();
+            for (left, right) in [(ident("x"), lit(kind(7))), (lit(kind(-7)), ident("x"))] {
+                let it = condition(&planner, &table, &binary_expr(left, operator, right)).unwrap();
+                let (truths, range) = ((it.test)(vec![column.clone()], 6), it.range.unwrap());
+                assert_eq!(truths.unwrap(), values.map(|it| range.contains(&it)).to_vec().into());
+            }
+        }
+    }
+}

@@ -2,7 +2,6 @@
 
 mod cells;
 mod condition;
-mod filter;
 mod first_rows;
 mod grouping;
 mod integer_keys;

@@ -3,16 +3,19 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{ArrayRef, AsArray, RecordBatch},
     compute::filter_record_batch,
     datatypes::{DataType, Schema, SchemaRef},
 };
-use datafusion::{logical_expr::Expr, physical_expr::PhysicalExpr};
+use datafusion::{
+    logical_expr::{Expr, utils::conjunction},
+    physical_expr::PhysicalExpr,
+};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::Planner;
 
-use super::{batch_of, filter::Filter};
+use super::batch_of;
 use crate::error::OrModelError;
 
 /// Keeps the rows that pass a filter, and computes columns from them.
@@ -21,7 +24,7 @@ pub struct Selection {
     pub reads: Vec<usize>,
     /// The types of the columns that it computes.
     pub types: Vec<DataType>,
-    filter: Filter,
+    filter: Option<Arc<dyn PhysicalExpr>>,
     outputs: Vec<Arc<dyn PhysicalExpr>>,
     /// What it is given, though with NULL allowed everywhere.
     schema: SchemaRef,
@@ -45,7 +48,7 @@ impl Selection {
         let reads: Vec<usize> = reads.collect::<Result<BTreeSet<_>>>()?.into_iter().collect();
         let schema: SchemaRef = Arc::new(input.project(&reads).or_model()?);
         let compile = |expr: &Expr| planner.compile(expr, &schema);
-        let filter = Filter::compile(planner, &schema, conjuncts)?;
+        let filter = conjunction(conjuncts.to_vec()).as_ref().map(compile).transpose()?;
         let outputs = outputs.iter().map(compile).collect::<Result<Vec<_>>>()?;
         let types = outputs.iter().map(|output| output.data_type(&schema).or_model());
         let types = types.collect::<Result<_>>()?;
@@ -55,8 +58,10 @@ impl Selection {
     }
 
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {
-        let passed = match self.filter.mask(batch)? {
-            Some(mask) => &filter_record_batch(batch, &mask).or_model()?,
+        let passed = match &self.filter {
+            Some(filter) => {
+                &filter_record_batch(batch, evaluate(filter, batch)?.as_boolean()).or_model()?
+            }
             None => batch,
         };
         let columns = self.outputs.iter().map(|output| evaluate(output, passed));
@@ -84,6 +89,6 @@ impl Selection {
     }
 }
 
-pub(super) fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
+fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
     expr.evaluate(batch).and_then(|value| value.into_array(batch.num_rows())).or_model()
 }
