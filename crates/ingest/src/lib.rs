@@ -29,7 +29,7 @@ pub use steward::{ClusterStatus, NodeStatus, PartitionStatus, Steward};
 pub struct Config {
     /// The largest body that is taken as a batch.
     pub largest_batch_bytes: usize,
-    /// The most memory that one batch's rows may take.
+    /// The most memory that one batch's rows may take. All that are unpacked at once take twice this.
     pub unpacked_bytes: usize,
     /// The most that a gateway, or a worker, holds of batches on their way. It refuses the next.
     pub budget_bytes: usize,

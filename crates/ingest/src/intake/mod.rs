@@ -5,6 +5,7 @@
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
 //! anew, so it is given only after a look at the newest snapshot.
 
+mod pack;
 mod place;
 mod shorten;
 mod window;
@@ -17,14 +18,13 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
 use tallyfold_ledger::{Ledger, too_old};
-use tallyfold_model::{BatchId, Code, Error, Extent, Result, Shard, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
-use self::{shorten::Shortener, window::Window, write::Parcel, writer::Writer};
+use self::{pack::Packer, shorten::Shortener, window::Window, writer::Writer};
 use crate::{
     Config, Format,
     budget::ByteBudget,
-    check,
     copies::{self, Fetch},
 };
 
@@ -53,6 +53,7 @@ struct Shared {
     net: Net,
     ledger: Ledger,
     writer: Writer,
+    packer: Packer,
     shortener: Shortener,
     budget: ByteBudget,
     backlog: Backlog,
@@ -69,6 +70,7 @@ impl Intake {
             net,
             writer: Writer::new(ledger.clone()),
             ledger,
+            packer: Packer::new(host.clone(), config.unpacked_bytes),
             shortener: Shortener::new(host.clone(), config.precedents_budget_bytes),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
@@ -127,23 +129,8 @@ impl Intake {
     ) -> Result<Receipt> {
         // Only a shortcut: if this replica cannot tell, the commit will.
         let saved = self.0.ledger.find(table.id, batch).unwrap_or_default();
-        let limit_bytes = self.0.config.unpacked_bytes;
-        let pack = {
-            let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
-            // One job from body to copy, so that only as many batches are unpacked as there are cores.
-            move || -> Result<Parcel> {
-                let rows = check(&table.spec, format, &body, limit_bytes)?;
-                Ok(Parcel {
-                    batch,
-                    digest: tallyfold_codec::digest(&rows),
-                    rows: rows.num_rows() as u32,
-                    extent: Extent::of(&table.spec, &rows),
-                    copy: copies::encode(&rows)?,
-                })
-            }
-        };
         let turn = self.0.window.enter().await?;
-        let parcel = self.0.host.compute(pack).await?;
+        let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel, turn).await,

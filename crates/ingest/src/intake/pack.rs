@@ -1,0 +1,121 @@
+//! From a body to the copy that travels, within one budget for all that are unpacked at once.
+//!
+//! A few kilobytes of Parquet can hold hundreds of megabytes of rows, and nobody knows beforehand.
+//! So a body is first given room for a few times its size. If it outgrows that, it lets go, waits for
+//! more, and begins again. No batch waits for room while it holds some, so none can block another for good.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyfold_host::Host;
+use tallyfold_model::{BatchId, Code, Error, Extent, Result, Table};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use super::write::Parcel;
+use crate::{Format, check, copies};
+
+/// Each try has this many times the room of the last, so the failed ones add a third to the work.
+const GROWTH: usize = 4;
+const LEAST_BYTES: usize = 256 << 10;
+/// The number of cores bounds such batches well enough, and they never wait behind a large one.
+const UNCOUNTED_BYTES: usize = 4 << 20;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+pub struct Packer {
+    host: Host,
+    largest_bytes: usize,
+    free: Arc<Semaphore>,
+}
+
+impl Packer {
+    /// One batch's rows may take `largest_bytes`, and all together twice that.
+    pub fn new(host: Host, largest_bytes: usize) -> Self {
+        let largest_bytes = largest_bytes.min(i32::MAX as usize);
+        Self { host, largest_bytes, free: Arc::new(Semaphore::new(2 * largest_bytes)) }
+    }
+
+    /// The batch, and the room that its copy still takes.
+    pub async fn pack(
+        &self,
+        table: &Arc<Table>,
+        batch: &BatchId,
+        format: Format,
+        body: &Bytes,
+    ) -> Result<(Parcel, Option<OwnedSemaphorePermit>)> {
+        let mut limit_bytes = body.len().max(LEAST_BYTES / GROWTH);
+        loop {
+            limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
+            let room = self.room_for(limit_bytes).await?;
+            let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
+            // The job has the room, since it runs on even if the client has gone.
+            let job = move || -> Result<_> {
+                let rows = check(&table.spec, format, &body, limit_bytes)?;
+                let parcel = Parcel {
+                    batch,
+                    digest: tallyfold_codec::digest(&rows),
+                    rows: rows.num_rows() as u32,
+                    extent: Extent::of(&table.spec, &rows),
+                    copy: copies::encode(&rows)?,
+                };
+                let room = room.and_then(|mut it| it.split(parcel.copy.len().min(limit_bytes)));
+                Ok((parcel, room))
+            };
+            match self.host.compute(job).await {
+                Err(error) if error.code == Code::TooLarge && limit_bytes < self.largest_bytes => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn room_for(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>> {
+        if bytes <= UNCOUNTED_BYTES {
+            return Ok(None);
+        }
+        let room = timeout(LONGEST_WAIT, self.free.clone().acquire_many_owned(bytes as u32)).await;
+        let busy = "too many large batches are being unpacked; send this one again";
+        room.ok().and_then(Result::ok).map(Some).ok_or_else(|| Error::new(Code::Overloaded, busy))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+    use tallyfold_model::{Column, ColumnType, Placement, Snapshot, TableId, TableSpec};
+
+    use super::*;
+
+    const LARGEST_BYTES: usize = 16 << 20;
+
+    /// Each row is two bytes of CSV, and 808 once its other columns have been filled with NULL.
+    async fn pack(packer: &Packer, rows: usize) -> Result<u32> {
+        let column =
+            |at| Column { name: format!("c{at}"), column_type: ColumnType::BigInt, nullable: true };
+        let spec = TableSpec {
+            name: "t".into(),
+            columns: (0..101).map(column).collect(),
+            time_column: None,
+            cluster_by: None,
+            retention: None,
+            placement: Placement::Scattered,
+        };
+        let table = Table { id: TableId(1), created: Snapshot(1), spec, floor: Default::default() };
+        let body = format!("c0\n{}", "7\n".repeat(rows)).into();
+        let batch = BatchId { producer: "p".into(), seq: 1 };
+        Ok(packer.pack(&Arc::new(table), &batch, Format::Csv, &body).await?.0.rows)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_body_waits_for_the_room_that_its_rows_need() {
+        let packer = Packer::new(Host::new(MemoryMachine::new(0)), LARGEST_BYTES);
+        let others = packer.room_for(2 * LARGEST_BYTES).await.unwrap();
+        assert_eq!(pack(&packer, 1000).await, Ok(1000));
+        assert_eq!(pack(&packer, 10_000).await.unwrap_err().code, Code::Overloaded);
+        drop(others);
+        assert_eq!(pack(&packer, 10_000).await, Ok(10_000));
+        assert_eq!(pack(&packer, 30_000).await.unwrap_err().code, Code::TooLarge);
+        assert_eq!(packer.free.available_permits(), 2 * LARGEST_BYTES);
+    }
+}
