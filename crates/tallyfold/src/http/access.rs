@@ -75,7 +75,7 @@ pub async fn issue(State(app): Shared, request: Request) -> Reply<Json<Issued>> 
 
 pub async fn list(State(app): Shared) -> Reply<Json<Listing>> {
     let ledger = app.node.ledger()?;
-    within(TIMEOUT, "the ledger is out of reach", ledger.newest()).await?;
+    within(TIMEOUT, Error::NO_LEDGER, ledger.newest()).await?;
     let mut tokens: Vec<_> = ledger.tokens().values().cloned().collect();
     tokens.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(Listing { tokens }))

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_ingest::ClusterStatus;
-use tallyfold_model::Member;
+use tallyfold_model::{Error, Member};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
@@ -50,6 +50,6 @@ pub async fn init(State(app): Shared, request: Request) -> Reply<Json<Value>> {
 
 pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {
     let retiring = app.node.front()?.retire(id.parse()?);
-    let is_member = within(TIMEOUT, "the ledger is out of reach", retiring).await?;
+    let is_member = within(TIMEOUT, Error::NO_LEDGER, retiring).await?;
     Ok(Json(json!({"id": id, "member": is_member})))
 }

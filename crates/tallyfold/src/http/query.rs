@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_model::{Catalog, Column, Rights, Snapshot, Table};
+use tallyfold_model::{Catalog, Column, Error, Rights, Snapshot, Table};
 use tallyfold_node::Caller;
 use tallyfold_query::{OnUnreachable, Question};
 use tokio::time::Instant;
@@ -55,8 +55,7 @@ pub async fn ask(
 }
 
 pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {
-    let catalog =
-        within(TIMEOUT, "the ledger is out of reach", app.node.front()?.catalog()).await?;
+    let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
     let tables = catalog.tables.values().map(|table| describe(table, &catalog));
     Ok(Json(json!({"tables": Value::from_iter(tables)})))
 }
