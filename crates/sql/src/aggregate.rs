@@ -3,14 +3,14 @@
 //! As SQL writes them they have fractions, `FILTER`, `DISTINCT` and `WITHIN GROUP`. [`resolve`]
 //! moves all that into the [`Statistic`] and the argument, which is all that a worker needs.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::{
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, TypeSignature, Volatility,
+        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature,
         expr::{AggregateFunction, AggregateFunctionParams},
         function::{AccumulatorArgs, StateFieldsArgs},
         lit, when,
@@ -166,11 +166,7 @@ impl AggregateUDFImpl for Summarise {
     }
 
     fn signature(&self) -> &Signature {
-        static ANY: LazyLock<Signature> = LazyLock::new(|| {
-            let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
-            Signature::one_of(any, Volatility::Immutable)
-        });
-        &ANY
+        &scalar::ANY_ARGUMENTS
     }
 
     fn supports_within_group_clause(&self) -> bool {

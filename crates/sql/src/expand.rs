@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::Field;
 use datafusion::{
     common::{
         DFSchema, NullEquality, ScalarValue,
@@ -31,22 +32,22 @@ pub(crate) fn expand(plan: LogicalPlan) -> Result<LogicalPlan> {
             keys if aggregate.aggr_expr.iter().any(is_special) => vec![keys.to_vec()],
             _ => return Ok(Transformed::no(node)),
         };
-        let branches = sets.iter().map(|set| one_set(aggregate, set).map(Arc::new));
+        // A union forgets which table each column is of, so it is given names that need none.
+        let fields = aggregate.schema.fields().iter().enumerate();
+        let fields =
+            fields.map(|(at, it)| Field::new(format!("set {at}"), it.data_type().clone(), true));
+        let schema =
+            Arc::new(DFSchema::from_unqualified_fields(fields.collect(), Default::default())?);
+        let branches = sets.iter().map(|set| one_set(aggregate, set, &schema).map(Arc::new));
         let mut inputs = branches.collect::<Result<Vec<_>>>()?;
-        Ok(Transformed::yes(match inputs.len() {
-            1 => Arc::unwrap_or_clone(inputs.remove(0)),
-            _ => LogicalPlan::Union(Union {
-                inputs,
-                schema: without_dependencies(&aggregate.schema)?,
-            }),
-        }))
+        let columns = schema.columns().into_iter().map(Expr::Column).collect();
+        let all = match inputs.len() {
+            1 => inputs.remove(0),
+            _ => Arc::new(LogicalPlan::Union(Union { inputs, schema })),
+        };
+        renamed(columns, all, &aggregate.schema).map(Transformed::yes)
     });
     expanded.data()
-}
-
-fn without_dependencies(schema: &DFSchema) -> Result<Arc<DFSchema>> {
-    let none = datafusion::common::FunctionalDependencies::empty();
-    Ok(Arc::new(schema.clone().with_functional_dependencies(none)?))
 }
 
 /// The call under an aggregate's name.
@@ -67,7 +68,7 @@ fn each_once(call: &AggregateFunction) -> bool {
 }
 
 /// The rows that one set of keys adds, with all the columns of the whole aggregate.
-fn one_set(aggregate: &Aggregate, set: &[Expr]) -> Result<LogicalPlan> {
+fn one_set(aggregate: &Aggregate, set: &[Expr], names: &DFSchema) -> Result<LogicalPlan> {
     let all_keys = grouping_set_to_exprlist(&aggregate.group_expr)?;
     let keys: Vec<_> = set.iter().map(|key| key.clone().unalias()).collect();
     let position = |key: &Expr| keys.iter().position(|ours| *ours == key.clone().unalias());
@@ -112,7 +113,7 @@ fn one_set(aggregate: &Aggregate, set: &[Expr]) -> Result<LogicalPlan> {
     if passes.is_empty() {
         passes.push((None, Vec::new()));
     }
-    renamed(columns, Arc::new(joined(&aggregate.input, &keys, passes)?), &aggregate.schema)
+    renamed(columns, Arc::new(joined(&aggregate.input, &keys, passes)?), names)
 }
 
 fn joined(

@@ -10,7 +10,9 @@
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
-//! 7. `session` runs the rest on the fragments' results, when [`Query::finish`] is called.
+//! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called.
+//!
+//! Wherever an expression or a step runs, `weighed` and `swell` make it pay out of the node's `room`.
 //!
 //! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
 //!
@@ -20,26 +22,31 @@
 mod accumulator;
 mod accuracy;
 mod aggregate;
+mod copies;
 mod cut;
 mod ddl;
 mod error;
 mod expand;
 mod fragment;
 mod names;
-mod pace;
 mod parameters;
 mod planner;
 mod query;
+mod room;
 mod scalar;
+mod seal;
 mod series;
 mod session;
 mod sieve;
+mod steps;
 mod subquery;
+mod swell;
 mod syntax;
 mod system;
 mod text;
 mod types;
 mod typing;
+mod weighed;
 mod wire;
 
 pub use accuracy::Accuracy;
@@ -51,6 +58,7 @@ pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};
 pub use scalar::{as_text, date_bin};
 pub use sieve::Sieve;
+pub use steps::run_whole;
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::Statistic;

@@ -9,7 +9,6 @@ use std::{
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::{
     common::DFSchema,
-    execution::SessionState,
     logical_expr::{Expr, LogicalPlan},
     physical_expr::PhysicalExpr,
     sql::sqlparser::ast,
@@ -17,8 +16,14 @@ use datafusion::{
 use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 
 use crate::{
-    Fragment, Query, Subject, System, ddl, error::unsupported, error_of, names::Names,
-    parameter_count, parameters, session, syntax, typing, wire,
+    Fragment, Query, Subject, System, ddl,
+    error::unsupported,
+    error_of,
+    names::Names,
+    parameter_count, parameters,
+    room::Room,
+    session::{self, Session},
+    syntax, typing, wire,
 };
 
 /// What some SQL asks for.
@@ -72,7 +77,8 @@ pub enum Statement {
 pub struct Planner {
     memory_bytes: usize,
     spill_dir: Option<PathBuf>,
-    session: OnceLock<Result<Arc<SessionState>>>,
+    session: OnceLock<Result<Arc<Session>>>,
+    room: Arc<Room>,
 }
 
 impl Default for Planner {
@@ -88,8 +94,14 @@ impl Planner {
 
     /// All of its queries together may hold `memory_bytes` in [`Query::finish`]. Beyond that, sorts
     /// and aggregates spill into the folder if there is one, and otherwise the query fails.
+    /// The values that they compute, in a scan too, may take twice as much.
     pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
-        Self { memory_bytes, spill_dir, session: OnceLock::new() }
+        Self {
+            memory_bytes,
+            spill_dir,
+            session: OnceLock::new(),
+            room: Room::new(2 * memory_bytes),
+        }
     }
 
     /// Plans one statement. `now()` is `now_micros` after the start of 1970.
@@ -159,13 +171,13 @@ impl Planner {
     /// Makes one of a fragment's expressions ready to run on rows with this schema.
     pub fn compile(&self, expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
         DFSchema::try_from(schema.clone())
-            .and_then(|schema| typing::compile(expr, &schema))
+            .and_then(|schema| typing::compile(expr, &schema, &self.room))
             .map_err(error_of)
     }
 
     fn query(&self, typed: LogicalPlan) -> datafusion::error::Result<Query> {
         let start = || {
-            session::start(self.memory_bytes, self.spill_dir.clone())
+            session::start(self.memory_bytes, self.spill_dir.clone(), self.room.clone())
                 .map(Arc::new)
                 .map_err(error_of)
         };

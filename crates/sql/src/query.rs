@@ -11,7 +11,7 @@ use datafusion::{
         ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
-    execution::{SendableRecordBatchStream, SessionState},
+    execution::SendableRecordBatchStream,
     logical_expr::{Expr, LogicalPlan, lit},
     optimizer::{OptimizerContext, OptimizerRule, optimize_projections::OptimizeProjections},
     physical_plan::stream::RecordBatchStreamAdapter,
@@ -22,10 +22,13 @@ use tallyfold_model::{Code, Error, Result};
 use crate::{
     Accuracy, Fragment,
     accuracy::promises,
+    copies,
     cut::{Stage, cut},
     error_of,
     expand::expand,
-    scalar, session,
+    room::total_bytes,
+    scalar,
+    session::{self, Session},
     syntax::shown_name,
     type_name,
     types::canonical,
@@ -34,6 +37,7 @@ use crate::{
 
 /// How many values `IN (SELECT …)` may send to a table's rows.
 const MOST_LISTED: usize = 10_000;
+const MOST_LISTED_BYTES: usize = 4 << 20;
 
 /// A column of an answer.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,15 +79,16 @@ pub struct Query {
     plan: LogicalPlan,
     prerequisites: VecDeque<Stage>,
     supplied: usize,
-    session: Arc<SessionState>,
+    session: Arc<Session>,
 }
 
 impl Query {
     pub(crate) fn new(
         typed: LogicalPlan,
-        session: Arc<SessionState>,
+        session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
         let plan = without_unread_columns(expand(typed)?)?;
+        copies::check(&plan)?;
         let promised = promises(&plan, &[])?;
         let (prerequisites, stage) = cut(plan)?;
         let mut query = Self::of(stage, session);
@@ -95,7 +100,7 @@ impl Query {
         Ok(query)
     }
 
-    fn of(Stage { plan, fragments }: Stage, session: Arc<SessionState>) -> Self {
+    fn of(Stage { plan, fragments }: Stage, session: Arc<Session>) -> Self {
         let column = |field: &Arc<Field>| OutputColumn {
             name: shown_name(field.name()).to_owned(),
             data_type: if field.data_type().is_null() {
@@ -126,13 +131,19 @@ impl Query {
 
     /// Puts the rows of the prerequisite that was last taken into the fragments that wait for them.
     pub async fn supply(&mut self, mut rows: SendableRecordBatchStream) -> Result<()> {
-        let mut values = Vec::new();
+        let (mut values, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = rows.try_next().await.map_err(error_of)? {
             if values.len() + batch.num_rows() > MOST_LISTED {
                 let message = format!(
                     "IN (SELECT ...) over a table's rows may list {MOST_LISTED} values at most"
                 );
                 return Err(Error::new(Code::Unsupported, message));
+            }
+            bytes += total_bytes(batch.column(0));
+            if bytes > MOST_LISTED_BYTES {
+                let message =
+                    format!("a subquery may send a table's rows {MOST_LISTED_BYTES} bytes at most");
+                return Err(Error::new(Code::TooLarge, message));
             }
             for row in 0..batch.num_rows() {
                 values.push(ScalarValue::try_from_array(batch.column(0), row).map_err(error_of)?);
@@ -211,7 +222,9 @@ impl fmt::Debug for Query {
 
 /// A view or a subquery may have measures that the query around it never reads.
 fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
-    if !plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))? {
+    // A lateral join gains hidden columns later, which only the projections above it keep out.
+    let is_lateral = plan.exists(|step| Ok(matches!(step, LogicalPlan::Subquery(_))))?;
+    if is_lateral || !plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))? {
         return Ok(plan);
     }
     OptimizeProjections::new().rewrite(plan, &OptimizerContext::new()).data()

@@ -61,7 +61,8 @@ fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec
     if next(first) == Some(first) {
         return Err(bad_sql("the step of \"generate_series\" must not be zero"));
     }
-    let rises = next(first).is_none_or(|second| second > first);
+    // A step that overflows leads away from zero.
+    let rises = next(first).map_or(first > 0, |second| second > first);
     let is_within = |&value: &i64| if rises { value <= last } else { value >= last };
     let values = std::iter::successors(Some(first), |&value| next(value)).take_while(is_within);
     let values: Vec<_> = values.take(MOST_VALUES + 1).collect();

@@ -24,18 +24,29 @@ use datafusion::{
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource},
     optimizer::{self as logical, OptimizerConfig, OptimizerRule},
-    physical_optimizer as physical,
-    physical_plan::{execute_stream, stream::RecordBatchStreamAdapter, streaming::PartitionStream},
+    physical_plan::{stream::RecordBatchStreamAdapter, streaming::PartitionStream},
     prelude::SessionConfig,
 };
 use parking_lot::Mutex;
 
 use crate::{
     error::{bad_sql, unsupported},
-    pace::paced,
+    room::Room,
+    steps,
+    swell::BATCH_ROWS,
 };
 
-pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<SessionState> {
+#[derive(Debug)]
+pub(crate) struct Session {
+    state: SessionState,
+    room: Arc<Room>,
+}
+
+pub(crate) fn start(
+    memory_bytes: usize,
+    spill_dir: Option<PathBuf>,
+    room: Arc<Room>,
+) -> Result<Session> {
     let spills =
         spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
     let runtime = RuntimeEnvBuilder::new()
@@ -45,6 +56,7 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
         .with_max_spill_merge_fan_in(16);
     let mut config = SessionConfig::new()
         .with_target_partitions(1)
+        .with_batch_size(BATCH_ROWS)
         .with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
     options.optimizer.max_passes = 1;
@@ -68,15 +80,8 @@ pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<S
             // A sort that is asked for its first 0 rows panics.
             Arc::new(logical::eliminate_limit::EliminateLimit::new()),
         ])
-        .with_physical_optimizer_rules(vec![
-            Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
-            Arc::new(physical::join_selection::JoinSelection::new()),
-            Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
-            Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
-            Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
-            Arc::new(physical::ensure_coop::EnsureCooperative::new()),
-        ]);
-    Ok(builder.build())
+        .with_physical_optimizer_rules(Vec::new());
+    Ok(Session { state: builder.build(), room })
 }
 
 /// DataFusion's rule that finds keys for `FROM a, b WHERE a.k = b.k`. It takes neighbouring joins apart
@@ -133,7 +138,7 @@ impl TableSource for Slot {
 
 /// Runs a plan with one input in each slot.
 pub(crate) async fn run(
-    session: &SessionState,
+    session: &Session,
     plan: LogicalPlan,
     inputs: Vec<SendableRecordBatchStream>,
 ) -> Result<SendableRecordBatchStream> {
@@ -149,7 +154,7 @@ pub(crate) async fn run(
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     });
-    execute_stream(paced(session.create_physical_plan(&filled.data()?).await?)?, session.task_ctx())
+    steps::run(&session.state, &filled.data()?, &session.room).await
 }
 
 /// A fragment's result, which can be read once.

@@ -2,9 +2,9 @@
 
 use datafusion::{
     common::tree_node::{TreeNode, TreeNodeRecursion},
-    error::Result,
+    error::{DataFusionError, Result},
     logical_expr::{
-        BinaryExpr, Case, Expr, Limit, LogicalPlan, Operator, Subquery,
+        BinaryExpr, Case, Expr, JoinType, Limit, LogicalPlan, Operator, Subquery,
         expr::{Exists, InSubquery},
         utils::split_conjunction,
     },
@@ -12,19 +12,90 @@ use datafusion::{
 
 use crate::error::unsupported;
 
+const CORRELATED: &str = "a subquery that reads the row of another query";
+
 /// Checks one step that runs at the gateway.
 pub(crate) fn check(step: &LogicalPlan) -> Result<()> {
+    use LogicalPlan::{Aggregate, Distinct, Filter, Join, SubqueryAlias, Window};
+    let is_limit = |step: &_| matches!(step, LogicalPlan::Limit(_));
+    let drops_repeats = |step: &_| match step {
+        Aggregate(aggregate) => aggregate.aggr_expr.is_empty(),
+        other => matches!(other, Distinct(_)),
+    };
+    let refuse = |what| Err(unsupported(format!("{CORRELATED} cannot {what}")));
     match step {
-        LogicalPlan::Filter(filter) => check_condition(&filter.predicate),
+        // For a row that nothing matches, it would be worked out wrongly.
+        Filter(filter) if has_correlated(&filter.input, is_total) => {
+            refuse("have HAVING without GROUP BY")
+        }
+        Filter(filter) => check_condition(&filter.predicate),
         // The join would apply them to the rows that match any outer row, not each.
-        LogicalPlan::Window(_) | LogicalPlan::Limit(Limit { skip: Some(_), .. })
+        Window(_) | LogicalPlan::Limit(Limit { skip: Some(_), .. })
             if !step.all_out_ref_exprs().is_empty() =>
         {
-            let what = "a subquery that reads the row of another query";
-            Err(unsupported(format!("{what} cannot have a window function or an OFFSET")))
+            refuse("have a window function or an OFFSET")
+        }
+        // Under `EXISTS` it is dropped, which is right only if nothing else follows it.
+        SubqueryAlias(named) if has_correlated(&named.input, is_limit) => {
+            refuse("have a LIMIT in its FROM")
+        }
+        // The columns that it is matched by would join its keys.
+        Join(join) if lateral(&join.right).is_some_and(|it| has_correlated(it, drops_repeats)) => {
+            refuse("be LATERAL and DISTINCT")
+        }
+        // The condition would move above the join, and so drop the rows that it should have kept.
+        Join(join) if join.join_type != JoinType::Inner => {
+            let is_kept = join.join_type == JoinType::Left;
+            match is_correlated(&join.right) || (!is_kept && is_correlated(&join.left)) {
+                true => refuse("read it inside an outer join, INTERSECT or EXCEPT"),
+                false => Ok(()),
+            }
         }
         _ => Ok(()),
     }
+}
+
+fn lateral(side: &LogicalPlan) -> Option<&LogicalPlan> {
+    match side {
+        LogicalPlan::SubqueryAlias(named) => lateral(&named.input),
+        LogicalPlan::Subquery(lateral) => Some(&lateral.subquery),
+        _ => None,
+    }
+}
+
+/// Whether a step of this kind has rows that depend on those of another query.
+fn has_correlated(plan: &LogicalPlan, is_of_kind: impl Fn(&LogicalPlan) -> bool) -> bool {
+    has(plan, |step| is_of_kind(step) && is_correlated(step))
+}
+
+fn is_correlated(plan: &LogicalPlan) -> bool {
+    has(plan, LogicalPlan::contains_outer_reference)
+}
+
+/// Whether it has such a step, outside its own subqueries.
+fn has(plan: &LogicalPlan, is_sought: impl Fn(&LogicalPlan) -> bool) -> bool {
+    let found = plan.apply(|step| {
+        Ok(match step {
+            LogicalPlan::Subquery(_) => TreeNodeRecursion::Jump,
+            _ if is_sought(step) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    !matches!(found, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
+}
+
+/// Says why, if a plan that has been cut cannot be made ready to run because a subquery is left in it.
+pub(crate) fn explain(error: DataFusionError) -> DataFusionError {
+    match error.find_root() {
+        DataFusionError::NotImplemented(why) if why.starts_with("Physical plan") => {}
+        // Every name was found when the query was planned, so turning a subquery into a join lost it.
+        DataFusionError::SchemaError(..) => {}
+        _ => return error,
+    }
+    unsupported(format!(
+        "this subquery is not supported; use a join. Over results, IN and EXISTS must stand in WHERE or \
+         HAVING, and {CORRELATED} must read it in its own WHERE, and under an aggregate only as column = value, of one type"
+    ))
 }
 
 fn check_condition(condition: &Expr) -> Result<()> {
@@ -79,10 +150,10 @@ fn guarded(condition: &Expr) -> Option<&Expr> {
 }
 
 /// Such a subquery has a row even if nothing matches, and as a join it would have none.
-fn aggregates_its_matches(Subquery { subquery, outer_ref_columns, .. }: &Subquery) -> bool {
-    let is_total = |step: &LogicalPlan| {
-        let has_no_keys = matches!(step, LogicalPlan::Aggregate(it) if it.group_expr.is_empty());
-        Ok(has_no_keys && !step.all_out_ref_exprs().is_empty())
-    };
-    !outer_ref_columns.is_empty() && subquery.exists(is_total).unwrap_or(true)
+fn aggregates_its_matches(subquery: &Subquery) -> bool {
+    has_correlated(&subquery.subquery, is_total)
+}
+
+fn is_total(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
 }

@@ -18,10 +18,10 @@ use datafusion::{
         utils::grouping_set_to_exprlist,
     },
     optimizer::{Optimizer, analyzer::resolve_grouping_function::ResolveGroupingFunction},
-    physical_plan::collect,
+    physical_plan::common::collect,
     prelude::SessionConfig,
 };
-use tallyfold_sql::{error_of, statistic_of, table_of};
+use tallyfold_sql::{error_of, run_whole, statistic_of, table_of};
 
 use crate::{
     cell::Cell,
@@ -95,12 +95,13 @@ pub async fn run(plan: &LogicalPlan, rows: &Rows, side: Side) -> Result<Vec<Vec<
         .with_aggregate_functions(vec![first_value_udaf()])
         .with_analyzer_rules(vec![Arc::new(ResolveGroupingFunction::new())])
         .with_optimizer_rules(rules)
+        .with_physical_optimizer_rules(Vec::new())
         .build();
     let local =
         plan.clone().transform_up_with_subqueries(|step| localised(step, rows, side)).data()?;
-    let physical = session.create_physical_plan(&local).await.map_err(error_of)?;
+    let batches = run_whole(&session, &local).await.map_err(error_of)?;
     let mut result = Vec::new();
-    for batch in collect(physical, session.task_ctx()).await.map_err(error_of)? {
+    for batch in collect(batches).await.map_err(error_of)? {
         for row in 0..batch.num_rows() {
             result.push(
                 batch

@@ -10,7 +10,8 @@
 //! - `frozen` counts the calls that are wasted on a worker that does not answer.
 //! - `shedding` gives a rollup too little memory.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
-//! - `postgres::*` holds those results to PostgreSQL's too. It needs the feature `postgres`.
+//! - `postgres::*` holds those results to PostgreSQL's too, and random nestings of joins,
+//!   subqueries and windows. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
@@ -63,6 +64,8 @@ fn main() {
     for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));
+        let test = async move || random::nested::run(seed, Postgres::start()?).await;
+        trials.push(trial(format!("postgres::nested_{seed}"), test));
     }
     run(&Arguments::from_args(), trials).exit();
 }

@@ -62,6 +62,12 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
 });
 
+/// The signature of a function that checks its own arguments.
+pub(crate) static ANY_ARGUMENTS: LazyLock<Signature> = LazyLock::new(|| {
+    let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
+    Signature::one_of(any, Volatility::Immutable)
+});
+
 pub(crate) fn builtins() -> &'static [Arc<ScalarUDF>] {
     &BUILTINS
 }
@@ -208,11 +214,7 @@ impl ScalarUDFImpl for Function {
     }
 
     fn signature(&self) -> &Signature {
-        static ANY: LazyLock<Signature> = LazyLock::new(|| {
-            let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
-            Signature::one_of(any, Volatility::Immutable)
-        });
-        &ANY
+        &ANY_ARGUMENTS
     }
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {

@@ -14,7 +14,7 @@ use datafusion::{
 
 use super::{
     columns::{name_columns, number_sort_keys, qualify_sort_keys},
-    name_of, parts_of,
+    flow, name_of, parts_of,
 };
 use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
@@ -33,10 +33,6 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
 
 struct Dialect;
 
-fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
-    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
 impl VisitorMut for Dialect {
     type Break = DataFusionError;
 
@@ -54,15 +50,8 @@ impl VisitorMut for Dialect {
         if select.into.is_some() {
             return ControlFlow::Break(unsupported("SELECT \"INTO\" is not supported"));
         }
-        if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-            for key in
-                keys.iter_mut().filter(|key| matches!(key, Expr::Tuple(none) if none.is_empty()))
-            {
-                *key = Expr::GroupingSets(vec![Vec::new()]);
-            }
-        }
         name_columns(&mut select.projection);
-        flow(super::joins::mend(select))
+        flow(super::keys::spell_out(select).and_then(|()| super::joins::mend(select)))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
@@ -135,6 +124,9 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
 }
 
 fn respell(expr: Expr) -> Result<Expr> {
+    if let Some(condition) = super::rows::by_fields(&expr)? {
+        return Ok(condition);
+    }
     Ok(match expr {
         // As in `= ANY('{1,2}'::int[])`, where the elements take the type that they meet.
         Expr::Cast { expr, data_type: ast::DataType::Array(_), .. }
@@ -226,7 +218,10 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     }
     let name = parts_of(&function.name).join(".");
     let is_in = |list: &str| list.split(' ').any(|listed| listed == name);
-    if FUNCTIONS.scalars.contains_key(&name)
+    let is_row = |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+    if matches!(&function.args, FunctionArguments::List(list) if list.args.iter().any(is_row)) {
+        Err(unsupported(format!("\"{name}\" cannot take a table's *; give it a column")))
+    } else if FUNCTIONS.scalars.contains_key(&name)
         && (function.filter.is_some() || function.over.is_some())
     {
         Err(bad_sql(format!("\"{name}\" is not an aggregate or a window function")))

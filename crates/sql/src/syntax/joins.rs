@@ -6,8 +6,8 @@
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Expr, Ident, JoinConstraint, JoinOperator, ReplaceSelectElement, ReplaceSelectItem, Select,
-        SelectItem, TableFactor, TableWithJoins,
+        Expr, Ident, Join, JoinConstraint, JoinOperator, ReplaceSelectElement, ReplaceSelectItem,
+        Select, SelectItem, TableFactor, TableWithJoins,
     },
 };
 
@@ -38,9 +38,21 @@ pub(super) fn mend(select: &mut Select) -> Result<()> {
 
 fn list_keys(from: &TableWithJoins, keys: &mut Vec<Ident>) -> Result<()> {
     use JoinConstraint::{Natural, Using};
-    use JoinOperator::{FullOuter, Left, LeftOuter, Right, RightOuter};
+    use JoinOperator::{FullOuter, Inner, Join as Plain, Left, LeftOuter, Right, RightOuter};
     for table in from.joins.iter().map(|join| &join.relation).chain([&from.relation]) {
-        if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+        if let TableFactor::NestedJoin { table_with_joins, alias } = table {
+            let shares = |join: &Join| {
+                let (Plain(by) | Inner(by) | Left(by) | LeftOuter(by)) = &join.join_operator else {
+                    return false;
+                };
+                matches!(by, Using(_) | Natural)
+            };
+            // Under one name, both sides' keys would show.
+            if alias.is_some() && table_with_joins.joins.iter().any(shares) {
+                return Err(unsupported(
+                    "a join by USING or NATURAL cannot be given a name; use a subquery",
+                ));
+            }
             list_keys(table_with_joins, keys)?;
         }
     }

@@ -7,16 +7,20 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 use datafusion::{
     error::{DataFusionError, Result},
+    logical_expr::Expr as Planned,
     sql::sqlparser::{
-        ast::{Expr, ObjectName, Query, Select, Visit, Visitor},
+        ast::{
+            Expr, GroupByExpr, ObjectName, OrderBy, OrderByKind, Query, Select, Visit, Visitor,
+            visit_expressions,
+        },
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
     },
 };
 use tallyfold_model::{Code, Error};
 
-use super::{name_of, parts_of};
-use crate::error::carry;
+use super::{flow, name_of, parts_of};
+use crate::error::{carry, unsupported};
 
 const MOST_BYTES: usize = 1 << 20;
 /// Constants and commas are not counted: a long `IN` list is flat.
@@ -29,6 +33,12 @@ const DEEPEST_EXPRESSION: usize = 200;
 const DEEPEST_CASE: usize = 8;
 /// `SELECT`s and tables, counting a `WITH` query each time that it is named.
 const MOST_PARTS: usize = 200;
+/// PostgreSQL's own limit.
+const MOST_COLUMNS: usize = 1664;
+/// Each grouping set reads the table once.
+const MOST_SETS: usize = 32;
+/// What expressions may weigh in memory, counting each as often as it is named.
+const MOST_COPIED_BYTES: usize = 64 << 20;
 
 /// Words that often stand before a bracket and are no function's name.
 const NOT_CALLS: [Keyword; 10] = {
@@ -76,6 +86,64 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Refuses to make so many copies of an expression.
+pub(crate) fn check_copies(each_bytes: usize, copies: usize) -> Result<()> {
+    if each_bytes.saturating_mul(copies) > MOST_COPIED_BYTES {
+        return Err(too_large("the statement names its long expressions too often".into()));
+    }
+    Ok(())
+}
+
+/// The planner writes out an output column wherever a later clause gives its name or its position.
+fn check_select(select: &Select, order: Option<&OrderBy>) -> Result<()> {
+    let keys =
+        if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+    let sets = keys.iter().map(|key| match key {
+        Expr::GroupingSets(sets) => sets.len(),
+        Expr::Rollup(keys) => keys.len() + 1,
+        Expr::Cube(keys) => 2usize.saturating_pow(keys.len() as u32),
+        _ => 1,
+    });
+    if sets.fold(1, usize::saturating_mul) > MOST_SETS {
+        return Err(unsupported(format!("there may be {MOST_SETS} grouping sets at most")));
+    }
+    let sort_keys = order.map_or(0, |order| match &order.kind {
+        OrderByKind::Expressions(keys) => keys.len(),
+        OrderByKind::All(_) => 0,
+    });
+    if select.projection.len().max(keys.len()).max(sort_keys) > MOST_COLUMNS {
+        return Err(too_large(format!("a SELECT may have {MOST_COLUMNS} columns or keys at most")));
+    }
+    let is_name = |node: &Expr| usize::from(matches!(node, Expr::Identifier(_)));
+    let mentions = sum(&select.group_by, |_| 1)
+        + sum(&select.distinct, |_| 1)
+        + sum(&select.having, is_name)
+        + sum(&select.qualify, is_name)
+        + order.map_or(0, |order| sort_keys + sum(order, is_name));
+    let bytes = |node: &Expr| match node {
+        Expr::Value(constant) => size_of::<Planned>() + constant.to_string().len(),
+        _ => size_of::<Planned>(),
+    };
+    let heaviest = select.projection.iter().map(|item| sum(item, bytes)).max();
+    check_copies(heaviest.unwrap_or(0), mentions)?;
+    check_copies(
+        sum(&select.named_window, bytes),
+        select.named_window.len()
+            + sum(select, |node| {
+                usize::from(matches!(node, Expr::Function(call) if call.over.is_some()))
+            }),
+    )
+}
+
+fn sum(tree: &impl Visit, each: impl Fn(&Expr) -> usize) -> usize {
+    let mut sum = 0;
+    let _ = visit_expressions(tree, |node| {
+        sum += each(node);
+        ControlFlow::<()>::Continue(())
+    });
+    sum
 }
 
 pub(crate) fn check_tree(statement: &impl Visit) -> Result<()> {
@@ -140,6 +208,9 @@ impl Visitor for Size {
     }
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        if let (Some(select), Some(order)) = (query.body.as_select(), &query.order_by) {
+            flow(check_select(select, Some(order)))?;
+        }
         let start = self.starts.pop().unwrap_or_default();
         if let Some(name) = self.names.remove(&&raw const *query) {
             let parts = self.named_parts.entry(name).or_default();
@@ -151,6 +222,10 @@ impl Visitor for Size {
 
     fn pre_visit_select(&mut self, _: &Select) -> ControlFlow<Self::Break> {
         self.add(1)
+    }
+
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        flow(check_select(select, None))
     }
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Self::Break> {

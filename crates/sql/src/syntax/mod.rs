@@ -3,8 +3,10 @@
 mod columns;
 mod dialect;
 mod joins;
+mod keys;
 mod limits;
 mod precedence;
+mod rows;
 mod windows;
 
 use std::{fmt::Display, ops::ControlFlow};
@@ -20,7 +22,7 @@ use datafusion::{
     },
 };
 pub(crate) use dialect::{call, number, spell_out};
-pub(crate) use limits::{check_text, check_tree};
+pub(crate) use limits::{check_copies, check_text, check_tree};
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};
@@ -34,6 +36,11 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 fn parser(sql: &str) -> Result<Parser<'static>> {
     let tokens = tokenize(sql)?;
     limits::check_tokens(&tokens)?;
+    // Like a constant in `sql_of`, it would be printed as other text, and a view is kept as text.
+    let misprints = |name: &str| name.contains("\\\"") || name.contains("\"\"");
+    if tokens.iter().any(|it| matches!(&it.token, Token::Word(name) if misprints(&name.value))) {
+        return Err(unsupported("a quote in a name cannot follow a backslash or another quote"));
+    }
     Ok(Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens))
 }
 
@@ -102,6 +109,10 @@ pub(crate) fn called(table: &ast::TableFactor) -> Option<&ast::Ident> {
         Table { name, .. } => name.0.last()?.as_ident(),
         _ => None,
     }
+}
+
+fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
 fn syntax_error(error: ParserError) -> DataFusionError {

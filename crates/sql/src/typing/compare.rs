@@ -10,7 +10,7 @@ use datafusion::{
     common::{ScalarValue, tree_node::TreeNode},
     error::Result,
     logical_expr::{
-        Between, Expr, LogicalPlan, Operator, Projection, binary_expr,
+        Between, Expr, LogicalPlan, Operator, Projection, binary_expr, cast,
         expr::{InList, InSubquery},
         lit,
     },
@@ -19,6 +19,7 @@ use tallyfold_model::TimeSpan;
 
 use super::{Typer, check_size, fold};
 use crate::{
+    error::unsupported,
     scalar,
     types::{INTERVAL, MOST_DIGITS, digits},
 };
@@ -67,7 +68,18 @@ impl Typer<'_> {
         self.read_decimals(&mut both);
         let [left, right] = both;
         let own = self.type_of(&left)?;
+        // Arrow puts a NULL inside them first, and PostgreSQL last.
+        if own.is_nested() && matches!(op, Gt | GtEq | Lt | LtEq) {
+            return Err(unsupported(format!("\"{op}\" does not take arrays or records")));
+        }
         Ok(match (at_or_below(&right, &own), op) {
+            // DataFusion makes a join of a subquery only if it can see the column through the cast.
+            _ if right.contains_outer()
+                && own == DataType::Int32
+                && self.type_of(&right)? == DataType::Int64 =>
+            {
+                binary_expr(cast(left, DataType::Int64), op, right)
+            }
             (Some((same, true)), _) => binary_expr(left, op, same),
             (Some((below, false)), Gt | GtEq) => left.gt(below),
             (Some((below, false)), Lt | LtEq) => left.lt_eq(below),

@@ -16,11 +16,8 @@ use datafusion::{
     error::Result,
     execution::context::ExecutionProps,
     logical_expr::{
-        BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, WindowFunctionDefinition,
-        binary_expr,
-        expr::{AggregateFunction, ScalarFunction, WindowFunction},
-        expr_rewriter::NamePreserver,
-        lit, when,
+        BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, binary_expr,
+        expr::ScalarFunction, expr_rewriter::NamePreserver, lit, when,
     },
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
@@ -29,9 +26,13 @@ use tallyfold_model::{Code, Error, TimeSpan};
 
 use crate::{
     aggregate,
+    copies::weight,
     error::{bad_sql, carry, unsupported},
+    room::{Room, total_bytes},
     scalar,
+    syntax::check_copies,
     types::{MOST_DIGITS, canonical, common, type_name},
+    weighed::{constant_bytes, weighed},
 };
 
 /// Rules that repeat an operand could make a short text into a huge tree. Constants are free.
@@ -39,6 +40,11 @@ const MOST_NODES: usize = 2000;
 const DEEPEST: usize = 250;
 /// How long `repeat`, `lpad` and `rpad` may make a text.
 const MOST_REPEATS: i32 = 1000;
+/// A constant that outgrows its operands by more is not put in the plan, but made when the query runs.
+const MOST_GROWTH_BYTES: usize = 16 << 10;
+/// It is copied for a whole batch of rows before the memory is counted.
+const LONGEST_SEPARATOR_BYTES: usize = 1000;
+const FOLDING_BYTES: usize = 8 << 20;
 
 /// Types the expressions that read one schema.
 pub(crate) struct Typer<'a> {
@@ -46,13 +52,17 @@ pub(crate) struct Typer<'a> {
     pub(crate) now_micros: Option<i64>,
 }
 
-pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
+pub(crate) fn compile(
+    expr: &Expr,
+    schema: &DFSchema,
+    room: &Arc<Room>,
+) -> Result<Arc<dyn PhysicalExpr>> {
     static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
         let mut properties = ExecutionProps::new();
         properties.config_options = Some(Arc::default());
         properties
     });
-    create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
+    create_physical_expr(&weighed(expr.clone(), room)?, schema, &PROPERTIES, &Default::default())
 }
 
 /// Refuses a call that could make a short text into a huge one.
@@ -70,10 +80,14 @@ pub(crate) fn check_repeats(name: &str, arguments: &[Expr]) -> Result<()> {
     }
 }
 
-fn evaluate(constant: &Expr) -> Result<Expr> {
+pub(super) fn evaluate(constant: &Expr) -> Result<Expr> {
     let one_row = RecordBatchOptions::new().with_row_count(Some(1));
     let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &one_row)?;
-    let value = compile(constant, &DFSchema::empty())?.evaluate(&row)?.into_array(1)?;
+    let compiled = compile(constant, &DFSchema::empty(), &Room::new(FOLDING_BYTES))?;
+    let value = compiled.evaluate(&row)?.into_array(1)?;
+    if total_bytes(&value) > weight(constant, |_| 0) + MOST_GROWTH_BYTES {
+        return Err(carry(Error::new(Code::TooLarge, "a computed constant is too large")));
+    }
     Ok(lit(ScalarValue::try_from_array(&value, 0)?))
 }
 
@@ -114,7 +128,7 @@ pub(crate) fn check_size(expr: &Expr) -> Result<()> {
             Ok(TreeNodeRecursion::Continue)
         })?;
     }
-    Ok(())
+    check_copies(weight(expr, |_| 0), 1)
 }
 
 /// A quoted constant has no type until it meets one.
@@ -262,6 +276,19 @@ impl<'a> Typer<'a> {
             Expr::AggregateFunction(call) if aggregate::statistic_of(&call.func).is_some() => {
                 Ok(Expr::AggregateFunction(aggregate::resolve(call, self)?))
             }
+            Expr::AggregateFunction(mut call) => {
+                if let [_, separator] = &call.params.args[..]
+                    && separator
+                        .as_literal()
+                        .is_some_and(|it| constant_bytes(it) > LONGEST_SEPARATOR_BYTES)
+                {
+                    return Err(unsupported("the separator of \"string_agg\" is too long"));
+                }
+                for key in &mut call.params.order_by {
+                    key.expr = self.comparable(key.expr.clone())?;
+                }
+                self.by_datafusion(Expr::AggregateFunction(call))
+            }
             Expr::WindowFunction(window) => self.window(*window),
             Expr::Exists(_) | Expr::OuterReferenceColumn(..) => Ok(expr),
             other => self.by_datafusion(other),
@@ -274,7 +301,7 @@ impl<'a> Typer<'a> {
     }
 
     /// Lets DataFusion say which conversions one node needs, and makes them ours.
-    fn by_datafusion(&self, expr: Expr) -> Result<Expr> {
+    pub(super) fn by_datafusion(&self, expr: Expr) -> Result<Expr> {
         let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
         let ours = coerced.map_children(|child| match child {
             Expr::Cast(cast) => {
@@ -304,6 +331,9 @@ impl<'a> Typer<'a> {
     }
 
     fn case(&self, case: Case) -> Result<Expr> {
+        if let Some(value) = &case.expr {
+            check_copies(weight(value, |_| 0), case.when_then_expr.len())?;
+        }
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for (when, then) in case.when_then_expr {
             conditions.push(Box::new(match &case.expr {
@@ -390,26 +420,5 @@ impl<'a> Typer<'a> {
             "now" => ScalarValue::TimestampMicrosecond(Some(micros), None),
             _ => ScalarValue::Date32(Some(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32)),
         }))
-    }
-
-    fn window(&self, mut window: WindowFunction) -> Result<Expr> {
-        let params = &mut window.params;
-        if params.distinct {
-            return Err(unsupported("\"DISTINCT\" is not supported in a window function"));
-        }
-        if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun
-            && aggregate::statistic_of(function).is_some()
-        {
-            let (args, filter) = (std::mem::take(&mut params.args), params.filter.take());
-            let call =
-                AggregateFunction::new_udf(function.clone(), args, false, filter, Vec::new(), None);
-            let call = aggregate::resolve(call, self)?;
-            (*function, params.args) = (call.func, call.params.args);
-        }
-        let ordered = params.order_by.iter_mut().map(|key| &mut key.expr);
-        for key in params.partition_by.iter_mut().chain(ordered) {
-            *key = self.comparable(key.clone())?;
-        }
-        self.by_datafusion(Expr::WindowFunction(Box::new(window)))
     }
 }

@@ -6,33 +6,74 @@
 
 mod compare;
 mod expr;
+mod window;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::{
     common::{
-        DFSchema, DFSchemaRef,
-        tree_node::{Transformed, TransformedResult},
+        DFSchema, DFSchemaRef, ExprSchema, NullEquality, ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{
-        Expr, GroupingSet, Limit, LogicalPlan, Projection, Union, Values,
+        Distinct, Expr, GroupingSet, Join, Limit, LogicalPlan, Projection, Union, Values,
         expr_rewriter::NamePreserver,
+        lit,
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
 pub(crate) use expr::{Typer, check_repeats, check_size, compile, fold};
 
-use crate::error::{bad_sql, unsupported};
-
-/// Each grouping set reads the table once.
-const MOST_SETS: usize = 32;
+use crate::{
+    error::{bad_sql, unsupported},
+    room::is_fixed,
+};
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
-    plan.transform_up_with_subqueries(|node| typed_node(node, now_micros).map(Transformed::yes))
-        .data()
+    typed_within(plan, &DFSchema::empty(), now_micros)
+}
+
+/// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
+#[recursive::recursive]
+fn typed_within(
+    plan: LogicalPlan,
+    outer: &DFSchema,
+    now_micros: Option<i64>,
+) -> Result<LogicalPlan> {
+    let within = |rows: &DFSchema| {
+        let mut visible = rows.clone();
+        visible.merge(outer);
+        visible
+    };
+    // The right side of a lateral join reads the left.
+    let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
+    let plan = plan.map_children(|input| {
+        let input = typed_within(input, left.as_ref().unwrap_or(outer), now_micros)?;
+        left = is_join.then(|| within(input.schema()));
+        Ok(Transformed::yes(input))
+    });
+    let plan = plan.data()?;
+    let rows: Vec<_> = plan.inputs().into_iter().map(|input| input.schema().clone()).collect();
+    let plan = plan.map_subqueries(|subquery| {
+        let mut visible = DFSchema::empty();
+        rows.iter().for_each(|rows| visible.merge(rows));
+        typed_within(subquery, &within(&visible), now_micros).map(Transformed::yes)
+    });
+    let mut plan = plan.data()?;
+    if plan.contains_outer_reference() {
+        let retyped = |node| match node {
+            Expr::OuterReferenceColumn(field, column) => {
+                let field = outer.field_from_column(&column).map_or(field, Arc::clone);
+                Ok(Transformed::yes(Expr::OuterReferenceColumn(field, column)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        plan = plan.map_expressions(|expr| expr.transform_up(retyped)).data()?;
+    }
+    typed_node(plan, now_micros)
 }
 
 fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
@@ -40,11 +81,14 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
         LogicalPlan::Aggregate(aggregate) => {
             aggregate.group_expr = listed_keys(&aggregate.group_expr)?;
         }
-        // These casts are DataFusion's idea of the columns' types. The query's own are calls.
+        // These casts and NULLs have DataFusion's idea of the columns' types. The query's own are calls.
         LogicalPlan::Values(values) => {
             for value in values.values.iter_mut().flatten() {
                 if let Expr::Cast(cast) = value {
                     *value = (*cast.expr).clone();
+                }
+                if value.as_literal().is_some_and(ScalarValue::is_null) {
+                    *value = lit(ScalarValue::Null);
                 }
             }
         }
@@ -74,6 +118,11 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             Ok(LogicalPlan::Filter(filter))
         }
         LogicalPlan::Join(mut join) => {
+            if join.null_equality == NullEquality::NullEqualsNull {
+                widen_first_side(&mut join, &typer)?;
+            }
+            let schema = merge_schema(&[&join.left, &join.right]);
+            let typer = Typer::of(&schema);
             for (left, right) in &mut join.on {
                 let both = typer.unified(vec![left.clone(), right.clone()])?;
                 (*left, *right) = (both[0].clone(), both[1].clone());
@@ -92,22 +141,47 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             }
             Ok(LogicalPlan::Sort(sort))
         }
+        LogicalPlan::Distinct(Distinct::On(mut distinct)) => {
+            let ordered = distinct.sort_expr.iter_mut().flatten().map(|key| &mut key.expr);
+            for key in distinct.on_expr.iter_mut().chain(ordered) {
+                *key = typer.comparable(key.clone().unalias())?;
+            }
+            LogicalPlan::Distinct(Distinct::On(distinct)).recompute_schema()
+        }
+        LogicalPlan::Unnest(unnest) => {
+            let rows = LogicalPlan::Unnest(unnest.clone()).recompute_schema()?;
+            let is_array =
+                |at: usize| matches!(rows.schema().field(at).data_type(), DataType::List(_));
+            match unnest
+                .list_type_columns
+                .iter()
+                .any(|(_, it)| rows.schema().index_of_column(&it.output_column).is_ok_and(is_array))
+            {
+                true => Err(unsupported("\"unnest\" takes an array of one dimension")),
+                false => Ok(rows),
+            }
+        }
+        LogicalPlan::Window(window) => window::by_order(window),
         LogicalPlan::Union(union) => typed_union(union),
         LogicalPlan::Values(values) => typed_values(values, &typer),
         other => other.recompute_schema(),
     }
 }
 
+/// `INTERSECT` and `EXCEPT` are joins that give their first side's rows, in the types of both sides.
+fn widen_first_side(join: &mut Join, typer: &Typer) -> Result<()> {
+    let both = join.on.iter().map(|(left, right)| typer.unified(vec![left.clone(), right.clone()]));
+    let columns = both.map(|both| Ok(both?.swap_remove(0))).collect::<Result<_>>()?;
+    join.left = Arc::new(renamed(columns, join.left.clone(), join.left.schema())?);
+    Ok(())
+}
+
 /// Each key once, as in the aggregate's schema, or else all the grouping sets written out.
 fn listed_keys(keys: &[Expr]) -> Result<Vec<Expr>> {
-    let too_many = || unsupported(format!("there may be {MOST_SETS} grouping sets at most"));
     let sets = match keys {
         [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.clone(),
         [Expr::GroupingSet(GroupingSet::Rollup(keys))] => {
             (0..=keys.len()).rev().map(|kept| keys[..kept].to_vec()).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::Cube(keys))] if keys.len() > MOST_SETS.ilog2() as usize => {
-            return Err(too_many());
         }
         [Expr::GroupingSet(GroupingSet::Cube(keys))] => {
             let set = |left_out: usize| {
@@ -118,9 +192,6 @@ fn listed_keys(keys: &[Expr]) -> Result<Vec<Expr>> {
         }
         _ => return Ok(grouping_set_to_exprlist(keys)?.into_iter().cloned().collect()),
     };
-    if sets.len() > MOST_SETS {
-        return Err(too_many());
-    }
     Ok(vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))])
 }
 
@@ -159,6 +230,15 @@ fn typed_values(values: Values, typer: &Typer) -> Result<LogicalPlan> {
     let mut types = Vec::new();
     for at in 0..values.schema.fields().len() {
         let column = typer.unified(values.values.iter().map(|row| row[at].clone()).collect())?;
+        // Those that are left were too large to be folded, or failed, and would be kept uncounted.
+        for value in column.iter().filter(|it| it.as_literal().is_none()) {
+            if value.exists(|node| Ok(matches!(node, Expr::ScalarSubquery(_))))? {
+                return Err(unsupported("\"VALUES\" cannot hold a subquery; use SELECT"));
+            }
+            if !is_fixed(&typer.type_of(value)?) {
+                expr::evaluate(value)?;
+            }
+        }
         types.push(column.first().map_or(Ok(DataType::Null), |first| typer.type_of(first))?);
         rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
     }

@@ -25,6 +25,11 @@ async fn refusals() {
 }
 
 #[tokio::test]
+async fn what_follows_the_aggregate() {
+    check_answers(include_str!("cases/results.txt")).await;
+}
+
+#[tokio::test]
 async fn a_full_memory_budget_is_an_error_and_not_a_shorter_answer() {
     let database = Database::with(Planner::new(64, None));
     let answer = database

@@ -1,0 +1,151 @@
+//! A step's rows as the next step sees them: one stream, of which nothing is known but its columns.
+
+use std::{
+    fmt,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use arrow::array::RecordBatch;
+use datafusion::{
+    common::tree_node::TreeNodeRecursion,
+    error::Result,
+    execution::{SendableRecordBatchStream, TaskContext},
+    physical_expr::{EquivalenceProperties, PhysicalExpr},
+    physical_plan::{
+        DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
+        PlanProperties,
+        execution_plan::{Boundedness, EmissionType},
+        sorts::sort::SortExec,
+        stream::RecordBatchStreamAdapter,
+    },
+};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+
+use crate::swell::{BATCH_ROWS, Swell};
+
+/// Each of these rows may be compared with every row of a join's other side before the next pause.
+const ROWS_A_PAUSE: usize = 32;
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Seal {
+    step: Arc<dyn ExecutionPlan>,
+    swell: Option<Arc<Swell>>,
+    properties: Arc<PlanProperties>,
+    pub(crate) reader: Option<Reader>,
+}
+
+/// The next step, if it is one that swells.
+#[derive(Clone, Debug)]
+pub(crate) struct Reader {
+    pub(crate) swell: Arc<Swell>,
+    /// Which of its inputs these rows are.
+    pub(crate) input: usize,
+    /// Whether it must be given only a few at a time.
+    pub(crate) trickles: bool,
+}
+
+impl Seal {
+    pub(crate) fn new(step: Arc<dyn ExecutionPlan>, swell: Option<Arc<Swell>>) -> Self {
+        let properties = one_stream(EquivalenceProperties::new(step.schema()));
+        Self { step, swell, properties, reader: None }
+    }
+
+    /// The rows of a sort that was put in for the next step, which is told their order.
+    pub(crate) fn sorted(sort: SortExec) -> Self {
+        let known = EquivalenceProperties::new_with_orderings(sort.schema(), [sort.expr().clone()]);
+        Self { step: Arc::new(sort), swell: None, properties: one_stream(known), reader: None }
+    }
+}
+
+fn one_stream(known: EquivalenceProperties) -> Arc<PlanProperties> {
+    let one = Partitioning::UnknownPartitioning(1);
+    Arc::new(PlanProperties::new(known, one, EmissionType::Incremental, Boundedness::Bounded))
+}
+
+impl Reader {
+    fn feed(self, batches: Batches) -> Batches {
+        let Self { swell, input, trickles } = self;
+        let most_rows = if trickles { ROWS_A_PAUSE } else { BATCH_ROWS };
+        let slices = move |batch: RecordBatch| {
+            let starts = stream::iter((0..batch.num_rows()).step_by(most_rows));
+            starts.map(move |at| Ok(batch.slice(at, most_rows.min(batch.num_rows() - at))))
+        };
+        let rows = batches.map_ok(slices).try_flatten().and_then(move |slice| {
+            let weighed = swell.takes(input, &slice);
+            async move {
+                if trickles {
+                    tokio::task::yield_now().await;
+                }
+                weighed.map(|()| slice)
+            }
+        });
+        rows.boxed()
+    }
+}
+
+#[recursive::recursive]
+fn poll_deeply(batches: &mut Batches, task: &mut Context) -> Poll<Option<Result<RecordBatch>>> {
+    batches.poll_next_unpin(task)
+}
+
+impl ExecutionPlan for Seal {
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let Self { step, swell, reader, .. } = self.clone();
+        // Only a `UNION` has several.
+        let parts = stream::iter(0..step.output_partitioning().partition_count());
+        let batches = parts.map(move |part| step.execute(part, context.clone())).try_flatten();
+        // The task's turn is spent only on rows that have come. Spent on the way down, it would
+        // be over before a deep plan's leaves were reached, every time.
+        let batches = batches.and_then(move |batch| {
+            swell.iter().for_each(|swell| swell.gave(batch.num_rows()));
+            async move {
+                tokio::task::consume_budget().await;
+                Ok(batch)
+            }
+        });
+        let mut batches = match reader {
+            Some(reader) => reader.feed(batches.boxed()),
+            None => batches.boxed(),
+        };
+        let batches = stream::poll_fn(move |task| poll_deeply(&mut batches, task));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+
+    fn name(&self) -> &str {
+        "Seal"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+}
+
+impl DisplayAs for Seal {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

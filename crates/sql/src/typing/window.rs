@@ -1,0 +1,104 @@
+//! Window functions.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{
+        Expr, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+        expr::{AggregateFunction, WindowFunction, WindowFunctionParams},
+        lit,
+    },
+};
+
+use super::Typer;
+use crate::{
+    aggregate,
+    error::{bad_sql, unsupported},
+    types::TIMESTAMP,
+};
+
+/// The functions of one step must be in the same order, and typing may have changed the keys of some.
+pub(super) fn by_order(window: Window) -> Result<LogicalPlan> {
+    let order = |function: &Expr| match function.clone().unalias() {
+        Expr::WindowFunction(function) => function.params.order_by,
+        _ => Vec::new(),
+    };
+    let mut runs = window.window_expr.chunk_by(|one, next| order(one) == order(next));
+    runs.try_fold(Arc::unwrap_or_clone(window.input), |input, run| {
+        Window::try_new(run.to_vec(), Arc::new(input)).map(LogicalPlan::Window)
+    })
+}
+
+impl Typer<'_> {
+    pub(super) fn window(&self, mut window: WindowFunction) -> Result<Expr> {
+        let params = &mut window.params;
+        if params.distinct {
+            return Err(unsupported("\"DISTINCT\" is not supported in a window function"));
+        }
+        self.arguments(window.fun.name(), &mut params.args)?;
+        if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun
+            && aggregate::statistic_of(function).is_some()
+        {
+            let (args, filter) = (std::mem::take(&mut params.args), params.filter.take());
+            let call =
+                AggregateFunction::new_udf(function.clone(), args, false, filter, Vec::new(), None);
+            let call = aggregate::resolve(call, self)?;
+            (*function, params.args) = (call.func, call.params.args);
+        }
+        let ordered = params.order_by.iter_mut().map(|key| &mut key.expr);
+        for key in params.partition_by.iter_mut().chain(ordered) {
+            *key = self.comparable(key.clone())?;
+        }
+        self.make_room_for_offsets(params)?;
+        self.by_datafusion(Expr::WindowFunction(Box::new(window)))
+    }
+
+    fn arguments(&self, name: &str, arguments: &mut [Expr]) -> Result<()> {
+        match (name, arguments) {
+            ("lag" | "lead" | "nth_value", [_, Expr::Literal(count, _), ..]) if count.is_null() => {
+                return Err(unsupported(format!("the count given to \"{name}\" cannot be NULL")));
+            }
+            ("nth_value", [_, Expr::Literal(ScalarValue::Int32(Some(..=0)), _)]) => {
+                return Err(bad_sql("\"nth_value\" counts from 1"));
+            }
+            ("lag" | "lead", [value, _, default]) => {
+                let both = self.unified(vec![value.clone(), default.clone()])?;
+                (*value, *default) = (both[0].clone(), both[1].clone());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A `RANGE` is reckoned in the type of its key, in which `0.25` or `'12 hours'` might be rounded.
+    fn make_room_for_offsets(&self, params: &mut WindowFunctionParams) -> Result<()> {
+        use WindowFrameBound::{Following, Preceding};
+        let frame = &params.window_frame;
+        let (WindowFrameUnits::Range, [key]) = (frame.units, &mut params.order_by[..]) else {
+            return Ok(());
+        };
+        for bound in [&frame.start_bound, &frame.end_bound] {
+            let (Preceding(ScalarValue::Utf8(Some(offset)))
+            | Following(ScalarValue::Utf8(Some(offset)))) = bound
+            else {
+                continue;
+            };
+            key.expr = match self.type_of(&key.expr)? {
+                own if own.is_temporal() && offset.parse::<f64>().is_ok() => {
+                    return Err(bad_sql("a \"RANGE\" of times is given as an interval"));
+                }
+                DataType::Date32 => self.convert(key.expr.clone(), &TIMESTAMP)?,
+                // An integer and its offset might overflow, which would reach to the NULLs.
+                DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) => {
+                    let wide = lit(ScalarValue::Decimal128(None, 20, 0));
+                    self.unified(vec![key.expr.clone(), wide, lit(offset)])?.swap_remove(0)
+                }
+                _ => continue,
+            };
+        }
+        Ok(())
+    }
+}
