@@ -66,5 +66,5 @@ One run at `5fff571`, with a load average of 20 to 40, gave 18 to 25 ms for all 
 - One group cannot be cut. A hot key costs a merger little as long as its states are bounded; if they are exact sets or histograms, only rounds help.
 - A top 100 whose keys are everywhere moves all partials once the groups have spilled: the thresholds of the rounds work only in memory.
 - Every merger calls every worker. At 600 workers that and the small messages make a row cost 6.0 B, against 4.8 at 100.
-- `memory_bytes` is a sum of budgets, not a limit that is enforced. Messages in flight, the ledger's cache and cells copied from a rollup are not counted.
+- `memory_bytes` is [a sum of budgets](memory.md), not a limit that is enforced. Messages in flight, the ledger's cache and cells copied from a rollup are not counted.
 - Sorts and joins over a result run on the threads that also serve sockets.

@@ -19,7 +19,7 @@ fragment. DataFusion 55.3 plans and runs nearly all of SQL, but reading its sour
 2. **Our own binder and executor.** Full control, at the price of scopes, windows, joins and subqueries. Not built.
 3. **Its binder and executor, with our own scalars and one typing pass.** Chosen. Arithmetic, casts and time are our functions from the moment
    SQL is read, so a constant, a worker and the gateway run the same kernel. The plan is cut before any rule that rewrites expressions could run. What follows the cut
-   gets 7 of its logical rules and 6 of its physical ones.
+   gets 8 of its logical rules and 2 of its physical ones.
 
 Fragments have an encoding of their own, since the typing pass leaves only a dozen kinds of expression. A dashboard's question (seven measures by hour, for one
 district and a day) takes 87 bytes, and a test holds it under 100. DataFusion's protobuf form was not measured.
@@ -42,6 +42,20 @@ Times are from a debug build on a loaded machine.
   The time went to the parser, which reads each argument twice. The limit is now on tokens, before parsing: each counts 2 to the power of the calls around it.
 - Twenty nested subqueries overflowed a stack that had been sized by the length of the text. Planning now always runs on a stack of its own, of 64 MiB.
 - DataFusion gives `VALUES` its own common type, and so turned a double into a decimal. Its casts are now taken off first.
+
+## What follows the aggregate
+
+522 queries written by hand and 5,000 random nestings of joins, subqueries, set operations, windows and limits went to six nodes and to PostgreSQL 15.
+Of the first, 24 had another answer; of the second, 18, and about 600 failed for no good reason.
+
+- **All 18 came from one rule**, which puts in the sorts that steps need and takes out those that it thinks needless. It moved a sort past an `OFFSET`,
+  took a column for constant after a `FULL JOIN` had put NULLs in it, and ran `array_agg` over a window backwards to share a sort. Refusing those three shapes
+  would have left the fourth. Now no step is told anything about its input, and one that needs an order gets a sort (`steps.rs`). The price is that two windows in one order may sort twice.
+- The first seal between steps was DataFusion's streaming table, which spends a unit of the task's turn on the way *down*. A plan of over 128 steps never reached its leaves, and spun for ever.
+- Grouping sets failed in any subquery, since a union forgets its columns' tables. A subquery saw the outer row with DataFusion's types, not ours.
+- Turned into a join, a subquery changed its meaning under an outer join, `HAVING` or a lateral `DISTINCT`. Those are refused.
+- A NULL in `VALUES` made its column `BIGINT`, `INTERSECT` kept its first side's type, a `RANGE` rounded its offset to its key's type, and `DISTINCT ON (1)` was by a constant.
+- Left as they are, and [documented](../docs/sql.md#differences-from-postgresql): `avg` is a double, and −0 is written `0`.
 
 ## The independent check
 

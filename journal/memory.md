@@ -1,0 +1,39 @@
+# One statement, all of a node's memory
+
+**The problem.** Queues and groups had budgets, but what a query *computes* had none. We wrote 54 greedy statements and two floods of Parquet,
+and sent each to a node with `memory_bytes` of 1 GiB and a hard limit of 5 GB. 24 killed it, and 12 more ended in a panic.
+The shortest was `SELECT length(repeat(repeat(repeat(repeat('x',1000),1000),1000),1000))`. Others: a long constant in every row, a window function that keeps
+its rows or gives an array for each, `unnest` beside a long value, `GROUP BY 1, 1, 1, …`, a `CUBE` of 30 keys, and 32 Parquet files of 27 KB.
+A materialized view could be one of them too.
+
+## Options
+
+1. **Watch the process, and fail queries when it is full.** It would make `memory_bytes` a true limit, but the allocation that kills is often the first.
+   An allocator cannot refuse one either: Rust then aborts. Not built.
+2. **Bound each value when planning.** A column's text has no length until it is read, and a bound for ten nested `replace` is absurd. Not built.
+3. **Claim before making, and count what was made while it lives.** Chosen. One [room](../crates/sql/src/room.rs) for each node, and two ways to pay:
+   [every call](../crates/sql/src/weighed.rs), in a constant, a scan or the gateway alike, and [the steps that multiply or hoard rows](../crates/sql/src/swell.rs).
+   The room holds weak references to arrays, so no code that passes them on had to change.
+
+A call's bound is crude: for `replace`, the product of the lengths. That refuses nothing, because a call whose bound is over 1 MiB is made on fewer rows
+at a time, and only its real results add up. Copies made while planning are not in the room, and are counted beforehand from the statement.
+
+**Batches.** A body could unpack to 256 MiB, once for each core, whatever `memory_bytes` said. Charging every body for the most that it might be would let in two at a time.
+Now it gets room for four times its size, and if that is too little waits for four times more and begins again.
+
+## What came of it
+
+All 56 now end in an answer or an error, with a peak of at most 375 MB. 32 Parquet files of 8 KB that each unpack to 60 MB were all saved, at a peak of 375 MB
+for 981, in 5.3 s for 2.8.
+
+Six such nodes were given twelve clients sending those statements and six sending those files, for 45 s, beside four writers and four dashboards. None died, and the largest peak was 846 MB.
+All 382 small batches and 260 dashboard questions succeeded, with the right counts.
+
+**A wrong guess.** We took a window function's arguments from what it says they are. `lag` leaves out its default, and one of 500 KB still killed the node.
+
+## What is left
+
+- `memory_bytes` is what the budgets are shares of, and no limit on the process. The documents used to say otherwise.
+- Whether a statement near the limit fits depends on how its rows are batched, and on the queries beside it. Its answer never does.
+- The room bounds memory, not time. A different regular expression for each of 50,000 rows keeps a core long after its query has timed out.
+- A join's claim is for 8,192 of its widest rows, even if only one is wide.
