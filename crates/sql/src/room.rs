@@ -83,6 +83,10 @@ pub(crate) fn total_bytes(values: &dyn Array) -> usize {
 
 /// What the largest of the values takes.
 pub(crate) fn widest_bytes(values: &dyn Array) -> usize {
+    // A scan may ask this of every batch.
+    if let Some(texts) = values.as_string_opt::<i32>() {
+        return texts.offsets().lengths().max().unwrap_or(0) + size_of::<i32>();
+    }
     let rows = if is_fixed(values.data_type()) { 1 } else { values.len() };
     (0..rows).map(|row| bytes_of(values, row..row + 1)).max().unwrap_or(0)
 }

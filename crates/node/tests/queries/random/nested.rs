@@ -23,7 +23,7 @@ const LEAVES: [&str; 9] = [
 
 pub async fn run(seed: u64, postgres: Postgres) -> Result<()> {
     let (table, cluster) = ("CREATE TABLE t (n INT, k INT)", Cluster::start(&PLAIN).await);
-    let key = |n: u32| if n % 7 == 0 { String::new() } else { (n * n % 5).to_string() };
+    let key = |n: u32| if n.is_multiple_of(7) { String::new() } else { (n * n % 5).to_string() };
     let csv = (0..20).fold("n,k".to_owned(), |csv, n| format!("{csv}\n{n},{}", key(n)));
     postgres.run(table)?;
     postgres.copy(&csv)?;
