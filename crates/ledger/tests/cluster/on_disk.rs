@@ -19,13 +19,16 @@ async fn start(network: &MemoryNetwork, folder: &Path, i: u32) -> (Host, Ledger)
 }
 
 /// Spoils a byte in the middle of each file of an index.
-fn spoil(path: &Path) {
+fn spoil(path: &Path) -> usize {
     if path.is_dir() {
-        fs::read_dir(path).unwrap().for_each(|entry| spoil(&entry.unwrap().path()));
+        fs::read_dir(path).unwrap().map(|entry| spoil(&entry.unwrap().path())).sum()
     } else if path.to_string_lossy().contains("index-") && fs::metadata(path).unwrap().len() > 0 {
         let file = fs::File::options().write(true).open(path).unwrap();
         let middle = file.metadata().unwrap().len().min(4000) / 2;
         std::os::unix::fs::FileExt::write_all_at(&file, &[0xa5], middle).unwrap();
+        1
+    } else {
+        0
     }
 }
 
@@ -56,7 +59,7 @@ fn batches_survive_a_restart_and_a_spoilt_index_is_fetched_again() {
             acknowledged.insert(seq, writer.save(seq).await.unwrap());
         }
     });
-    spoil(&folder.path().join("2"));
+    assert!(spoil(&folder.path().join("2")) > 0, "no file was spoilt");
     run(folder.path(), async |ledgers| {
         assert_eq!(ledgers[0].init(founders()).await.unwrap_err().code, Code::AlreadyExists);
         for ledger in ledgers {
