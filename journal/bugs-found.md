@@ -198,4 +198,11 @@ committed the change and two batches. One of them then lost its disk, and the ot
 six voters were enough, and together they elected a leader without those batches. The two majorities had overlapped only in the voter that forgot.
 
 Voters now [always change through a joint membership](../crates/ledger/src/consensus/voters.rs), so that a majority of the old ones knows of a change before the new ones count alone.
-The seed passes, as do 8,000 to 9,999. No test of its own pins this down yet, and the other seeds and the independent check have not been repeated since.
+[A test](../crates/ledger/tests/cluster/reseating.rs) and the model each lose a commit without that.
+
+So rare a seed meant that the storms hardly tried this, and the simulation got [a story that does](fault-tests.md#changes-of-voters). That and a second reading found
+[three more mistakes](returning-voter.md#when-the-voters-change) in how a voter returns, of which two stopped the ledger for good and one lost batches, and this:
+
+**Every shuffle of one gateway timed out, for good** (seed 1003077). A short cut lost a merger's pulls, and the gateway's cancellations too. The holders answered probes, so the pulls
+waited on, and kept all four of that node's turns to merge. A pull is now repeated after 4 s, beside the first. A time limit would have thrown away the work of slices that are merely queued.
+A lost request from the gateway to a merger is still not repeated: it holds no turn, but costs its query the timeout.

@@ -49,6 +49,15 @@ The check of the table with retention often could not. It passed over an answer 
 such as the last. In seeds 0 to 1,599 it looked at 10,477 of 22,825 answers, and in 192 of the 800 seeds with that table at none. Now only a batch sent before the
 answer excuses it: 21,667 are checked, at least 7 in each seed, and all are right. A seed in which none can be checked fails.
 
+## Changes of voters
+
+A change of voters is over in half a second, and one storm in ten thousand met it with the right faults. So seeds from 1,000,000 on tell
+[another story](../crates/simulation/src/reseating.rs), and the lower ones stay what they were. Three times over, a voter retires, dies or is joined by others; half the replicas
+are cut off; and one of the rest is wiped or restored to the first day, while most others on its side lose power. With the joint membership taken out again, 8 of 300 such seeds fail.
+
+Of the first 4,000, two failed, and [both were bugs](bugs-found.md#by-one-seed-in-ten-thousand). After the last fix those two passed, as did seeds 1,004,000 to 1,006,999.
+Of the usual story, 10,000 to 13,399 passed while those fixes were being made, and 13,400 to 17,199 after them.
+
 ## Figures
 
 Seeds 0 to 9,999 all passed: 857,072 batches and 1,445,714 answers, 6,047 of them partial. That took

@@ -133,6 +133,14 @@ election; a voter that has not caught up since its restart declines.
 
 At first a stranded gateway that was a voter could pick itself to call the leader, and recovery took up to 10 s.
 
+A leader that has lost its seat as a voter hands over too.
+
+## Pages of the feed
+
+A page held up to 4,096 entries of each partition. Most entries are small, but a long producer's name and sixteen long keys make one of 3 KB, and so
+12 MB for each partition. A worker gives a poll 1 to 3 s, so on a slow link it would never have got its first page. A page now holds 256 KiB of entries, shared among the worker's
+partitions, and more only to finish a snapshot. The catalog and the layout come on top, when they change.
+
 ## Not done
 
 - A change of layout sends every worker the whole layout, which grows with the square of the cluster.

@@ -10,7 +10,7 @@ It is one function, `judge` in `crates/ledger/src/consensus/returning.rs`. Befor
 1. hears from enough others to meet every quorum it could have been in (both of the other 2; 3 of the other 5), by the voters of the best
    log among them;
 2. needs them all to hold one ballot whose owner is among them, and if the owner is silent, moves them to a new ballot of its own;
-3. takes that ballot, and the best log as its floor. Below the floor it does not campaign, and votes only for a log that reaches it.
+3. takes that ballot, and the best log among the voters as its floor. Below the floor it does not campaign, and votes only for a log that reaches it.
 
 This differs from the first design in two ways. That one always raised the term, at the price of an election for each restart; when the
 leader answers, its log already holds all that the former self can have acknowledged, and nothing need be raised. And it caught up before
@@ -26,24 +26,47 @@ granted the first, and counts only second answers. It costs one round trip an el
 **A leader that sends before it syncs.** openraft does. Such a leader can commit on others' acknowledgements, lose power, and answer a poll
 without the entry. Now it sends only what it has synced, which costs one fsync of latency. The model assumes this and does not show the need.
 
+## When the voters change
+
+The voter may have forgotten who the voters are, too. A change [always goes through a joint membership](../crates/ledger/src/consensus/voters.rs), so new voters
+count alone only once a majority of the old ones holds the change. Enough of the old ones therefore include one whose log names the new, and the same step leads on through any
+number of changes. We had believed that the library saw to this, and [it did not](bugs-found.md#by-one-seed-in-ten-thousand). A second look found three more mistakes:
+
+- **It waited for voters that were gone** (by reading, then a test). A report named the last committed voters as well, and after a restart that is the joint membership until a checkpoint says
+  otherwise. Three healthy voters that had replaced a dead one never came back from a power loss. A report now names only the log's last membership; the model shows that to be enough.
+- **Its floor could be out of everyone's reach** (seed 1000918). A leader that has given up its seat may hold the best log, and can never lead again. After a power loss all voters waited to reach it.
+  Replicas without a seat are now left out unless the others do not suffice, so such a leader counts as silent and is shut out. It also hands over within 3 s; the library would let it lead on.
+- **A sole voter has no witness** (by reading, then a test). Restored to when it was alone, it believed its own disk at once and answered without what the grown cluster had saved. It now asks its seeds, hears out all who answer,
+  and waits if one of them holds an entry of its own writing that it lacks. That makes a wiped disk safe. An old disk is still believed if nobody answers, and the model shows that loss. To wait for the seeds
+  would close the hole, but would stop for good a cluster that has shrunk to one and still lists them.
+
 ## The model
 
-stateright, calling the real `judge`. Two candidates each campaign once and write one entry. Any request may arrive at any later time or never,
+stateright, calling the real `judge`. Two candidates each campaign once and write one entry. Where voters change, either may write the joint membership and either the final one. Any request may arrive at any later time or never,
 and replies count even after their sender has forgotten. One voter goes back to any earlier disk, or to none. The claim: a leader holds every
-entry committed under a lower ballot.
+entry committed under a lower ballot, and so does whoever could win a further election.
 
-| voters | rule | result | states |
-| --- | --- | --- | --- |
-| 3, each in turn the one that forgets | whole | holds | 39,000 to 52,000 |
-| 4 / 5 / 6; wiped, polls in one step | whole | holds | 41,000 / 230,000 / 1.1 million |
-| 4 / 5 / 6; rolled back, polls interleaved | whole | holds | 0.8 / 11 / 81 million |
-| 3 | none | loses a commit | |
-| 3 | without the floor | loses a commit | |
-| 5 | without raising the ballot | loses a commit | |
-| 5 | asking for votes once | loses a commit | |
+| voters | the disk, and polls | rule | result | states |
+| --- | --- | --- | --- | --- |
+| 3, each in turn the one that forgets | rolled back, interleaved | whole | holds | 43,000 to 57,000 |
+| 4 / 5 / 6 | wiped, in one step | whole | holds | 41,000 / 230,000 / 1.1 million |
+| 4 / 5 / 6 † | rolled back, interleaved | whole | holds | 0.8 / 11 / 81 million |
+| 2 to 3, 3 to 2 \* | rolled back, interleaved | whole | holds | up to 340,000 |
+| one of 3 replaced, 4 to 3 \* | rolled back, in one step | whole | holds | up to 610,000 |
+| 3 to 5, 5 to 3 \* | wiped, in one step | whole | holds | up to 4.7 million |
+| 3 to 6 / 6 to 5 ‡ | wiped, in one step | whole | holds | 5.9 / 7.5 to 22 million |
+| 1 to 3, and the first forgets | wiped / rolled back | whole | holds / **loses a commit** | |
+| 3, and 4 to 3 | wiped | none | loses a commit | |
+| 3 | wiped | without the floor | loses a commit | |
+| 5 | wiped | without raising the ballot | loses a commit | |
+| 5 | wiped | asking for votes once | loses a commit | |
+| 4 to 3, 6 to 5 ‡ | wiped | without the joint membership | loses a commit | |
 
-The third row takes minutes and runs with `LEDGER_THOROUGH=1`. It was last run, and all the counts taken, just before the change below; the other rows
-are tests. Changes of membership, a second loss, and more than two campaigns are outside the model.
+\* With every choice of who campaigns and who forgets, 105 searches in all. They run with `LEDGER_THOROUGH=1`, and took nine minutes when optimized; the tests have a few of each kind up to four replicas.
+† Also with that setting, but last run on the model as it was before it knew of changes. ‡ Once, by hand, and for some choices only.
+
+A second loss, a second change, more than two campaigns, and the transfer of a whole state are outside the model, and it says nothing of whether service returns.
+For those there are [stories](../crates/ledger/tests/cluster/reseating.rs) and [the simulation](fault-tests.md#changes-of-voters).
 
 ## A livelock that only the real code showed
 
@@ -55,6 +78,7 @@ told the leader. Now a voter takes a new ballot only after enough others have, a
 ## What it costs
 
 - It holds while **one voter at a time** has lost anything, until that voter has reached its floor.
+- A former voter that comes back with an empty disk counts as such a one: a voter that has forgotten the change may ask it.
 - With three voters and one down, a voter that restarts waits for the one that is down, and the ledger with it, even if its disk is
   good. With two, each needs the other anyway.
 - With six voters and a site down, any other voter may restart or lose its disk.
