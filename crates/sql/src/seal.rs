@@ -6,7 +6,10 @@ use std::{
     task::{Context, Poll},
 };
 
-use arrow::array::RecordBatch;
+use arrow::{
+    array::{RecordBatch, UInt64Array},
+    compute::take_record_batch,
+};
 use datafusion::{
     common::tree_node::TreeNodeRecursion,
     error::Result,
@@ -71,12 +74,8 @@ fn one_stream(known: EquivalenceProperties) -> Arc<PlanProperties> {
 impl Reader {
     fn feed(self, batches: Batches) -> Batches {
         let Self { swell, input, trickles } = self;
-        let most_rows = if trickles { ROWS_A_PAUSE } else { BATCH_ROWS };
-        let slices = move |batch: RecordBatch| {
-            let starts = stream::iter((0..batch.num_rows()).step_by(most_rows));
-            starts.map(move |at| Ok(batch.slice(at, most_rows.min(batch.num_rows() - at))))
-        };
-        let rows = batches.map_ok(slices).try_flatten().and_then(move |slice| {
+        let batches = if trickles { sliced(batches, |_| Ok(ROWS_A_PAUSE)) } else { batches };
+        let rows = batches.and_then(move |slice| {
             let weighed = swell.takes(input, &slice);
             async move {
                 if trickles {
@@ -87,6 +86,38 @@ impl Reader {
         });
         rows.boxed()
     }
+}
+
+/// The same rows, with each batch cut into slices of as many as it is said to bear.
+pub(crate) fn sliced(
+    batches: Batches,
+    most_rows: impl Fn(&RecordBatch) -> Result<usize> + Send + 'static,
+) -> Batches {
+    let slices = batches.map(move |batch| -> Result<_> {
+        let batch = batch?;
+        let (rows, most) = (batch.num_rows(), most_rows(&batch)?);
+        let starts = stream::iter((0..rows).step_by(most));
+        Ok(starts.map(move |at| Ok(batch.slice(at, most.min(rows - at)))))
+    });
+    slices.try_flatten().boxed()
+}
+
+/// The same rows in batches of the usual size. Sorts and joins would count all of a large batch's
+/// memory for each slice of it, so these are copies.
+fn batched(batches: Batches) -> Batches {
+    let pieces = batches.map_ok(|batch| {
+        let rows = batch.num_rows();
+        stream::iter((0..rows).step_by(BATCH_ROWS)).map(move |at| {
+            let end = rows.min(at + BATCH_ROWS);
+            if rows <= BATCH_ROWS {
+                return Ok(batch.clone());
+            } else if batch.num_columns() == 0 {
+                return Ok(batch.slice(at, end - at));
+            }
+            Ok(take_record_batch(&batch, &UInt64Array::from_iter_values(at as u64..end as u64))?)
+        })
+    });
+    pieces.try_flatten().boxed()
 }
 
 #[recursive::recursive]
@@ -102,7 +133,7 @@ impl ExecutionPlan for Seal {
         let batches = parts.map(move |part| step.execute(part, context.clone())).try_flatten();
         // The task's turn is spent only on rows that have come. Spent on the way down, it would
         // be over before a deep plan's leaves were reached, every time.
-        let batches = batches.and_then(move |batch| {
+        let batches = batched(batches.boxed()).and_then(move |batch| {
             swell.iter().for_each(|swell| swell.gave(batch.num_rows()));
             async move {
                 tokio::task::consume_budget().await;

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::{Array, RecordBatch};
 use datafusion::{
     error::Result,
     execution::{SendableRecordBatchStream, SessionState},
@@ -22,17 +23,22 @@ use datafusion::{
         execution_plan::replace_children_if_necessary,
         joins::{HashJoinExec, NestedLoopJoinExec},
         sorts::sort::SortExec,
+        stream::RecordBatchStreamAdapter,
     },
 };
+use futures::StreamExt;
 
 use crate::{
     error::unsupported,
-    room::Room,
-    seal::{Reader, Seal},
+    room::{MODEST_BYTES, Room, total_bytes, widest_bytes},
+    seal::{Reader, Seal, sliced},
     subquery,
-    swell::Swell,
+    swell::{BATCH_ROWS, Swell},
     weighed::weighed_plan,
 };
+
+/// JSON may take six, and is copied on its way out.
+const WRITTEN_BYTES_A_BYTE: usize = 12;
 
 type Step = Arc<dyn ExecutionPlan>;
 
@@ -50,7 +56,24 @@ pub(crate) async fn run(
     room: &Arc<Room>,
 ) -> Result<SendableRecordBatchStream> {
     let plan = session.optimize(plan).map_err(subquery::explain)?;
-    execute(session, &weighed_plan(plan, room)?, room).await.map_err(subquery::explain)
+    let rows =
+        execute(session, &weighed_plan(plan, room)?, room).await.map_err(subquery::explain)?;
+    let (schema, room) = (rows.schema(), room.clone());
+    let rows = sliced(rows.boxed(), move |batch| rows_to_write(batch, &room));
+    Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows)))
+}
+
+/// How many of an answer's rows can be written out at once.
+fn rows_to_write(batch: &RecordBatch, room: &Room) -> Result<usize> {
+    let bytes = |measure: fn(&dyn Array) -> usize| {
+        batch.columns().iter().map(|it| measure(it)).sum::<usize>()
+    };
+    if bytes(total_bytes) <= MODEST_BYTES {
+        return Ok(BATCH_ROWS);
+    }
+    let row_bytes = bytes(widest_bytes);
+    room.claim(row_bytes.saturating_mul(WRITTEN_BYTES_A_BYTE))?;
+    Ok((MODEST_BYTES / row_bytes).max(1))
 }
 
 async fn execute(

@@ -37,7 +37,7 @@ use crate::{
     weighed::constant_bytes,
 };
 
-/// The most rows that such a step is given at once, and that a join gives.
+/// The most rows that a step is given at once, and that a join gives.
 pub(crate) const BATCH_ROWS: usize = 8192;
 
 /// One step's claim, and what it rests on.

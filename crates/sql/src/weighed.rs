@@ -6,6 +6,7 @@
 //! time, and is refused only if one row's bound, or the real result, does not fit.
 
 use std::{
+    collections::BTreeSet,
     hash::{Hash, Hasher},
     sync::Arc,
 };
@@ -16,7 +17,7 @@ use arrow::{
 };
 use datafusion::{
     common::{
-        ScalarValue,
+        Column, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
@@ -44,33 +45,40 @@ pub(crate) fn weighed_plan(plan: LogicalPlan, room: &Arc<Room>) -> Result<Logica
     let each = |step: LogicalPlan| {
         let names = NamePreserver::new(&step);
         let keeps_names = !matches!(step, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
+        let mut passed_on = BTreeSet::new();
         step.map_expressions(|expr| {
             let name = keeps_names.then(|| names.save(&expr));
-            let expr = weighed(expr, room)?;
+            let expr = weighed(expr, room, &mut passed_on)?;
             Ok(Transformed::yes(if let Some(name) = name { name.restore(expr) } else { expr }))
         })
     };
     plan.transform_up_with_subqueries(each).data()
 }
 
-pub(crate) fn weighed(expr: Expr, room: &Arc<Room>) -> Result<Expr> {
+/// `passed_on` is the columns that this expression's step has already given as they are.
+pub(crate) fn weighed(
+    expr: Expr,
+    room: &Arc<Room>,
+    passed_on: &mut BTreeSet<Column>,
+) -> Result<Expr> {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     let through = |function: Option<Arc<ScalarUDF>>, arguments| {
         ScalarUDF::from(Weighed { function, room: room.clone() }).call(arguments)
     };
-    // Where a constant will be copied to every row, it is done here instead.
-    let spread = |value: Expr| match &value {
+    let mut spread = |value: Expr| match &value {
         Expr::Literal(constant, _) if !is_wide(constant) => value,
+        // Where a constant will be copied to every row, it is done here instead.
         Expr::Literal(..) | Expr::ScalarSubquery(_) => through(None, vec![value]),
+        // It is free for now, but the next step will copy it once for each of its names.
+        Expr::Column(column) if !passed_on.insert(column.clone()) => through(None, vec![value]),
         _ => value,
     };
-    let spread_operands = |node: Expr| node.map_children(|it| Ok(Transformed::yes(spread(it))));
     let inner = expr.transform_up(|node| {
         Ok(Transformed::yes(match node {
             Expr::ScalarFunction(call) => through(Some(call.func), call.args),
             node @ (Expr::Case(_)
             | Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. })) => {
-                through(None, vec![spread_operands(node)?.data])
+                through(None, vec![node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data])
             }
             // As a call, if each row may have a pattern of its own.
             Expr::BinaryExpr(BinaryExpr {
@@ -83,7 +91,7 @@ pub(crate) fn weighed(expr: Expr, room: &Arc<Room>) -> Result<Expr> {
                 let found = through(Some(FUNCTIONS.scalars["regexp_like"].clone()), arguments);
                 if matches!(op, RegexMatch | RegexIMatch) { found } else { !found }
             }
-            node @ Expr::Alias(_) => spread_operands(node)?.data,
+            node @ Expr::Alias(_) => node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data,
             Expr::AggregateFunction(mut call) => {
                 for value in call.params.args.iter_mut().take(1) {
                     *value = spread(std::mem::take(value));

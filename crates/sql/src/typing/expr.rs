@@ -62,7 +62,12 @@ pub(crate) fn compile(
         properties.config_options = Some(Arc::default());
         properties
     });
-    create_physical_expr(&weighed(expr.clone(), room)?, schema, &PROPERTIES, &Default::default())
+    create_physical_expr(
+        &weighed(expr.clone(), room, &mut Default::default())?,
+        schema,
+        &PROPERTIES,
+        &Default::default(),
+    )
 }
 
 /// Refuses a call that could make a short text into a huge one.

@@ -46,6 +46,9 @@ async fn what_does_not_fit_is_refused_and_leaves_the_room_free() {
         format!("SELECT lag(n::text, 5000, {text}) OVER () FROM {ROWS}"),
         format!("SELECT string_agg(lpad(n::text, 100), ',') OVER () FROM {ROWS}"),
         format!("SELECT array_agg(lpad(n::text, 100)) OVER (ORDER BY n) FROM {ROWS}"),
+        format!("SELECT {} FROM (SELECT lpad(n::text, 1000) x FROM {ROWS}) a", list("x", 100)),
+        // A row that might take many times its size as JSON.
+        "SELECT repeat(repeat(chr(1), 1000), 1000) || repeat('x', 1000) || repeat(repeat('y', 1000), 100)".into(),
         // Steps that keep their rows.
         format!(
             "SELECT max(c) FROM (SELECT count(*) OVER () c FROM {ROWS}, generate_series(1, 1000) m) a"
