@@ -12,7 +12,7 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     execution::SendableRecordBatchStream,
-    logical_expr::{Expr, LogicalPlan, lit},
+    logical_expr::{Distinct, Expr, LogicalPlan, lit},
     optimizer::{OptimizerContext, OptimizerRule, optimize_projections::OptimizeProjections},
     physical_plan::stream::RecordBatchStreamAdapter,
 };
@@ -224,7 +224,18 @@ impl fmt::Debug for Query {
 fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
     // A lateral join gains hidden columns later, which only the projections above it keep out.
     let is_lateral = plan.exists(|step| Ok(matches!(step, LogicalPlan::Subquery(_))))?;
-    if is_lateral || !plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))? {
+    // DataFusion looks for the columns of a `DISTINCT ON` in its input, by position.
+    let mut widens = false;
+    plan.apply_with_subqueries(|step| {
+        if let LogicalPlan::Distinct(Distinct::On(on)) = step {
+            widens |= on.select_expr.len() > on.input.schema().fields().len();
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if is_lateral
+        || widens
+        || !plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))?
+    {
         return Ok(plan);
     }
     OptimizeProjections::new().rewrite(plan, &OptimizerContext::new()).data()
