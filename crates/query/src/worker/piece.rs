@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
@@ -262,10 +263,17 @@ impl Folding<'_> {
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (export, room) = (export.clone(), self.room.clone());
-        let add = move |cells: &mut Cells, batch| {
-            export.folder.add(cells, &batch)?;
-            export.review(cells)?;
-            room.fit(cells, &export.folder).map(|()| Appetite::More)
+        // Each row may begin a group, and the room is looked at only between two slices.
+        const STATES_A_SLICE: usize = 1 << 20;
+        let most_rows = STATES_A_SLICE / (export.folder.lexicons.len() + 1);
+        let add = move |cells: &mut Cells, batch: RecordBatch| {
+            for at in (0..batch.num_rows()).step_by(most_rows.max(1)) {
+                let slice = batch.slice(at, most_rows.clamp(1, batch.num_rows() - at));
+                export.folder.add(cells, &slice)?;
+                export.review(cells)?;
+                room.fit(cells, &export.folder)?;
+            }
+            Ok(Appetite::More)
         };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
         let (finished, rows) =

@@ -35,6 +35,8 @@ const DEEPEST_CASE: usize = 8;
 const MOST_PARTS: usize = 200;
 /// PostgreSQL's own limit.
 const MOST_COLUMNS: usize = 1664;
+/// A record of records of records has a type that takes for ever to compare.
+const MOST_NESTED_FIELDS: usize = 1 << 16;
 /// Each grouping set reads the table once.
 const MOST_SETS: usize = 32;
 /// What expressions may weigh in memory, counting each as often as it is named.
@@ -163,6 +165,8 @@ struct Size {
     depth: usize,
     case_depth: usize,
     parts: usize,
+    /// How many fields a record could have in all, if each `SELECT` wrapped those of the last.
+    nested_fields: usize,
     /// The name of each `WITH` query, by its address.
     names: BTreeMap<*const Query, String>,
     /// The parts counted before each query that is being visited.
@@ -225,6 +229,15 @@ impl Visitor for Size {
     }
 
     fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        let fields = |node: &Expr| match node {
+            Expr::Tuple(fields) => fields.len(),
+            other => super::rows::fields(other).map_or(0, |fields| fields.len()),
+        };
+        let widest = select.projection.iter().map(|item| sum(item, fields)).max().unwrap_or(0);
+        self.nested_fields = self.nested_fields.max(1) * widest.max(1);
+        if self.nested_fields > MOST_NESTED_FIELDS {
+            return ControlFlow::Break(too_large("the statement nests too many records".into()));
+        }
         flow(check_select(select, None))
     }
 

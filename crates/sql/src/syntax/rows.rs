@@ -47,7 +47,7 @@ fn weight(expr: &Expr) -> usize {
     expr.to_string().len() * size_of::<Expr>()
 }
 
-fn fields(row: &Expr) -> Option<Vec<&Expr>> {
+pub(super) fn fields(row: &Expr) -> Option<Vec<&Expr>> {
     let call = match row {
         Expr::Nested(row) => return fields(row),
         Expr::Function(call) => call,

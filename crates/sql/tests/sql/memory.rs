@@ -69,6 +69,7 @@ async fn what_does_not_fit_is_refused_and_leaves_the_room_free() {
         format!("SELECT {} FROM (SELECT district || {text} x FROM r) a LIMIT 1", list("x", 1000)),
         format!("SELECT count(*) FROM r WHERE ({text}, id) IN ({})", list("('a', 1)", 100)),
         format!("SELECT {}", list("1", 2000)),
+        format!("{}SELECT 1 x{}", "SELECT row(x, x, x, x, x, x, x, x) x FROM (".repeat(10), ") a".repeat(10)),
     ];
     for sql in statements {
         let answer = database.ask(&sql).await;
