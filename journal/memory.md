@@ -23,11 +23,11 @@ Now it gets room for four times its size, and if that is too little waits for fo
 
 ## What came of it
 
-All 56 now end in an answer or an error, with a peak of at most 375 MB. 32 Parquet files of 8 KB that each unpack to 60 MB were all saved, at a peak of 375 MB
+All 56 now end in an answer or an error, with a peak of about 400 MB. 32 Parquet files of 8 KB that each unpack to 60 MB were all saved, at a peak of 375 MB
 for 981, in 5.3 s for 2.8.
 
-Six such nodes were given twelve clients sending those statements and six sending those files, for 45 s, beside four writers and four dashboards. None died, and the largest peak was 846 MB.
-All 382 small batches and 260 dashboard questions succeeded, with the right counts.
+Six such nodes were given twelve clients sending both rounds' statements (less five that are slow or make a view) and six sending those files, for 45 s, beside four writers and four dashboards. None died, and the largest peak was 1,270 MB.
+All 700 small batches and 549 dashboard questions succeeded, with the right counts.
 
 **A wrong guess.** We took a window function's arguments from what it says they are. `lag` leaves out its default, and one of 500 KB still killed the node.
 And a second round of 19 statements found that one column under 1,600 names costs nothing until the next step copies it, and that 90 MB of control characters took 1.3 GB to write as JSON.
