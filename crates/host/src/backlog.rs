@@ -34,6 +34,11 @@ impl Backlog {
         admitted.insert(number, Instant::now());
         Some(Admitted(self, number))
     }
+
+    /// For how long the oldest piece has been in hand.
+    pub fn oldest(&self) -> Duration {
+        self.admitted.lock().first_key_value().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
 }
 
 impl Drop for Admitted<'_> {

@@ -95,7 +95,12 @@ pub struct Listing {
 
 /// Fold your copy of this piece.
 #[derive(Serialize, Deserialize)]
-pub struct Fold(pub Task, pub Piece);
+pub struct Fold {
+    pub task: Task,
+    pub piece: Piece,
+    /// Whether another replica has yet to be asked, so that a busy worker may reply with nothing.
+    pub may_decline: bool,
+}
 
 /// Gather these pieces and merge them.
 #[derive(Serialize, Deserialize)]
@@ -253,7 +258,7 @@ macro_rules! requests {
 }
 
 requests! {
-    64: Fold => Folded,
+    64: Fold => Option<Folded>,
     65: Merge => Folded,
     66: Probe => Pulse,
     67: Census => Option<Values>,

@@ -156,9 +156,7 @@ impl Tree {
 
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
         let (mut reply, edge) = if let [piece] = share {
-            let shard = Shard { table: task.table, partition: piece.partition };
-            let fold = Fold(task.clone(), piece.clone());
-            self.ask_holder(layout, shard, piece.span.through, &fold).await?
+            self.fold(task, layout, piece).await?
         } else {
             let best = |piece: &Piece| {
                 let replicas = replicas(layout, piece.partition);
@@ -175,6 +173,34 @@ impl Tree {
         Ok(reply)
     }
 
+    /// A question's first fold of a piece may be a long scan, and goes to the nearest replica that is
+    /// not busy with one; or else to the last. A later one had better stay where its memo is.
+    async fn fold(&self, task: &Task, layout: &Layout, piece: &Piece) -> Result<(Folded, Edge)> {
+        let probe = probe_of(task, piece);
+        let mut holders = self.holders(layout, piece.partition, probe);
+        let is_fit = |&&node: &&NodeId| self.hedger.health(node, probe) == Health::Fit;
+        let choices = match task.fragment {
+            Wording::Spelled(_) => holders
+                .iter()
+                .take(replicas(layout, piece.partition).len())
+                .take_while(is_fit)
+                .count()
+                .max(1),
+            _ => 1,
+        };
+        let mut bytes = 0;
+        for left in (0..choices).rev() {
+            let fold = Fold { task: task.clone(), piece: piece.clone(), may_decline: left > 0 };
+            let (folded, edge) = self.call(&holders, &fold, probe).await?;
+            bytes += edge.bytes;
+            if let Some(folded) = folded {
+                return Ok((folded, Edge { bytes, ..edge }));
+            }
+            holders[..choices].sort_by_key(|&node| node == edge.child);
+        }
+        Err(Error::corrupt("a worker declined a fold that it may not"))
+    }
+
     /// Asks a node that holds all of a shard through some snapshot.
     pub async fn ask_holder<R: Request>(
         &self,
@@ -184,10 +210,14 @@ impl Tree {
         request: &R,
     ) -> Result<(R::Reply, Edge)> {
         let probe = Probe(Some((shard, through)));
-        let mut holders = self.hedger.rank(layout, replicas(layout, shard.partition), probe);
-        // A former replica gets no new batches, so it is the last resort.
-        holders.extend(layout.partitions.get(&shard.partition).iter().flat_map(|it| &it.leaving));
-        self.call(&holders, request, probe).await
+        self.call(&self.holders(layout, shard.partition, probe), request, probe).await
+    }
+
+    /// In the order to ask them. A former replica gets no new batches, so it is the last resort.
+    fn holders(&self, layout: &Layout, partition: PartitionId, probe: Probe) -> Vec<NodeId> {
+        let mut holders = self.hedger.rank(layout, replicas(layout, partition), probe);
+        holders.extend(layout.partitions.get(&partition).iter().flat_map(|it| &it.leaving));
+        holders
     }
 
     /// Asks the first of these nodes that answers.

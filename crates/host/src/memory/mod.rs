@@ -39,6 +39,7 @@ struct State {
     switched_on: Instant,
     clock_offset_micros: i64,
     disk_delay: Duration,
+    core_delay: Duration,
     capacity_bytes: Option<u64>,
     read_bytes: u64,
     open_files: Vec<Weak<MemoryFile>>,
@@ -57,6 +58,7 @@ impl MemoryMachine {
             switched_on: Instant::now(),
             clock_offset_micros: 0,
             disk_delay: Duration::ZERO,
+            core_delay: Duration::ZERO,
             capacity_bytes: None,
             read_bytes: 0,
             open_files: Vec::new(),
@@ -161,6 +163,11 @@ impl MemoryMachine {
         self.state.lock().disk_delay = delay;
     }
 
+    /// Makes each computation take this much longer.
+    pub fn slow_cores(&self, delay: Duration) {
+        self.state.lock().core_delay = delay;
+    }
+
     /// Moves the wall clock, either way.
     pub fn jump_clock(&self, micros: i64) {
         self.state.lock().clock_offset_micros += micros;
@@ -199,7 +206,7 @@ impl Machine for MemoryMachine {
         let mut state = self.state.lock();
         let (delay, longest_ms) = match lane {
             Lane::Disk => (state.disk_delay, 4),
-            Lane::Compute | Lane::Background | Lane::Chore => (Duration::ZERO, 1),
+            Lane::Compute | Lane::Background | Lane::Chore => (state.core_delay, 1),
         };
         let wait = delay + Duration::from_millis(state.chance.random_range(0..=longest_ms));
         Box::pin(async move {

@@ -107,7 +107,7 @@ pub struct Cluster {
     pub setup: &'static Setup,
     pub wires: MemoryNetwork,
     ledger: Ledger,
-    machines: Vec<MemoryMachine>,
+    pub machines: Vec<MemoryMachine>,
     fronts: Vec<Front>,
     requests: AtomicUsize,
 }

@@ -1,4 +1,4 @@
-//! A worker freezes under a dashboard, and thaws.
+//! A worker freezes under a dashboard, and thaws. Another is merely slow.
 
 use std::{
     sync::{
@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::join3};
 use tallyfold_model::NodeId;
 use tallyfold_query::Question;
 use tokio::time::sleep;
@@ -26,14 +26,42 @@ async fn ask(cluster: &Cluster) -> Vec<NodeId> {
     edges.filter(|edge| edge.child != edge.parent).map(|edge| edge.child).collect()
 }
 
-/// It is asked once, and then only when a probe has found it thawed.
-pub async fn run() -> anyhow::Result<()> {
+async fn with_batches_of(rows: usize) -> Cluster {
     let cluster = Cluster::start(&SETUPS[1]).await;
     cluster.ask("CREATE TABLE t (v INT) WITH (placement = 'scattered')", None).await.unwrap();
     for seq in 0..20 {
-        cluster.save("t", "p", seq, "v\n1").await.unwrap();
+        cluster.save("t", "p", seq, &format!("v{}", "\n1".repeat(rows))).await.unwrap();
     }
     catch_up().await;
+    cluster
+}
+
+/// A scan goes to another site while the nearest replica is busy with one.
+pub async fn busy() -> anyhow::Result<()> {
+    let cluster = with_batches_of(10_000).await;
+    let usual = ask(&cluster).await[0];
+    let replicas = cluster
+        .layout()
+        .partitions
+        .values()
+        .map(|it| it.replicas.clone())
+        .find(|it| it.contains(&usual))
+        .unwrap();
+    let folders = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        ask(&cluster).await.into_iter().find(|node| replicas.contains(node)).unwrap()
+    };
+    // A fold looks for a rollup for 400 ms, and then scans in two steps of as much.
+    cluster.machines[usual.0 as usize].slow_cores(Duration::from_millis(400));
+    let (first, second, third) = join3(folders(0), folders(100), folders(650)).await;
+    assert_eq!([first, second, third].map(|node| node == usual), [true, true, false]);
+    assert_eq!(folders(0).await, usual);
+    Ok(())
+}
+
+/// It is asked once, and then only when a probe has found it thawed.
+pub async fn run() -> anyhow::Result<()> {
+    let cluster = with_batches_of(1).await;
     let victim = ask(&cluster).await[0];
 
     cluster.wires.pause(victim);
@@ -51,7 +79,10 @@ pub async fn run() -> anyhow::Result<()> {
     // Whatever was held back arrives now, and is counted.
     cluster.wires.resume(victim);
     sleep(Duration::from_secs(3)).await;
-    assert!(folds.load(Relaxed) <= 2 * answered + 2, "{folds:?} messages for {answered} folds");
+    assert!(
+        (answered..=2 * answered + 2).contains(&folds.load(Relaxed)),
+        "{folds:?} messages for {answered} folds"
+    );
 
     ask(&cluster).await;
     sleep(Duration::from_secs(1)).await;

@@ -54,6 +54,8 @@ use crate::{
 
 const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_PLANS: usize = 512;
+/// While a scan has run for this long, another is better off at a replica that has none.
+const BUSY_AFTER: Duration = Duration::from_millis(500);
 const HOUSEKEEPING: Duration = Duration::from_secs(1);
 
 /// Serves the parts of questions that gateways and other workers hand to this node.
@@ -115,7 +117,7 @@ impl Worker {
         host.spawn(worker.clone().keep_house());
         let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
         net.serve(move |_, request: Fold| {
-            let mut line = folder.log.begin(request.0.query(), "fold", None);
+            let mut line = folder.log.begin(request.task.query(), "fold", None);
             folder.clone().fold(request).map(move |folded| line.note(folded))
         });
         net.serve(move |_, request: Merge| {
@@ -165,9 +167,13 @@ impl Worker {
         self.running.try_acquire().map_err(|error| Error::new(Code::Overloaded, full(error)))
     }
 
-    fn admit_scan(&self) -> Result<Admitted<'_>> {
+    fn admit_scan(&self, may_decline: bool) -> Result<Admitted<'_>> {
         let behind = || format!("{} is behind with its scans", self.net.me());
-        self.scans.admit().ok_or_else(|| Error::new(Code::Overloaded, behind()))
+        let is_wanted = !may_decline || self.scans.oldest() < BUSY_AFTER;
+        self.scans
+            .admit()
+            .filter(|_| is_wanted)
+            .ok_or_else(|| Error::new(Code::Overloaded, behind()))
     }
 
     async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {
@@ -212,10 +218,17 @@ impl Worker {
         Ok(plan)
     }
 
-    async fn fold(self: Arc<Self>, Fold(task, piece): Fold) -> Result<Folded> {
+    async fn fold(
+        self: Arc<Self>,
+        Fold { task, piece, may_decline }: Fold,
+    ) -> Result<Option<Folded>> {
         let _running = self.admit()?;
         let room = Room::InMemory(self.tree.memory.grant());
-        self.folding(&task, piece, room).await?.run(&task).await
+        let folding = Folding { may_decline, ..self.folding(&task, piece, room).await? };
+        match folding.run(&task).await {
+            Err(error) if may_decline && error.code == Code::Overloaded => Ok(None),
+            folded => folded.map(Some),
+        }
     }
 
     async fn folding(&self, task: &Task, piece: Piece, room: Room) -> Result<Folding<'_>> {
@@ -233,6 +246,7 @@ impl Worker {
             room: Arc::new(room),
             rows_scanned: 0,
             is_unregistered: false,
+            may_decline: false,
         })
     }
 

@@ -51,6 +51,7 @@ pub struct Folding<'a> {
     pub room: Arc<Room>,
     pub rows_scanned: u64,
     pub is_unregistered: bool,
+    pub may_decline: bool,
 }
 
 impl Folding<'_> {
@@ -74,7 +75,7 @@ impl Folding<'_> {
     }
 
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
-        let _admitted = self.worker.admit_scan()?;
+        let _admitted = self.worker.admit_scan(self.may_decline)?;
         let (selection, grant) = (self.plan.selection.clone(), self.worker.tree.memory.grant());
         let add = move |first: &mut FirstRows, batch| {
             let Selected { columns, rows } = selection.apply(&batch)?;
@@ -232,7 +233,7 @@ impl Folding<'_> {
             .take(&self.plan, folder, self.shard, (through, self.reader.floor()))
             .await?
         else {
-            let _admitted = worker.admit_scan()?;
+            let _admitted = worker.admit_scan(self.may_decline)?;
             return self.scan(export, folder.empty()?, Span::through(through), None).await;
         };
         let Taken { mut cells, through: after, edges } = taken;
