@@ -1,8 +1,9 @@
 //! A column of doubles, and one of 128-bit integers: both are turned into ordinary integers.
 //!
 //! Most doubles began as short decimals, such as 229.7. If every value of a column comes back, bit
-//! for bit, from a whole number over one power of ten, those whole numbers are stored. Any other
-//! column is stored as its bit patterns.
+//! for bit, from a whole number over one power of ten, those whole numbers are stored. Arithmetic
+//! leaves some a few bits off (3 × 0.1), and a few may be no such number at all (-0, NaN): then each
+//! has a *correction* to its bits as well. Any other column is stored as its bit patterns.
 
 use tallyfold_model::Result;
 
@@ -10,36 +11,106 @@ use crate::{Reader, Writer, corrupt, lazy::Ints};
 
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 const BIT_PATTERNS: u8 = u8::MAX;
+/// Added to the number of digits if corrections follow.
+const CORRECTED: u8 = 64;
+/// A value is near a decimal if it takes no larger correction. Any value is near some long decimal,
+/// which would save nothing.
+const SMALL_CORRECTION: u64 = 64;
+const LARGEST_NEAR_WHOLE: u64 = 1 << 36;
+/// One value in so many may be far from its decimal.
+const VALUES_PER_ODDITY: usize = 8;
 
-/// Doubles as whole numbers, and how many of their digits stand after the point.
-pub(crate) fn wholes(values: &[f64]) -> (u8, Vec<i64>) {
-    for (digits, scale) in (0..).zip(POWERS_OF_TEN) {
-        let whole = |value: &f64| {
-            let whole = (value * scale).round() as i64;
-            ((whole as f64 / scale).to_bits() == value.to_bits()).then_some(whole)
-        };
-        if let Some(wholes) = values.iter().map(whole).collect() {
-            return (digits, wholes);
-        }
-    }
-    (BIT_PATTERNS, values.iter().map(|value| value.to_bits() as i64).collect())
+/// All that it takes to turn some whole numbers back into doubles.
+pub(crate) struct Scale {
+    /// How many stand after the point.
+    digits: u8,
+    /// What to add to each value's bits, or nothing at all.
+    corrections: Vec<i64>,
 }
 
-/// The inverse of [`wholes`].
-pub(crate) fn from_wholes(digits: u8, wholes: Vec<i64>) -> Result<Vec<f64>> {
-    let ints = wholes.into_iter();
-    match POWERS_OF_TEN.get(usize::from(digits)) {
-        Some(scale) => Ok(ints.map(|whole| whole as f64 / scale).collect()),
-        None if digits == BIT_PATTERNS => Ok(ints.map(|i| f64::from_bits(i as u64)).collect()),
-        None => Err(corrupt("its doubles have no known coding")),
+impl Scale {
+    /// The scale of some doubles, and their whole numbers.
+    pub fn of(values: &[f64]) -> (Self, Vec<i64>) {
+        let patterns = || {
+            let scale = Self { digits: BIT_PATTERNS, corrections: Vec::new() };
+            (scale, values.iter().map(|value| value.to_bits() as i64).collect())
+        };
+        let digits = || 0..POWERS_OF_TEN.len() as u8;
+        (digits().find_map(|digits| Self::exact(values, digits)))
+            .or_else(|| digits().find_map(|digits| Self::near(values, digits)))
+            .unwrap_or_else(patterns)
     }
+
+    fn exact(values: &[f64], digits: u8) -> Option<(Self, Vec<i64>)> {
+        let power = POWERS_OF_TEN[usize::from(digits)];
+        let whole = |&value: &f64| {
+            Some((value * power).round() as i64).filter(|&it| correction(value, it, power) == 0)
+        };
+        let wholes = values.iter().map(whole).collect::<Option<_>>()?;
+        Some((Self { digits, corrections: Vec::new() }, wholes))
+    }
+
+    fn near(values: &[f64], digits: u8) -> Option<(Self, Vec<i64>)> {
+        let power = POWERS_OF_TEN[usize::from(digits)];
+        let (mut wholes, mut corrections) = (Vec::new(), Vec::new());
+        let mut oddities_left = values.len() / VALUES_PER_ODDITY;
+        for &value in values {
+            let mut whole = (value * power).round() as i64;
+            if whole.unsigned_abs() > LARGEST_NEAR_WHOLE
+                || correction(value, whole, power).unsigned_abs() > SMALL_CORRECTION
+            {
+                oddities_left = oddities_left.checked_sub(1)?;
+                // Its neighbour's number does not widen the column.
+                whole = wholes.last().copied().unwrap_or(0);
+            }
+            wholes.push(whole);
+            corrections.push(correction(value, whole, power));
+        }
+        Some((Self { digits, corrections }, wholes))
+    }
+
+    /// The inverse of [`Self::of`].
+    pub fn doubles(&self, wholes: Vec<i64>) -> Vec<f64> {
+        let ints = wholes.into_iter();
+        let mut values: Vec<_> = match POWERS_OF_TEN.get(usize::from(self.digits)) {
+            Some(power) => ints.map(|whole| whole as f64 / power).collect(),
+            None => ints.map(|bits| f64::from_bits(bits as u64)).collect(),
+        };
+        for (value, &correction) in values.iter_mut().zip(&self.corrections) {
+            *value = f64::from_bits(value.to_bits().wrapping_add_signed(correction));
+        }
+        values
+    }
+
+    pub fn write(&self, out: &mut Writer) {
+        out.u8(if self.corrections.is_empty() { self.digits } else { self.digits + CORRECTED });
+        out.ints(&self.corrections);
+    }
+
+    /// The inverse of [`Self::write`], for so many values.
+    pub fn read(count: usize, input: &mut Reader) -> Result<Self> {
+        let is_known = |digits: u8| usize::from(digits) < POWERS_OF_TEN.len();
+        match input.u8()? {
+            digits if is_known(digits) || digits == BIT_PATTERNS => {
+                Ok(Self { digits, corrections: Vec::new() })
+            }
+            tag @ CORRECTED.. if is_known(tag - CORRECTED) => {
+                Ok(Self { digits: tag - CORRECTED, corrections: input.ints(count)? })
+            }
+            _ => Err(corrupt("its doubles have no known coding")),
+        }
+    }
+}
+
+fn correction(value: f64, whole: i64, power: f64) -> i64 {
+    value.to_bits().wrapping_sub((whole as f64 / power).to_bits()) as i64
 }
 
 impl Writer {
     /// A whole column of doubles, exact to the bit. Its length is not written.
     pub fn floats(&mut self, values: &[f64]) {
-        let (digits, wholes) = wholes(values);
-        self.u8(digits);
+        let (scale, wholes) = Scale::of(values);
+        scale.write(self);
         self.ints(&wholes);
     }
 
@@ -59,8 +130,8 @@ impl Writer {
 impl Reader<'_> {
     /// The inverse of [`Writer::floats`].
     pub fn floats(&mut self, count: usize) -> Result<Vec<f64>> {
-        let digits = self.u8()?;
-        from_wholes(digits, self.ints(count)?)
+        let scale = Scale::read(count, self)?;
+        Ok(scale.doubles(self.ints(count)?))
     }
 
     /// The low halves of wide integers, and the high ones if any is needed.

@@ -61,6 +61,7 @@ fn rows_from(ints: &[i64], null_each: usize) -> RecordBatch {
         column!(UInt8Array, |v| v as u8),
         column!(Int16Array, |v| v as i16),
         column!(UInt64Array, |v| v as u64),
+        column!(Float64Array, nearly_decimal),
         column!(Float32Array, |v| v as f32),
         cast(&text, &DataType::Utf8View).unwrap(),
         Arc::new(NullArray::new(ints.len())),
@@ -69,6 +70,13 @@ fn rows_from(ints: &[i64], null_each: usize) -> RecordBatch {
     ];
     let named = columns.into_iter().enumerate().map(|(at, column)| (at.to_string(), column, true));
     RecordBatch::try_from_iter_with_nullable(named).unwrap()
+}
+
+/// A price times a quantity, or now and then something that is no decimal at all.
+fn nearly_decimal(value: i64) -> f64 {
+    let odd = [-0.0, f64::NAN, -f64::NAN, f64::INFINITY, f64::MIN, f64::MIN_POSITIVE];
+    let product = (value % 1000) as f64 / 100.0 * (value % 7).abs().max(1) as f64;
+    odd.get(value as usize % 101).copied().unwrap_or(product)
 }
 
 fn written(write: impl FnOnce(&mut Writer)) -> Vec<u8> {
@@ -178,4 +186,10 @@ fn columns_keep_to_their_byte_budgets() {
     assert!(size((0..2400).map(|at| at / 24).collect()) <= 12);
     let volts: Vec<_> = (0..200).map(|at| (2200 + scrambled(at) % 200) as f64 / 10.0).collect();
     assert!(written(|writer| writer.floats(&volts)).len() <= 204);
+    let mut degrees: Vec<_> =
+        volts.iter().map(|volts| ((volts - 225.0) * 10.0).round() / 10.0).collect();
+    (degrees[50], degrees[150]) = (-0.0, f64::NAN);
+    assert!(written(|writer| writer.floats(&degrees)).len() <= 260);
+    let thrice: Vec<_> = volts.iter().map(|volts| volts * 3.0).collect();
+    assert!(written(|writer| writer.floats(&thrice)).len() <= 260);
 }

@@ -96,6 +96,25 @@ fn counters_and_gauges_under_a_key_of_two_columns_cost_their_changes() {
 }
 
 #[test]
+fn gauges_that_are_only_nearly_decimals_cost_little_more() {
+    let mut random = Random::seed_from_u64(1);
+    let mut gauges: Vec<(i64, i32)> =
+        (0..500).map(|_| (random.random(), random.random_range(-400..400))).collect();
+    let read = |_| {
+        gauges.iter_mut().for_each(|(_, tenths)| *tenths += random.random_range(-1..=2));
+        let degrees = |&(_, tenths): &(i64, i32)| match tenths {
+            0 => Some(-0.0),
+            390.. => None,
+            _ => Some(f64::from(tenths) * 0.1),
+        };
+        let degrees = Arc::new(gauges.iter().map(degrees).collect::<Float64Array>());
+        batch([column!(Int64Array, gauges, |it| it.0), degrees])
+    };
+    let bytes = bytes_a_row(&(0..6).map(read).collect::<Vec<_>>());
+    assert!(bytes <= 1.5, "{bytes}");
+}
+
+#[test]
 fn rows_that_never_recur_have_no_labels() {
     let mut random = Random::seed_from_u64(1);
     let mut events = || batch([column!(Int64Array, [(); 300], |_| random.random::<i64>())]);

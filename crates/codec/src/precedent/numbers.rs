@@ -10,30 +10,25 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
-use crate::{
-    Reader, Writer,
-    column::spread,
-    corrupt,
-    floats::{from_wholes, wholes},
-};
+use crate::{Reader, Writer, column::spread, corrupt, floats::Scale};
 
 /// All that it takes to turn a column's integers back into the column.
 pub(super) struct Frame {
     nulls: Option<NullBuffer>,
-    /// For doubles: see [`wholes`].
-    digits: Option<u8>,
+    /// For doubles.
+    scale: Option<Scale>,
 }
 
 impl Frame {
     /// The frame of a column and its values other than NULL, if they are numbers that fit 64 bits.
     pub fn of(column: &dyn Array) -> Option<(Self, Vec<i64>)> {
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
-        let mut frame = Self { nulls, digits: None };
+        let mut frame = Self { nulls, scale: None };
         let values = match column.data_type() {
             DataType::Float64 => {
-                let (digits, values) =
-                    wholes(&frame.present(column.as_primitive::<Float64Type>().values()));
-                frame.digits = Some(digits);
+                let (scale, values) =
+                    Scale::of(&frame.present(column.as_primitive::<Float64Type>().values()));
+                frame.scale = Some(scale);
                 values
             }
             DataType::Decimal128(..) => {
@@ -57,12 +52,14 @@ impl Frame {
 
     /// The inverse of [`Self::of`].
     pub fn fill(self, data_type: &DataType, values: Vec<i64>) -> Result<ArrayRef> {
-        let (values, nulls) = (spread(values, &self.nulls), self.nulls);
-        Ok(match (data_type, self.digits) {
-            (_, Some(digits)) => {
-                Arc::new(Float64Array::new(from_wholes(digits, values)?.into(), nulls))
-            }
-            (DataType::Decimal128(..), _) => {
+        let Self { nulls, scale } = self;
+        if let Some(scale) = scale {
+            let values = spread(scale.doubles(values), &nulls);
+            return Ok(Arc::new(Float64Array::new(values.into(), nulls)));
+        }
+        let values = spread(values, &nulls);
+        Ok(match data_type {
+            DataType::Decimal128(..) => {
                 let values = values.into_iter().map(i128::from).collect();
                 Arc::new(Decimal128Array::new(values, nulls).with_data_type(data_type.clone()))
             }
@@ -75,13 +72,14 @@ impl Frame {
         if let Some(nulls) = &self.nulls {
             out.ints(&nulls.iter().map(i64::from).collect::<Vec<_>>());
         }
-        out.raw(self.digits.as_slice());
+        self.scale.iter().for_each(|scale| scale.write(out));
     }
 
     pub fn read(data_type: &DataType, rows: usize, input: &mut Reader) -> Result<Self> {
         let valid = (input.u8()? != 0).then(|| input.ints(rows)).transpose()?;
         let nulls = valid.map(|valid| valid.into_iter().map(|it| it != 0).collect());
-        let digits = (*data_type == DataType::Float64).then(|| input.u8()).transpose()?;
-        Ok(Self { nulls, digits })
+        let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
+        let scale = (*data_type == DataType::Float64).then(|| Scale::read(count, input));
+        Ok(Self { nulls, scale: scale.transpose()? })
     }
 }

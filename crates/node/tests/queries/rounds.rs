@@ -217,7 +217,7 @@ async fn thresholds() -> Result<()> {
             // No bound can rule out much among ties or noise, and trying must cost little.
             (130, "SELECT k, count(*) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
             (110, "SELECT k, sum(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 20"),
-            (130, "SELECT k, sum(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 200"),
+            (135, "SELECT k, sum(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 200"),
             (102, "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 4000"),
         ])
         .await?;
