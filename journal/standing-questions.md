@@ -62,9 +62,9 @@ queries some fifty to one. With several gateways in a site each keeps its own, f
 
 ## What it does not do
 
-- A window that cuts a bucket scans that edge at each asking. `now() - interval '24 hours'` costs a scan
+- A window that cuts a bucket scans that edge [whenever its start has passed a row](other-workloads.md). `now() - interval '24 hours'` then costs a scan
   of up to an hour; `date_trunc('hour', now()) - …` costs none.
-- A question whose window slides but which does not group by time is a new question each time. It gets
+- A question whose window slides but which does not group by time is a new question just as often. It gets
   rollups and locality, but no deltas.
 - When a group's key becomes a stray, the question starts again from nothing.
 - A partial answer does not use what the gateway has kept of the missing partition, so `after` is always 0.

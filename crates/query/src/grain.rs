@@ -24,6 +24,9 @@ pub struct Grain {
 }
 
 impl Grain {
+    pub const SECOND: Self = Self { width: SECOND, origin: 0 };
+    pub const MINUTE: Self = Self { width: MINUTE, origin: 0 };
+
     fn new(width: i64, origin: i64) -> Option<Self> {
         (width > 0).then(|| Self { width, origin: origin.rem_euclid(width) })
     }

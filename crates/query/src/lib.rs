@@ -22,6 +22,7 @@ mod merger;
 mod messages;
 mod partial;
 mod plan;
+mod recent;
 mod region;
 mod rounds;
 mod sieve;

@@ -5,6 +5,7 @@
 //!   same exact results of all.
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
+//! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -21,6 +22,7 @@ mod darkness;
 mod frozen;
 mod medley;
 mod random;
+mod repeats;
 mod rounds;
 mod script;
 mod shedding;
@@ -48,6 +50,7 @@ fn main() {
     for (module, stories) in [
         ("shortcuts", shortcuts::STORIES),
         ("rounds", rounds::STORIES),
+        ("repeats", repeats::STORIES),
         ("shuffles", shuffles::STORIES),
         ("darkness", darkness::STORIES),
     ] {

@@ -149,6 +149,16 @@ impl Scope {
     }
 }
 
+impl Shared {
+    /// Whether some batches of a partition may have a row for a plan. The floor must be checked after.
+    pub fn may_have_news(&self, plan: &Plan, partition: PartitionId, span: Span) -> Result<bool> {
+        let shard = Shard { table: plan.table.id, partition };
+        let new = self.ledger.entries(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(new.len() >= MOST_BATCHES_LOOKED_AT
+            || new.iter().any(|it| plan.region.meets(&it.extent)))
+    }
+}
+
 impl Gathering {
     pub fn new(gateway: &Shared, plan: Arc<Plan>, number: Option<u32>) -> Result<Self> {
         let (partial, held) = (Some(gateway.tree.empty_partial(&plan)?), BTreeMap::new());
@@ -314,11 +324,7 @@ impl Gathering {
             {
                 asked.push(piece);
             } else if !piece.span.is_empty() {
-                let shard = Shard { table: self.plan.table.id, partition: piece.partition };
-                let new = gateway.ledger.entries(shard, piece.span, MOST_BATCHES_LOOKED_AT)?;
-                if new.len() >= MOST_BATCHES_LOOKED_AT
-                    || new.iter().any(|it| self.plan.region.meets(&it.extent))
-                {
+                if gateway.may_have_news(&self.plan, piece.partition, piece.span)? {
                     asked.push(piece);
                 } else if let Some(partial) = &mut self.partial {
                     partial.pass_over(&piece.coverage())?;

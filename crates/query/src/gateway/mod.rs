@@ -4,8 +4,10 @@ mod cache;
 mod directory;
 mod explain;
 mod floors;
+mod gaps;
 mod gathering;
 mod question;
+mod repeats;
 mod rounds;
 mod run;
 mod session;
@@ -31,7 +33,10 @@ use tokio::{
 };
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
-use self::{cache::Cache, directory::Directories, run::Run, session::Session};
+use self::{
+    cache::Cache, directory::Directories, gaps::Probes, repeats::Repeats, run::Run,
+    session::Session,
+};
 use crate::{
     Memory, QueryConfig,
     log::{Log, QueryId},
@@ -60,6 +65,8 @@ struct Shared {
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
+    repeats: Repeats,
+    probes: Probes,
     log: Log,
     asked: AtomicU32,
 }
@@ -74,6 +81,7 @@ impl Gateway {
         config: QueryConfig,
         memory: Arc<Memory>,
     ) -> Self {
+        let repeats_bytes = config.cache_budget_bytes / 8;
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
             running: Arc::new(Semaphore::new(config.most_running)),
@@ -82,7 +90,9 @@ impl Gateway {
             log: Log::new(),
             // So that ids differ from those of its last life.
             asked: AtomicU32::new(host.random() as u32),
-            cache: Cache::new(config.cache_budget_bytes),
+            cache: Cache::new(config.cache_budget_bytes - repeats_bytes),
+            repeats: Repeats::new(repeats_bytes),
+            probes: Probes::default(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,
             planner,
@@ -144,6 +154,14 @@ impl Shared {
         let shards = self.shards(&table, snapshot)?;
         let fragment = opened(fragment, &table, &shards);
         Ok((Arc::new(Plan::compile(&self.planner, table, fragment)?), shards))
+    }
+
+    /// Whether a fragment's plan is also its plan at a later snapshot. The end of the window may have
+    /// been dropped as idle, which then it may not be.
+    fn holds_at(&self, fragment: &Fragment, plan: &Plan, later: Snapshot) -> Result<bool> {
+        let is_opened = plan.fragment.filter.len() < fragment.filter.len();
+        Ok(!is_opened
+            || opened(fragment, &plan.table, &self.shards(&plan.table, later)?) == plan.fragment)
     }
 
     async fn ask(self: &Arc<Self>, question: Question, stats: Stats) -> Result<Answer> {

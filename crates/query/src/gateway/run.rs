@@ -17,7 +17,7 @@ use super::{
     Answer, Missing, OnUnreachable, Question, RETRY, Shared, Stats,
     cache::{Outcome, Served, Wanted},
     gathering::{Gathering, Reached},
-    opened,
+    repeats::Shortcut,
     session::Session,
     shuffle::Rows,
 };
@@ -130,9 +130,23 @@ impl<'a> Run<'a> {
     }
 
     async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
+        let is_first = self.tables.is_empty();
+        if let Some(gap) = self.gap(fragment).await {
+            let rows = self.as_written(&gap.narrowed, is_first).await?;
+            if self.is_still_there(&gap).await {
+                return Ok(rows);
+            }
+        }
+        self.as_written(fragment, is_first).await
+    }
+
+    async fn as_written(
+        &mut self,
+        fragment: &Fragment,
+        is_first: bool,
+    ) -> Result<SendableRecordBatchStream> {
         let (plan, shards) = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         self.gateway.check_retained(&plan, self.snapshot)?;
-        let is_first = self.tables.is_empty();
         self.tables.insert(fragment.table);
         let rows = match self.in_memory(fragment, &plan, &shards, is_first).await {
             Err(error) if error.code == Code::TooLarge && plan.groups().is_some() => {
@@ -156,7 +170,7 @@ impl<'a> Run<'a> {
         shards: &[ShardStatus],
         or_later: bool,
     ) -> Result<Vec<RecordBatch>> {
-        if let Some(held) = self.in_rounds(plan).await? {
+        if let Some(held) = self.in_rounds(fragment, plan, or_later).await? {
             return Ok(held);
         }
         if let Some(held) = self.cached(fragment, plan, shards, or_later).await? {
@@ -201,13 +215,7 @@ impl<'a> Run<'a> {
                 _ => return Ok(None),
             }
         };
-        // The end of the window was dropped as idle, which at a later snapshot it may not be.
-        let is_opened = plan.fragment.filter.len() < fragment.filter.len();
-        if is_opened
-            && snapshot != self.snapshot
-            && opened(fragment, &plan.table, &gateway.shards(&plan.table, snapshot)?)
-                != plan.fragment
-        {
+        if snapshot != self.snapshot && !gateway.holds_at(fragment, plan, snapshot)? {
             return Ok(None);
         }
         // `plan` holds at either snapshot, so whatever goes wrong below may fall back on it.
@@ -220,7 +228,14 @@ impl<'a> Run<'a> {
             let mut fragment = plan.fragment.clone();
             fragment.filter.extend(within(column, edge));
             let (plan, _) = gateway.compile(&self.catalog, snapshot, &fragment)?;
-            rows.extend(self.gathered(&plan).await?);
+            rows.extend(match self.take_turn(&plan, |_| Ok(false)).await? {
+                Shortcut::Known(rows) => rows,
+                Shortcut::Ask(turn) => {
+                    let rows = self.gathered(&plan).await?;
+                    self.end_turn(turn, &plan, &rows);
+                    rows
+                }
+            });
         }
         Ok(Some(rows))
     }

@@ -12,7 +12,6 @@ mod parked;
 mod passing;
 mod piece;
 mod readiness;
-mod recent;
 mod rollup;
 mod scan;
 mod strays;
@@ -36,7 +35,6 @@ use self::{
     parked::{Lot, Room},
     piece::{Folding, Memo},
     readiness::Readiness,
-    recent::Recent,
     rollup::{Lag, Rollups},
     scan::Scanner,
     strays::StrayLists,
@@ -49,6 +47,7 @@ use crate::{
         Recall, Task, Values, Wording,
     },
     plan::Plan,
+    recent::Recent,
     tree::{Gathered, Tree},
 };
 

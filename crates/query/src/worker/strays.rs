@@ -8,10 +8,11 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_net::Net;
 
-use super::{lexicon::Lexicon, recent::Recent};
+use super::lexicon::Lexicon;
 use crate::{
     fingerprint,
     messages::{Listing, Origin, Piece, Privacy, Strays, Task},
+    recent::Recent,
 };
 
 const MOST_FINGERPRINTS: usize = 8 << 20;

@@ -217,8 +217,11 @@ impl Kept {
         }
         let mut kept: Vec<_> =
             self.standing.values().map(|it| (it.number, it.status.lock().clone())).collect();
-        // Those that have proved their worth come first, and then the most recently used.
-        kept.sort_by_key(|(_, status)| std::cmp::Reverse((status.askings > 1, status.used)));
+        // Those that have lately proved their worth come first, and then the most recently used. The
+        // ones that a sliding window has left behind must not keep out its next.
+        let now = Instant::now();
+        let is_proven = |status: &Status| status.askings > 1 && now - status.used < IDLE_ONCE;
+        kept.sort_by_key(|(_, status)| std::cmp::Reverse((is_proven(status), status.used)));
         let (mut bytes, mut count) = (0, 0);
         for (number, status) in kept {
             let idle = if status.askings > 1 { IDLE } else { IDLE_ONCE };

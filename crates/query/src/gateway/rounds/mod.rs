@@ -12,10 +12,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_model::{Code, Coverage, Result};
+use tallyfold_sql::Fragment;
 
 use super::{
     Shared,
     gathering::{Gathering, Scope},
+    repeats::Shortcut,
     run::Run,
 };
 use crate::{
@@ -40,22 +42,38 @@ pub fn method<'a>(gateway: &Shared, plan: &'a Plan, scope: &Scope) -> Option<&'a
 
 impl Run<'_> {
     /// The fragment's needed groups, if rounds are the way to get them.
-    pub async fn in_rounds(&mut self, plan: &Arc<Plan>) -> Result<Option<Vec<RecordBatch>>> {
+    pub async fn in_rounds(
+        &mut self,
+        fragment: &Fragment,
+        plan: &Arc<Plan>,
+        or_later: bool,
+    ) -> Result<Option<Vec<RecordBatch>>> {
         let gateway = self.gateway;
         let Some(groups) = plan.groups().filter(|it| it.rounds.is_some()) else {
             let splits = gateway.tree.config.rounds.splits_every_set;
             return if splits { self.by_value(plan).await } else { Ok(None) };
         };
-        if self.may_cache && gateway.cache.has(gateway, plan) {
+        let stands = |run: &Self| run.may_cache && gateway.cache.has(gateway, plan);
+        if stands(self) {
             return Ok(None);
         }
         let scope = Scope::of(gateway, plan, self.snapshot, |it| !self.left_out.contains(&it))?;
-        let mut rounds = Rounds { run: self, plan, groups };
-        let rows = match method(gateway, plan, &scope) {
-            Some(Method::Thresholds(goal)) => rounds.thresholds(goal).await,
-            Some(Method::Narrowing(histograms)) => rounds.narrowing(histograms).await,
-            None => Ok(None),
+        let Some(method) = method(gateway, plan, &scope) else { return Ok(None) };
+        let may_move_to = |later| Ok(or_later && gateway.holds_at(fragment, plan, later)?);
+        let turn = match self.take_turn(plan, may_move_to).await? {
+            Shortcut::Known(rows) => return Ok(Some(rows)),
+            // The one before has given rounds up.
+            Shortcut::Ask(_) if stands(self) => return Ok(None),
+            Shortcut::Ask(turn) => turn,
         };
+        let mut rounds = Rounds { run: self, plan, groups };
+        let rows = match method {
+            Method::Thresholds(goal) => rounds.thresholds(goal).await,
+            Method::Narrowing(histograms) => rounds.narrowing(histograms).await,
+        };
+        if let Ok(Some(rows)) = &rows {
+            self.end_turn(turn, plan, rows);
+        }
         match rows {
             // One partition's part of a sum may overflow where the whole does not.
             Err(error) if error.code == Code::Overflow => Ok(None),

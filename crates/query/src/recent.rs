@@ -39,10 +39,11 @@ impl<K: Ord + Clone, V> Recent<K, V> {
     }
 
     pub fn put(&self, key: K, value: V, weight: usize) {
+        let mut entries = self.entries.lock();
         if weight > self.most_weight {
+            entries.remove(&key);
             return;
         }
-        let mut entries = self.entries.lock();
         entries.insert(key, Entry { value, weight, used: Instant::now() });
         while entries.values().map(|entry| entry.weight).sum::<usize>() > self.most_weight
             && let Some(oldest) =
