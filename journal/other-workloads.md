@@ -20,7 +20,7 @@ These are single runs, with data in memory, on a machine whose load was 20 to 10
 | web: an exact percentile by service | 1,019 → 1,015 | 15.6 → **2.5** | 9,413 → 446 | |
 | fleet: an exact median by site | 738 → 805 | 10.7 → **2.0** | 18,763 → 313 | 723 → 0 |
 | fleet: stats by site and hour, since five hours ago to the microsecond | 1,060 → **274** | 4.6 → 1.0 | 1,018 → 143 | |
-| fleet: stats by site, since an hour ago | 1,563 → **343** | 9.0 → 1.0 | 1,177 → 3,572, as writes stalled too | |
+| fleet: stats by site, since an hour ago | 1,563 → **343** | 9.0 → 1.0 | 1,177 → 3,572, during a build; 48 in a second run, at a load of 6 | |
 | sales: stats by category, since an hour ago | 42,702 → **2,395** | 22.6 → 1.9 | 3,524 → 78 | |
 | sales: no questions | 792 → **477** | | | |
 | web and fleet: no questions | 605 and 255, unchanged | | | |
@@ -38,6 +38,8 @@ help with any data, but changes answers, and does nothing for literal times. To 
 **One odd double cost a column its digits.** A price times a quantity is often a bit off its decimal, and rounding −0.04 gives −0. Either made the whole column go as bit patterns.
 Now it goes as decimals and [corrections](../crates/codec/src/floats.rs): a copy of a sale takes 7.6 B instead of 12.9, where its columns, each alone, hold about 7.
 Nodes therefore speak version 4 to each other. Older data opens as it is, but an older release cannot read such a column.
+
+The benchmark at the small scale is as it was: 0.222 MB/s in one run, which counts.
 
 ## The cliffs that are left
 
