@@ -30,7 +30,7 @@ The profile was flat before: pco 17%, copying and spelling out the roster's colu
 
 **A column is finished only for the rows that are picked** ([`unpacked.rs`](../crates/codec/src/unpacked.rs), [`lazy.rs`](../crates/codec/src/lazy.rs)).
 A condition on text is tried on its few words. Bit-packed values and runs are picked straight from their coding. A copy in the log is read
-as a page with no roster, so it gets all of this by the same code. Conditions are still only hints.
+as a page with no roster, so it gets all of this by the same code. Conditions were still only hints; see [filters](filters.md).
 
 **Bins instead of pco** ([`bins.rs`](../crates/codec/src/bins.rs)), wherever they are at most 3% larger. pco decodes every value, at about 5 ns in the
 profile above. Finding where each binned value lies takes 0.5 ns in a loop by itself, and only the picked ones are decoded.
@@ -75,4 +75,4 @@ In four pairs that were starved of cores and failed queries, a copy took 4.1 to 
 - Groups that change from row to row cost about 100 ns a row, for the general form of keys and a call into each state.
 - An idle worker with data has 53 to 60 MiB of the program's own file resident, which all nodes of a machine share, and 23 to 36 MiB of its own. 4 MiB
   of that are the program's relocations. Nothing was done about either. After the runs above the later build held about 5 MiB more of its own; we did not find why.
-- Link-time optimisation was not tried.
+- Thin link-time optimisation, with four units a crate, took 5% off Q5 in one run and nothing off a worker's resident memory. We left it off, for the sake of the build's time.

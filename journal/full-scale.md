@@ -11,10 +11,10 @@ and the leader used 0.15 of a core for 1,000 commits a second. One gateway a sit
 ## What was changed
 
 **Scans.** Q5 takes most of the CPU. In a profile of its scan, about a third lay in the filter: DataFusion's `AND` copies the surviving rows
-after each conjunct, then we copied every column again, and text was compared by a call for each row. Comparisons with constants now only make masks
-([`filter.rs`](../crates/query/src/fold/filter.rs)), and only columns that are still needed are copied. Four Q5s over 218M rows went from 9,322 samples
+after each conjunct, then we copied every column again, and text was compared by a call for each row. Comparisons with constants were changed to make only masks,
+and to copy only the columns that are still needed. Four Q5s over 218M rows went from 9,322 samples
 to 5,599 on the same 30 nodes. Filtering on a block's roster came in between the two builds, and the machine was busy, so we cannot say how much of that is whose.
-The largest item left, at 11%, is looking meters up in the lexicon.
+Later the filter moved [into the store](filters.md) altogether.
 
 **Who takes over.** The partition of the first worker that we froze went to n1, a gateway and voter, because ties went to the lowest id.
 Among equally loaded workers, those that keep the ledger now come last.

@@ -31,12 +31,11 @@ All 700 small batches and 549 dashboard questions succeeded, with the right coun
 
 **A wrong guess.** We took a window function's arguments from what it says they are. `lag` leaves out its default, and one of 500 KB still killed the node.
 And a second round of 19 statements found that one column under 1,600 names costs nothing until the next step copies it, and that 90 MB of control characters took 1.3 GB to write as JSON.
-A worker looked at its budget for groups only between batches, so 600 sketches for each of one batch's 50,000 groups killed it. It now looks after each million states.
+A worker looked at its budget for groups only between batches, so 600 sketches for each of one batch's 50,000 groups killed it. It now looks after each million states, and so does a rollup.
 
 ## What is left
 
 - `memory_bytes` is what the budgets are shares of, and no limit on the process. The documents used to say otherwise.
 - Whether a statement near the limit fits depends on how its rows are batched, and on the queries beside it. Its answer never does.
 - The room bounds memory, not time. A different regular expression for each of 50,000 rows keeps a core long after its query has timed out.
-- A materialized view looks at its budget only between batches.
 - A join's claim is for 8,192 of its widest rows, even if only one is wide.

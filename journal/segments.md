@@ -72,8 +72,8 @@ So on the same table we are level with DuckDB or a little ahead, in a quarter of
 given narrower types or a rougher count, and well behind on plain sums. The profile is now flat: pco 15%, numbering the
 meters and setting their bits about 20%, copying text about 10%.
 
-`tariff = 'solar'` is decided once for each tuple of a roster, and only rows that pass are put together. It is a hint:
-the query still filters what it gets, so a hint that fails, or is not taken, changes no answer.
+`tariff = 'solar'` is decided once for each tuple of a roster, and only rows that pass are put together. At first that was a hint, and
+the query filtered again what it got. Now the store [applies the whole filter](filters.md).
 
 ## Wrong guesses
 

@@ -16,6 +16,8 @@ use crate::{
     region::Region,
 };
 
+const STATES_A_SLICE: usize = 1 << 20;
+
 /// A grouping, as one worker runs it on one shard.
 #[derive(Clone)]
 pub struct Folder {
@@ -40,6 +42,13 @@ impl Folder {
     /// Whether the other's cells can be merged with this one's.
     pub fn numbers_like(&self, other: &Self) -> bool {
         self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
+    }
+
+    /// Each row may begin a group, so a budget must be looked at after each of these.
+    pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+        let (rows, most_rows) =
+            (batch.num_rows(), STATES_A_SLICE.div_ceil(self.lexicons.len() + 1));
+        (0..rows).step_by(most_rows).map(move |at| batch.slice(at, most_rows.min(rows - at)))
     }
 
     /// Folds rows that have passed the filter.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
@@ -264,12 +263,8 @@ impl Folding<'_> {
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (export, room) = (export.clone(), self.room.clone());
-        // Each row may begin a group, and the room is looked at only between two slices.
-        const STATES_A_SLICE: usize = 1 << 20;
-        let most_rows = STATES_A_SLICE / (export.folder.lexicons.len() + 1);
-        let add = move |cells: &mut Cells, batch: RecordBatch| {
-            for at in (0..batch.num_rows()).step_by(most_rows.max(1)) {
-                let slice = batch.slice(at, most_rows.clamp(1, batch.num_rows() - at));
+        let add = move |cells: &mut Cells, batch| {
+            for slice in export.folder.slices(&batch) {
                 export.folder.add(cells, &slice)?;
                 export.review(cells)?;
                 room.fit(cells, &export.folder)?;

@@ -169,8 +169,11 @@ impl Rollups {
             (Buckets { cells: folder.empty()?, since }, self.room_for(&rollup));
         let view = rollup.view.clone();
         let add = move |news: &mut Buckets, batch| {
-            folder.add(&mut news.cells, &batch)?;
-            news.squeeze(&view, &folder, room_bytes).map(|()| Appetite::More)
+            for slice in folder.slices(&batch) {
+                folder.add(&mut news.cells, &slice)?;
+                news.squeeze(&view, &folder, room_bytes)?;
+            }
+            Ok(Appetite::More)
         };
         let rows = rows_for(&rollup.view.plan, reader, span, None);
         let extend = move |news| {
