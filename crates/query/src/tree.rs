@@ -6,12 +6,7 @@
 //! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
 //! has doubts about, which each merger would otherwise have to find out anew.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeSet, VecDeque},
-    pin::pin,
-    sync::Arc,
-};
+use std::{borrow::Cow, collections::BTreeSet, iter, pin::pin, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::Serialize;
@@ -80,7 +75,7 @@ impl Tree {
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
         let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut rows_scanned, grant) = (0u64, self.memory.grant());
+        let (mut rows_scanned, grant) = (0u64, Arc::new(self.memory.grant()));
         let ask = |share| {
             let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
             reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
@@ -89,38 +84,49 @@ impl Tree {
         let (kept, rest) = self.keep_doubted(task, layout, pieces, fan_in);
         let shares = kept.chunks(1).chain(rest.chunks(share_size(rest.len(), fan_in)));
         let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
-        let mut arrived = VecDeque::new();
-        while let Some((reply, share)) = match arrived.pop_front() {
-            None => asked.next().await,
-            waiting => waiting,
-        } {
-            let left_out = match reply {
-                Ok(reply) => {
-                    let Folded { coverage, states, .. } = reply;
-                    let mut merge =
-                        pin!(self.host.compute(move || partial.absorb(&coverage, &states)));
-                    // The other calls go on meanwhile, or a hedge that has lost would not be cancelled.
-                    partial = loop {
-                        tokio::select! {
-                            biased;
-                            merged = &mut merge => break merged?,
-                            Some(next) = asked.next() => arrived.push_back(next),
-                        }
-                    };
-                    grant.resize(partial.heap_bytes())?;
-                    rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
-                    unregistered.extend(reply.unregistered);
-                    edges.extend(reply.below);
-                    reply.left_out
-                }
-                Err(error) if !is_out_of_reach(&error) => return Err(error),
-                Err(error) => {
-                    unreached.extend((share.len() == 1).then(|| (share[0].partition, error)));
-                    share.iter().map(|piece| piece.partition).collect()
+        // All that have come are merged in one job. A wave has many small replies, and on a busy
+        // machine going to another thread and back for each would take far longer than merging them.
+        let mut arrived = Vec::new();
+        loop {
+            if arrived.is_empty() {
+                let Some(first) = asked.next().await else { break };
+                arrived.push(first);
+            }
+            arrived.extend(iter::from_fn(|| asked.next().now_or_never().flatten()));
+            let mut news = Vec::new();
+            for (reply, share) in arrived.drain(..) {
+                let left_out = match reply {
+                    Ok(reply) => {
+                        news.push((reply.coverage, reply.states));
+                        rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
+                        unregistered.extend(reply.unregistered);
+                        edges.extend(reply.below);
+                        reply.left_out
+                    }
+                    Err(error) if !is_out_of_reach(&error) => return Err(error),
+                    Err(error) => {
+                        unreached.extend((share.len() == 1).then(|| (share[0].partition, error)));
+                        share.iter().map(|piece| piece.partition).collect()
+                    }
+                };
+                let alone = share.chunks(1).filter(|piece| left_out.contains(&piece[0].partition));
+                asked.extend(alone.filter(|_| share.len() > 1).map(ask));
+            }
+            let grant = grant.clone();
+            let mut merge = pin!(self.host.compute(move || {
+                news.into_iter().try_fold(partial, |partial, (coverage, states)| {
+                    let partial = partial.absorb(&coverage, &states)?;
+                    grant.resize(partial.heap_bytes()).map(|()| partial)
+                })
+            }));
+            // The other calls go on meanwhile, or a hedge that has lost would not be cancelled.
+            partial = loop {
+                tokio::select! {
+                    biased;
+                    merged = &mut merge => break merged?,
+                    Some(next) = asked.next() => arrived.push(next),
                 }
             };
-            let alone = share.chunks(1).filter(|piece| left_out.contains(&piece[0].partition));
-            asked.extend(alone.filter(|_| share.len() > 1).map(ask));
         }
         Ok(Gathered { partial, unreached, unregistered, rows_scanned, edges })
     }
