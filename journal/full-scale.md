@@ -27,13 +27,30 @@ Our guess was that waves kept meeting them again, and [hedging was changed](merg
 **A gateway that restarts takes its census again**, about 46 MB at this scale, and on one machine held queries for up to 10 s. It is now not *ready* until it has, and
 the benchmark's client, like a load balancer, waits for that. The longest wait is then 0.7 s. Keeping directories on disk would also save the bytes.
 
+**One slow machine held up every scan** of its site. Scans now [go where there is room](busy-replicas.md).
+
+## Why a scan slows the dashboards on one machine
+
+We had blamed priorities, and then a lock. A record of every switch of threads showed neither. During a Q5, threads of normal priority got 12 cores, no more than before, and a woken one waited 0.4 ms on average for 0.09.
+That is little, but a wave merged each of up to 200 replies in a job of its own, one after another, and each job is two wakings. Now all that have come are merged in one.
+
+| the longest wait of a dashboard in the second of a Q5 | mean of 12, ms | range |
+| --- | --- | --- |
+| before | 267 | 215 to 354 |
+| Linux's idle class for the scans, set from outside | 215 | 129 to 290 |
+| **one job for all the replies that have come** | 203 | 159 to 254 |
+
+These are single runs over 500M rows. Another of the last kind, beside a compiler, had a mean of 236 and stalls of 0.7 s between the scans. The idle class was left alone, since beside any other work it would starve scans altogether.
+Writes wait about as long in that second, so most of what is left lies in steps that both share, presumably the ledger's.
+
 ## What is still wrong
 
 - A wave waits for its slowest partition, so the first to meet a frozen worker takes about 0.35 s. Asking two replicas always would hide that, and double the bytes of queries.
-- On one machine an ad hoc scan still slows the dashboards, low priority or not. Linux's idle class might do better, but beside any other work it would starve scans altogether. It was not tried.
-- A site that comes back repairs itself as fast as it can, and its gateway takes queries meanwhile, slowly.
+- A backfill at twice the usual rate takes the dashboards' p99 to about 450 ms. Batches and queries share a gateway's cores in order of arrival.
+- A site that comes back repairs itself as fast as it can, and its gateway takes queries meanwhile, slowly. That was tried only on one machine.
+- A successor keeps its own partition too, and so has twice the rows of the others.
 - Rollups and lexicons are not kept on disk.
 
-## What was not measured
+## A wrong suspicion
 
-There is no run on 100 machines: the most that could be had was 66 for one short run, and 42 for the ten minutes. The return of a whole site was tried only on one machine.
+On 42 machines a backfill had brought waits of 10 s, which no node had logged. In three backfills on 101 machines the longest was 2.1 s. We still think that the first client's machine was at fault, and never proved it.

@@ -201,4 +201,36 @@ any fault. Each of their many tiny steps ran at a low priority, on a machine wit
 In the fifth, none of the 980 questions during those three faults timed out, and the slowest took 1.4 s. Twelve shuffles still did later in that run, with a larger table and under faults that allow it,
 two of them around a wiped worker. So a timeout of 3 s is still too short for a shuffle that is forced into slices of 50 KB. No estimate missed its bound in either check, and all 533 probes of the interface passed.
 
-A [fix to the change of voters](bugs-found.md#by-one-seed-in-ten-thousand) came after the fifth check, which has yet to be repeated for it.
+A [fix to the change of voters](bugs-found.md#by-one-seed-in-ten-thousand) came after the fifth check.
+
+## The sixth check
+
+The commit checked is `818cb7e`, once, by someone who had written none of it. The 22 earlier runs were repeated unchanged, and seven were added. **In 29 clusters, 345 faults and 433,511 requests,
+no answer was wrong, no batch was lost or counted twice, and no check of service failed.** There were 216,321 acknowledgements of 183,256 batches and 173,267 answers (1,579 partial). None of 600,270 estimates missed its bound, all 533 probes passed, and the five planted faults were caught.
+
+| promised since | how it was judged, under load and faults |
+| --- | --- |
+| The store's filters are exact. | 6,671 answers to random filters were right: every type at its ends, constants between two values, NULLs, text and guarded divisions and casts, on fresh batches and segments. |
+| Moved windows and shared results change no answer. | 21,013 answers on 9 and 30 nodes were right, while late rows landed in gaps and on edges, and sessions changed gateways. 1,461 with a new start moved no byte, nor did 7,189 of a crowd's. |
+| Doubles keep their bits. | 743,672 rows of nearly decimal doubles, −0 and infinities came back as sent. Every NaN becomes the one NaN, by design. |
+| A busy worker passes a scan on. | By the logs, about 500 queries went to another replica beside scans of 1.3 s. None failed while a worker was killed, paused or cut off. |
+| A change of voters loses nothing. | After a dead voter was replaced, and after the leader retired, all voters or a bare majority were killed, and one came back wiped or from before the change. All were also killed three times during a retirement. Service always returned. |
+| Greed kills no node. | 22 statements and 7 batches, 467 times in all: 413 or 429, but for one statement that timed out and one batch that fitted. The peak was 901 MB, with `memory_bytes` of 1 GiB. Five ordinary questions beside them timed out at 3 s. |
+
+**Forced shuffles passed narrowly again, and did worse than in the fifth check**: 23 timed out at 3 s, for 12, and the slowest begun with a worker paused or cut off took 2.7 s, for 1.4. Two of the 23 began just before such a fault,
+so the check did not count them. The cause was not found. All other failed requests came with a fault that allows them: a dead gateway, a dark partition, no majority, a full disk, overload, or a timeout meant to be too short.
+
+Not checked: power losses, lost or reordered packets, clocks, windows over a table that is expiring, the new questions on PostgreSQL's wire, a greedy materialized view, and the new SQL after the aggregate.
+While it was being written the check was wrong twice: it expected a NaN to keep its sign, and it rounded its own constants to 28 digits.
+
+**Neither changed fault test became looser**, by reading. The fading table's check skips only answers that it skipped before, judges the rest alike, and now fails if it can judge none.
+The model of the returning voter keeps every case that must hold, at its depth, with more polls and a stronger claim. Two cases that must fail now search wiped disks only, which leaves fewer ways to fail; the stronger claim leaves more, but each is a real loss.
+The arrangements that it skips are new ones in which nobody can campaign. Its thorough search of four to six voters has not been run since it was rewritten.
+
+### On the same commit
+
+- **Power losses.** The independent client and checker ran on 9 virtual machines, with power cut on one, two and all three replicas of a partition and three times on all nine. None of 13,945 requests broke a promise,
+  and none of 6,240 batches was lost or counted twice.
+- **The simulation** passed seeds 0 to 10,069, and 2,090 seeds of the story in which voters change. `bench --faults` kept every promise.
+- **One earlier run of the tests failed**, in the short fault run and in a test of metrics: four queries were refused during a stall of 12 s, and no answer was wrong. It had the lowest priority that Linux has,
+  on a machine whose load was 150. We take that for starvation, beyond the fault model's 250 ms between voters, but did not prove it. The tests are unchanged, and passed on a quiet machine.
