@@ -17,6 +17,7 @@ use crate::{
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_hot_key_drowns_no_merger", || a_hot_key().boxed_local()),
+    ("ties_at_a_limit_go_to_the_smaller_keys", || ties().boxed_local()),
     ("a_death_in_the_middle_costs_one_share", || a_death().boxed_local()),
     ("a_pull_that_is_lost_is_made_again", || lost_pulls().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
@@ -88,6 +89,21 @@ async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<(i6
     read_some(&mut answer, &mut got).await?;
     ensure!((1..200).contains(&got.len()), "the answer does not come in slices");
     Ok((answer, got))
+}
+
+async fn ties() -> Result<()> {
+    let cluster = filled(&crate::cluster::SHUFFLED, |nth| nth % 300).await?;
+    for limit in [3, 20, 77] {
+        let top =
+            format!("SELECT k, sum(v) % 9 AS s FROM t GROUP BY k ORDER BY s DESC LIMIT {limit}");
+        let got = cluster.ask(&top, None).await?.rows;
+        let truth = cluster.ask(&top.replace("DESC", "DESC, k"), None).await?.rows;
+        ensure!(
+            got.len() == limit && got.iter().all(|row| truth.contains(row)),
+            "{got:?} are not {truth:?}"
+        );
+    }
+    Ok(())
 }
 
 async fn a_hot_key() -> Result<()> {
