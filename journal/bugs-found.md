@@ -206,3 +206,9 @@ So rare a seed meant that the storms hardly tried this, and the simulation got [
 **Every shuffle of one gateway timed out, for good** (seed 1003077). A short cut lost a merger's pulls, and the gateway's cancellations too. The holders answered probes, so the pulls
 waited on, and kept all four of that node's turns to merge. A pull is now repeated after 4 s, beside the first. A time limit would have thrown away the work of slices that are merely queued.
 A lost request from the gateway to a merger is still not repeated: it holds no turn, but costs its query the timeout.
+
+## By comparing two builds
+
+**A tie at a `LIMIT` went to the wrong key after a shuffle.** To see whether shuffles had become slower, we ran one part of the independent check on an older build, and it found a twentieth meter that tied with the one it
+expected. SQL allows either, but we promise the smaller key, however an answer is gathered. Each slice kept its own first groups, and DataFusion's sort chose among them as it liked. Six checks had passed, since it takes a
+question at one of the few snapshots with a tie just at the cut. The gateway now sifts the slices' groups itself, and [a test](../crates/node/tests/queries/shuffles.rs) full of ties fails without that.

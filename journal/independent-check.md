@@ -234,3 +234,11 @@ The arrangements that it skips are new ones in which nobody can campaign. Its th
 - **The simulation** passed seeds 0 to 10,069, and 2,090 seeds of the story in which voters change. `bench --faults` kept every promise.
 - **One earlier run of the tests failed**, in the short fault run and in a test of metrics: four queries were refused during a stall of 12 s, and no answer was wrong. It had the lowest priority that Linux has,
   on a machine whose load was 150. We take that for starvation, beyond the fault model's 250 ms between voters, but did not prove it. The tests are unchanged, and passed on a quiet machine.
+
+### Had shuffles become slower?
+
+No. That one part of the check was run four times side by side, twice on `818cb7e` and twice on `9ff5e9c`: 20 and 21 questions timed out, against 23 and 19. But three of the four runs **failed**:
+
+- Both on the older build met [a tie that was settled wrongly](bugs-found.md#by-comparing-two-builds). The newer had that bug too, and it is mended.
+- One on each build failed a check of service, by a forced shuffle that began while a worker was cut off. On the older it timed out at 3 s. On the newer it was still running after 2 s, when the next fault killed all of a partition's replicas,
+  and was rightly refused. Neither was mended: a shuffle forced into slices of 50 KB, which loses a source, is too slow for that check to pass every time.
