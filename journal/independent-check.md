@@ -242,3 +242,11 @@ No. That one part of the check was run four times side by side, twice on `818cb7
 - Both on the older build met [a tie that was settled wrongly](bugs-found.md#by-comparing-two-builds). The newer had that bug too, and it is mended.
 - One on each build failed a check of service, by a forced shuffle that began while a worker was cut off. On the older it timed out at 3 s. On the newer it was still running after 2 s, when the next fault killed all of a partition's replicas,
   and was rightly refused. Neither was mended: a shuffle forced into slices of 50 KB, which loses a source, is too slow for that check to pass every time.
+
+## The seventh check
+
+The whole check was repeated once, unchanged, on `f98d632`, which mends the tie. In 29 clusters, 345 faults and 434,608 requests no answer was wrong, no batch was lost or counted twice, and no estimate missed its bound.
+**But it failed**, on the same check of service: two forced shuffles that began in the last 0.6 s of a worker's cut were still running when the next fault killed a partition. One was refused and one timed out at 3 s.
+
+This is not mended. In that run such a shuffle usually took 0.3 to 1 s, and those that met a paused or cut-off worker took 3 s or more, with little in between. So we suspect one long wait and not general slowness:
+perhaps a slice's second, patient try at a lost source, which keeps one of a merger's four turns for 1.5 s.
