@@ -6,10 +6,11 @@ mod joins;
 mod keys;
 mod limits;
 mod precedence;
+mod print;
 mod rows;
 mod windows;
 
-use std::{fmt::Display, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -23,6 +24,7 @@ use datafusion::{
 };
 pub(crate) use dialect::{call, number, spell_out};
 pub(crate) use limits::{check_copies, check_text, check_tree};
+pub use print::sql_of;
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};
@@ -33,30 +35,30 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     tokens.map_err(|error| syntax_error(error.into()))
 }
 
-fn parser(sql: &str) -> Result<Parser<'static>> {
+/// What `read` makes of the tokens, unless [`sql_of`] could not write that out again.
+fn parsed<T: ast::Visit>(sql: &str, read: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     let tokens = tokenize(sql)?;
     limits::check_tokens(&tokens)?;
-    // Like a constant in `sql_of`, it would be printed as other text, and a view is kept as text.
-    let misprints = |name: &str| name.contains("\\\"") || name.contains("\"\"");
-    if tokens.iter().any(|it| matches!(&it.token, Token::Word(name) if misprints(&name.value))) {
-        return Err(unsupported("a quote in a name cannot follow a backslash or another quote"));
-    }
-    Ok(Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens))
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    let tree = read(&mut parser)?;
+    check_tree(&tree)?;
+    print::check(&parser.into_tokens(), &tree).map(|()| tree)
 }
 
 pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
-    parser(sql)?.parse_expr().map_err(syntax_error)
+    parsed(sql, |parser| parser.parse_expr().map_err(syntax_error))
 }
 
 /// The one statement in `sql`.
 pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
-    let mut statements = parser(sql)?.parse_statements().map_err(syntax_error)?;
-    let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
-    if !statements.is_empty() {
-        return Err(unsupported("send one statement at a time"));
-    }
-    check_tree(&statement)?;
-    Ok(statement)
+    parsed(sql, |parser| {
+        let mut statements = parser.parse_statements().map_err(syntax_error)?;
+        let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
+        if !statements.is_empty() {
+            return Err(unsupported("send one statement at a time"));
+        }
+        Ok(statement)
+    })
 }
 
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
@@ -64,28 +66,6 @@ pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
         ast::Statement::Query(query) => Ok(query),
         _ => Err(bad_sql("a SELECT is needed")),
     }
-}
-
-/// The text that parses to this part of a syntax tree.
-///
-/// The parser's own printing leaves a quote single if it stands after a backslash or beside another.
-/// A constant, which may be a stranger's parameter, could then end early and go on as SQL.
-pub fn sql_of(tree: &(impl ast::VisitMut + Clone + Display)) -> String {
-    struct Quoter;
-    impl ast::VisitorMut for Quoter {
-        type Break = ();
-        fn pre_visit_value(&mut self, constant: &mut ast::ValueWithSpan) -> ControlFlow<()> {
-            use ast::Value::{NationalStringLiteral, Placeholder, SingleQuotedString};
-            if let SingleQuotedString(text) | NationalStringLiteral(text) = &constant.value {
-                // A placeholder is printed as it is.
-                constant.value = Placeholder(crate::quoted(text));
-            }
-            ControlFlow::Continue(())
-        }
-    }
-    let mut tree = tree.clone();
-    let _ = tree.visit(&mut Quoter);
-    tree.to_string()
 }
 
 /// A name as SQL resolves it: in lower case unless it is quoted.

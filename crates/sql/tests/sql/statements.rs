@@ -68,6 +68,35 @@ fn a_constant_stays_one_when_its_statement_is_written_out_again() {
     }
 }
 
+/// A view is kept as text, which must mean what its query meant.
+#[test]
+fn a_view_is_written_out_as_it_was_meant_or_else_refused() {
+    let database = Database::new();
+    let view_of = |query: &str| database.plan(&format!("CREATE MATERIALIZED VIEW v AS {query}"));
+    for test in [
+        "id > - -3 AND district = '\n1 --'",
+        "id > + -3",
+        "id > - + - -feeder",
+        "id > - -3::int ^ 2",
+    ] {
+        let query = format!("SELECT count(*) FROM r WHERE {test}");
+        let Ok(Statement::CreateView { select, .. }) = view_of(&query) else { panic!("{query}") };
+        assert_eq!(database.query(&select).fragments, database.query(&query).fragments);
+    }
+    // The parser takes a constant for a name here, and it may be a stranger's parameter.
+    let name = quoted(r"n\' FROM r WHERE ok --");
+    for query in [
+        format!("SELECT count(*) AS {name} FROM r"),
+        format!("SELECT max(extract({} FROM ts)) FROM r", quoted(r"day\' FROM ts)) FROM r --")),
+        "SELECT count(*) FROM r WHERE X'61'' IS NULL --' IS NULL".into(),
+    ] {
+        assert!(view_of(&query).is_err(), "{query}: {:?}", view_of(&query));
+        let of_facts = query.replace("SELECT", "SELECT tallyfold_snapshot(),");
+        assert!(database.planner.subject(&of_facts).is_err(), "{query}");
+    }
+    view_of("SELECT max(extract('day' FROM ts)) AS 'it''s' FROM r").unwrap();
+}
+
 #[test]
 fn drop_and_explain() {
     let database = Database::new();
