@@ -211,4 +211,11 @@ A lost request from the gateway to a merger is still not repeated: it holds no t
 
 **A tie at a `LIMIT` went to the wrong key after a shuffle.** To see whether shuffles had become slower, we ran one part of the independent check on an older build, and it found a twentieth meter that tied with the one it
 expected. SQL allows either, but we promise the smaller key, however an answer is gathered. Each slice kept its own first groups, and DataFusion's sort chose among them as it liked. Six checks had passed, since it takes a
-question at one of the few snapshots with a tie just at the cut. The gateway now sifts the slices' groups itself, and [a test](../crates/node/tests/queries/shuffles.rs) full of ties fails without that.
+question at one of the few snapshots with a tie just at the cut. The sort itself now has the keys as its last columns, and [two tests](../crates/node/tests/queries/shuffles.rs) full of ties fail without that.
+At first the gateway sifted the slices' groups once more instead, which held them all in memory, and so was done only up to a `LIMIT` of 10,000.
+
+## By reading the parser's printing
+
+**A view could mean something else than its query.** A view is kept as text, printed from its syntax tree, and so is a query that selects `tallyfold_snapshot()`. The parser prints `- -3` as `--3`, which begins
+a comment. Mostly that gave a syntax error, but `id > - -3 AND district = '⏎1 --'` became `id > 1`. It also takes a text for a name after `AS` and in `EXTRACT`, and prints a quote in a name unescaped if that follows a backslash, so a
+parameter in `EXTRACT($1 FROM ts)` could go on as SQL. [Signs are now bracketed, and such names refused](../crates/sql/src/syntax/print.rs).

@@ -18,6 +18,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_hot_key_drowns_no_merger", || a_hot_key().boxed_local()),
     ("ties_at_a_limit_go_to_the_smaller_keys", || ties().boxed_local()),
+    ("so_do_ties_at_a_limit_of_thousands", || many_ties().boxed_local()),
     ("a_death_in_the_middle_costs_one_share", || a_death().boxed_local()),
     ("a_pull_that_is_lost_is_made_again", || lost_pulls().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
@@ -103,6 +104,16 @@ async fn ties() -> Result<()> {
             "{got:?} are not {truth:?}"
         );
     }
+    Ok(())
+}
+
+/// The key is not selected, and the limit is more than any one slice holds.
+async fn many_ties() -> Result<()> {
+    let cluster = filled(&SLICED, |nth| nth % 18_000).await?;
+    let top = "SELECT sum(v) FROM t GROUP BY k ORDER BY sum(v) % 2 DESC LIMIT 12000";
+    let got = cluster.ask(top, None).await?.rows;
+    let truth = cluster.ask(&top.replace("DESC", "DESC, k"), None).await?.rows;
+    ensure!(got.len() == 12_000 && got == truth, "the ties fell another way");
     Ok(())
 }
 

@@ -13,11 +13,9 @@ mod stream;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::array::RecordBatch;
-use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
-use tallyfold_sql::Sieve;
 
 use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
@@ -34,8 +32,6 @@ pub use self::stream::Rows;
 const MOST_MERGERS: usize = 100;
 /// The first slice shows where the others are best merged, and must be a small part of the whole.
 const FEWEST_SLICES: usize = 16;
-/// A larger `LIMIT` is left to the sort, which can spill.
-const MOST_SIFTED: usize = 10_000;
 
 struct Shuffle {
     gateway: Arc<Shared>,
@@ -58,7 +54,7 @@ impl Run<'_> {
             let wanted = |partition| !self.left_out.contains(&partition);
             let scope = Scope::of(self.gateway, plan, self.snapshot, wanted)?;
             match self.park_all(plan, &scope).await {
-                Ok(Some(rows)) => return self.sifted(plan, rows).await,
+                Ok(Some(rows)) => return Ok(rows),
                 Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
                     return Err(error);
                 }
@@ -105,22 +101,6 @@ impl Run<'_> {
         let slices = shuffle.cut(&samples);
         self.stats.costs().slices += slices.len();
         Ok(Some(stream::rows(shuffle, slices, self.deadline)))
-    }
-
-    /// Each slice has its own first groups. The sort that follows would settle their ties anyhow, so
-    /// the first of all are chosen here, by their keys as ever.
-    async fn sifted(&self, plan: &Arc<Plan>, mut rows: Rows) -> Result<Rows> {
-        let Sieve { order, limit, .. } = &plan.fragment.sieve;
-        let is_top = !order.is_empty() && limit.is_some_and(|limit| limit <= MOST_SIFTED);
-        if !is_top || !plan.has_group_by() || plan.counts_last_key {
-            return Ok(rows);
-        }
-        let mut first = RecordBatch::new_empty(plan.output.clone());
-        while let Some(more) = rows.try_next().await? {
-            let plan = plan.clone();
-            first = self.gateway.tree.host.compute(move || plan.present(&[first, more])).await?;
-        }
-        Ok(futures::stream::iter([Ok(first)]).boxed())
     }
 }
 
