@@ -1,11 +1,13 @@
 //! The order of a session's messages, and the simple protocol, in which one message does it all.
 
-use std::time::Duration;
+use std::{panic::AssertUnwindSafe, time::Duration};
 
+use futures::FutureExt;
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
     response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
 };
+use tallyfold_model::Error;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -59,14 +61,9 @@ impl Connection {
                 Frontend::Sync(_) => Ok(()),
                 // The client sent these before it heard of the error.
                 _ if skips_to_sync => continue,
-                Frontend::Query(query) => self.simple(&query.query).await,
-                Frontend::Parse(parse) => self.parse(parse).await,
-                Frontend::Bind(bind) => self.bind(bind).await,
-                Frontend::Describe(describe) => self.describe(describe).await,
-                Frontend::Execute(execute) => self.execute(execute).await,
-                Frontend::Close(close) => self.close(close).await,
-                Frontend::Flush(_) => self.link.flush().await,
-                _ => Err(Report::violation("that message has no place here")),
+                // A library may panic on a client's SQL. That must cost one statement, and not the session.
+                request => (AssertUnwindSafe(self.serve(request)).catch_unwind().await)
+                    .unwrap_or_else(|_| Err(Error::met_a_bug().into())),
             };
             skips_to_sync = outcome.is_err() && !is_between_requests;
             match outcome {
@@ -80,6 +77,19 @@ impl Connection {
             if is_between_requests {
                 self.ready().await?;
             }
+        }
+    }
+
+    async fn serve(&mut self, request: Frontend) -> Result<()> {
+        match request {
+            Frontend::Query(query) => self.simple(&query.query).await,
+            Frontend::Parse(parse) => self.parse(parse).await,
+            Frontend::Bind(bind) => self.bind(bind).await,
+            Frontend::Describe(describe) => self.describe(describe).await,
+            Frontend::Execute(execute) => self.execute(execute).await,
+            Frontend::Close(close) => self.close(close).await,
+            Frontend::Flush(_) => self.link.flush().await,
+            _ => Err(Report::violation("that message has no place here")),
         }
     }
 
@@ -115,5 +125,59 @@ impl Connection {
             rows.send(&mut self.link, &self.session.cancel, &Formats::TEXT, usize::MAX).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use tallyfold_host::{Host, MemoryMachine};
+    use tallyfold_ledger::Storage;
+    use tallyfold_model::{Member, NodeId, Rights, Roles};
+    use tallyfold_net::MemoryNetwork;
+    use tallyfold_node::{Config, Node};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+    };
+
+    use super::*;
+    use crate::Door;
+
+    /// Sends some bytes, and gives the kinds of the messages that come until the server is ready.
+    async fn exchange(socket: &mut TcpStream, bytes: &[u8]) -> String {
+        socket.write_all(bytes).await.unwrap();
+        let mut kinds = String::new();
+        while !kinds.ends_with('Z') {
+            kinds.push(socket.read_u8().await.expect("the connection is closed").into());
+            let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+            socket.read_exact(&mut body).await.unwrap();
+        }
+        kinds
+    }
+
+    #[tokio::test]
+    async fn a_panic_ends_the_statement_and_not_the_session() {
+        let roles = Roles { ledger: true, gateway: true, worker: true };
+        let (site, peer) = ("s".into(), "n:1".to_owned());
+        let me = Member { id: NodeId(0), site, peer: peer.clone(), roles, retiring: false };
+        let host = Host::new(MemoryMachine::new(0));
+        let net = MemoryNetwork::new(0).attach(&me, host.clone());
+        let node = Node::start(Config::new(me, vec![peer], Storage::Plain), host, net);
+        let (node, asked) = (node.await.unwrap(), AtomicU32::new(0));
+        // Asked at the login, and then for each statement.
+        let rights = Box::new(move |_| {
+            assert_eq!(asked.fetch_add(1, Ordering::Relaxed), 0, "a bug");
+            async { Ok(Rights::ALL) }.boxed()
+        });
+        let door = Door { front: node.front().unwrap().clone(), tls: None, rights };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = &mut TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(crate::serve(listener, door, CancellationToken::new()));
+
+        exchange(socket, b"\0\0\0\x10\0\x03\0\0user\0a\0\0").await;
+        assert_eq!(exchange(socket, b"Q\0\0\0\x0dSELECT 1\0").await, "EZ");
+        assert_eq!(exchange(socket, b"Q\0\0\0\x0dSHOW ALL\0").await.chars().next(), Some('T'));
     }
 }
