@@ -24,6 +24,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_window_slides_over_a_gap_for_nothing", || over_a_gap().boxed_local()),
     ("a_crowd_shares_its_rounds", || a_crowd().boxed_local()),
     ("late_rows_fill_gaps_and_edges_under_questions", || late_rows().boxed_local()),
+    ("an_idle_end_counts_again_once_rows_lie_beyond_it", || an_idle_end().boxed_local()),
+    ("a_slow_question_is_not_given_a_later_result", || a_slow_question().boxed_local()),
     ("a_crowd_outlasts_a_dark_partition", || darkness().boxed_local()),
 ];
 
@@ -99,6 +101,32 @@ impl Trial {
         try_join_all(answers.iter().map(|answer| self.check(answer))).await?;
         Ok(bytes)
     }
+
+    /// Sets off a question every few milliseconds while batches keep coming, so that many wait for
+    /// others and meanwhile fall behind. `nth` is also given the latest time that has been saved.
+    async fn rush(&self, nth: impl Fn(u64, u64) -> String) -> Result<()> {
+        let delay = Duration::from_millis(1)..=Duration::from_millis(30);
+        self.0.wires.set_weather(Weather { delay, ..Weather::default() });
+        let (latest_ms, nth) = (&Cell::new(7_000_000), &nth);
+        // Only one batch in eight has rows later than all before.
+        let writer = |number: u64| async move {
+            sleep(Duration::from_millis(30 * number)).await;
+            let ms = if number % 8 == 7 { 7_000_000 + number * 1000 } else { 1000 };
+            self.save(100 + number, ms).await?;
+            latest_ms.set(latest_ms.get().max(ms));
+            anyhow::Ok(())
+        };
+        let reader = |number| async move {
+            sleep(Duration::from_millis(25 * number)).await;
+            self.ask(nth(number, latest_ms.get())).await
+        };
+        let (writers, readers) = ((0..40).map(writer), (0..60).map(reader));
+        let (_, answers) = try_join(try_join_all(writers), try_join_all(readers)).await?;
+        for answer in &answers {
+            self.check(answer).await?;
+        }
+        Ok(())
+    }
 }
 
 async fn over_a_gap() -> Result<()> {
@@ -171,6 +199,32 @@ async fn late_rows() -> Result<()> {
         trial.check(answer).await?;
     }
     Ok(())
+}
+
+/// A window's end is dropped while no row lies beyond it, so such a question must not move on to a
+/// snapshot at which one does: neither to that of a wave, nor to that of another's rounds.
+async fn an_idle_end() -> Result<()> {
+    for shape in [0, 4] {
+        let until =
+            |ms| since(shape, 0).replace("WHERE", &format!("WHERE ts <= '{}' AND", time(ms)));
+        let trial = Trial::start().await?;
+        // So that a wave outlasts several commits.
+        trial.0.machines[3..].iter().for_each(|it| it.slow_cores(Duration::from_millis(100)));
+        trial.rush(|_, latest_ms| until(latest_ms)).await?;
+    }
+    Ok(())
+}
+
+/// Subqueries fix a question's snapshot, and take so long that others leave a result of a later one.
+async fn a_slow_question() -> Result<()> {
+    let nth = |number, _| {
+        let depth = if number % 8 == 0 { 6 } else { 0 };
+        let one = (0..depth).fold("1".to_owned(), |one, level| {
+            format!("(SELECT min(k) FROM t WHERE k >= {one} AND n > -{number}{level})")
+        });
+        since(4, 0).replace("WHERE", &format!("WHERE k >= {one} AND"))
+    };
+    Trial::start().await?.rush(nth).await
 }
 
 async fn darkness() -> Result<()> {
