@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{TryStreamExt, future::join3};
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{join, join3},
+};
 use tallyfold_model::NodeId;
 use tallyfold_query::Question;
 use tokio::time::sleep;
@@ -56,6 +59,17 @@ pub async fn busy() -> anyhow::Result<()> {
     let (first, second, third) = join3(folders(0), folders(100), folders(650)).await;
     assert_eq!([first, second, third].map(|node| node == usual), [true, true, false]);
     assert_eq!(folders(0).await, usual);
+    Ok(())
+}
+
+/// A call that is declined has moved bytes too, and is told as an edge of its own.
+pub async fn declined() -> anyhow::Result<()> {
+    let cluster = with_batches_of(10_000).await;
+    let usual = ask(&cluster).await;
+    cluster.machines[usual[0].0 as usize].slow_cores(Duration::from_millis(400));
+    let later = sleep(Duration::from_millis(650)).then(|()| ask(&cluster));
+    let (_, called) = join(ask(&cluster), later).await;
+    assert!(called.len() == usual.len() + 1 && called.contains(&usual[0]), "{called:?}");
     Ok(())
 }
 

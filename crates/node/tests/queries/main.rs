@@ -9,7 +9,7 @@
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
-//!   sees scans go round one that is slow.
+//!   and `declined` see scans go round one that is slow.
 //! - `shedding` gives a rollup too little memory.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `postgres::*` holds those results to PostgreSQL's too, and random nestings of joins,
@@ -61,6 +61,7 @@ fn main() {
     trials.push(trial("shedding".into(), shedding::run));
     trials.push(trial("frozen".into(), frozen::run));
     trials.push(trial("busy".into(), frozen::busy));
+    trials.push(trial("declined".into(), frozen::declined));
     for seed in seeds(0..4) {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;

@@ -45,6 +45,13 @@ pub struct Hedger {
     silence: Duration,
 }
 
+/// Some nodes, in the order to ask them.
+pub struct Ranking {
+    pub nodes: Vec<NodeId>,
+    /// So many of the first are thought to be fit.
+    pub fit_count: usize,
+}
+
 impl Hedger {
     pub fn new(host: Host, net: Net) -> Self {
         Self { host, net, doubts: Arc::default(), silence: SILENCE }
@@ -75,13 +82,15 @@ impl Hedger {
         }
     }
 
-    /// Puts nodes in the order to ask them: the fittest first, and among those the nearest.
-    pub fn rank(&self, layout: &Layout, nodes: &[NodeId], probe: Probe) -> Vec<NodeId> {
-        let (me, mut nodes) = (self.me(), nodes.to_vec());
-        nodes.sort_by_cached_key(|&node| {
-            (Reverse(self.health(node, probe)), layout.site(node) != layout.site(me), node != me)
+    /// The fittest first, and among those the nearest.
+    pub fn rank(&self, layout: &Layout, nodes: &[NodeId], probe: Probe) -> Ranking {
+        let me = self.me();
+        let mut nodes = Vec::from_iter(nodes.iter().map(|&node| (node, self.health(node, probe))));
+        nodes.sort_by_cached_key(|&(node, health)| {
+            (Reverse(health), layout.site(node) != layout.site(me), node != me)
         });
-        nodes
+        let fit_count = nodes.partition_point(|&(_, health)| health == Health::Fit);
+        Ranking { nodes: nodes.into_iter().map(|(node, _)| node).collect(), fit_count }
     }
 
     /// The first reply from any of `nodes`, which are in order of preference, and who gave it.

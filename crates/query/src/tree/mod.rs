@@ -6,18 +6,21 @@
 //! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
 //! has doubts about, which each merger would otherwise have to find out anew.
 
-use std::{borrow::Cow, collections::BTreeSet, iter, pin::pin, sync::Arc};
+mod replies;
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+
+use futures::FutureExt;
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::{Net, Request};
 use tokio_util::sync::CancellationToken;
 
+use self::replies::Replies;
 use crate::{
     Memory, QueryConfig,
-    hedge::Hedger,
+    hedge::{Hedger, Ranking},
     messages::{Edge, Fold, Folded, Health, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
@@ -74,8 +77,6 @@ impl Tree {
         cutoff: &CancellationToken,
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
-        let (mut unreached, mut unregistered, mut edges) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut rows_scanned, grant) = (0u64, Arc::new(self.memory.grant()));
         let ask = |share| {
             let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
             reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
@@ -83,52 +84,20 @@ impl Tree {
         let fan_in = self.fan_in(task);
         let (kept, rest) = self.keep_doubted(task, layout, pieces, fan_in);
         let shares = kept.chunks(1).chain(rest.chunks(share_size(rest.len(), fan_in)));
-        let mut asked: FuturesUnordered<_> = shares.map(ask).collect();
+        let (mut replies, grant) = (Replies::new(shares, ask), Arc::new(self.memory.grant()));
         // All that have come are merged in one job. A wave has many small replies, and on a busy
         // machine going to another thread and back for each would take far longer than merging them.
-        let mut arrived = Vec::new();
-        loop {
-            if arrived.is_empty() {
-                let Some(first) = asked.next().await else { break };
-                arrived.push(first);
-            }
-            arrived.extend(iter::from_fn(|| asked.next().now_or_never().flatten()));
-            let mut news = Vec::new();
-            for (reply, share) in arrived.drain(..) {
-                let left_out = match reply {
-                    Ok(reply) => {
-                        news.push((reply.coverage, reply.states));
-                        rows_scanned = rows_scanned.saturating_add(reply.rows_scanned);
-                        unregistered.extend(reply.unregistered);
-                        edges.extend(reply.below);
-                        reply.left_out
-                    }
-                    Err(error) if !is_out_of_reach(&error) => return Err(error),
-                    Err(error) => {
-                        unreached.extend((share.len() == 1).then(|| (share[0].partition, error)));
-                        share.iter().map(|piece| piece.partition).collect()
-                    }
-                };
-                let alone = share.chunks(1).filter(|piece| left_out.contains(&piece[0].partition));
-                asked.extend(alone.filter(|_| share.len() > 1).map(ask));
-            }
+        while let Some(news) = replies.news().await? {
             let grant = grant.clone();
-            let mut merge = pin!(self.host.compute(move || {
+            let merge = move || {
                 news.into_iter().try_fold(partial, |partial, (coverage, states)| {
                     let partial = partial.absorb(&coverage, &states)?;
                     grant.resize(partial.heap_bytes()).map(|()| partial)
                 })
-            }));
-            // The other calls go on meanwhile, or a hedge that has lost would not be cancelled.
-            partial = loop {
-                tokio::select! {
-                    biased;
-                    merged = &mut merge => break merged?,
-                    Some(next) = asked.next() => arrived.push(next),
-                }
             };
+            partial = replies.during(self.host.compute(merge)).await?;
         }
-        Ok(Gathered { partial, unreached, unregistered, rows_scanned, edges })
+        Ok(replies.finish(partial))
     }
 
     fn fan_in(&self, task: &Task) -> usize {
@@ -161,47 +130,47 @@ impl Tree {
     }
 
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
-        let (mut reply, edge) = if let [piece] = share {
-            self.fold(task, layout, piece).await?
-        } else {
-            let best = |piece: &Piece| {
-                let replicas = replicas(layout, piece.partition);
-                self.hedger.rank(layout, replicas, probe_of(task, piece)).first().copied()
-            };
-            let others = share.iter().filter_map(best).filter(|&node| node != self.hedger.me());
-            let mut mergers = self.hedger.rank(layout, &Vec::from_iter(others), Probe(None));
-            let mut listed = BTreeSet::new();
-            mergers.retain(|&node| listed.len() < MERGERS_TRIED && listed.insert(node));
-            self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?
-        };
-        reply.below.iter_mut().for_each(|edge| edge.level = edge.level.saturating_add(1));
-        reply.below.push(edge);
-        Ok(reply)
+        match share {
+            [piece] => self.fold(task, layout, piece).await,
+            _ => self.merge(task, layout, share).await,
+        }
     }
 
-    /// A question's first fold of a piece may be a long scan, and goes to the nearest replica that is
-    /// not busy with one; or else to the last. A later one had better stay where its memo is.
-    async fn fold(&self, task: &Task, layout: &Layout, piece: &Piece) -> Result<(Folded, Edge)> {
-        let probe = probe_of(task, piece);
-        let mut holders = self.holders(layout, piece.partition, probe);
-        let is_fit = |&&node: &&NodeId| self.hedger.health(node, probe) == Health::Fit;
-        let choices = match task.fragment {
-            Wording::Spelled(_) => holders
-                .iter()
-                .take(replicas(layout, piece.partition).len())
-                .take_while(is_fit)
-                .count()
-                .max(1),
-            _ => 1,
+    /// Hands a share to a worker that would be asked for one of its pieces anyway.
+    async fn merge(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
+        let best = |piece: &Piece| {
+            let replicas = replicas(layout, piece.partition);
+            self.hedger.rank(layout, replicas, probe_of(task, piece)).nodes.first().copied()
         };
-        let mut bytes = 0;
+        let others = share.iter().filter_map(best).filter(|&node| node != self.hedger.me());
+        let mut mergers = self.hedger.rank(layout, &Vec::from_iter(others), Probe(None)).nodes;
+        let mut listed = BTreeSet::new();
+        mergers.retain(|&node| listed.len() < MERGERS_TRIED && listed.insert(node));
+        let (mut merged, edge) =
+            self.call(&mergers, &Merge(task.clone(), share.to_vec()), Probe(None)).await?;
+        merged.below.iter_mut().for_each(|edge| edge.level = edge.level.saturating_add(1));
+        merged.below.push(edge);
+        Ok(merged)
+    }
+
+    /// A question's first fold of a piece may be a long scan, and goes to the nearest fit replica that
+    /// is not busy with one; or else to the last. A later one had better stay where its memo is.
+    /// The call that was answered is listed first, and then any that were declined.
+    async fn fold(&self, task: &Task, layout: &Layout, piece: &Piece) -> Result<Folded> {
+        let probe = probe_of(task, piece);
+        let Ranking { nodes: mut holders, fit_count } =
+            self.holders(layout, piece.partition, probe);
+        let is_first = matches!(task.fragment, Wording::Spelled(_));
+        let choices = if is_first { fit_count.max(1) } else { 1 };
+        let mut declined = Vec::new();
         for left in (0..choices).rev() {
             let fold = Fold { task: task.clone(), piece: piece.clone(), may_decline: left > 0 };
             let (folded, edge) = self.call(&holders, &fold, probe).await?;
-            bytes += edge.bytes;
             if let Some(folded) = folded {
-                return Ok((folded, Edge { bytes, ..edge }));
+                return Ok(Folded { below: [vec![edge], declined].concat(), ..folded });
             }
+            declined.push(edge);
+            // It goes behind the other choices.
             holders[..choices].sort_by_key(|&node| node == edge.child);
         }
         Err(Error::corrupt("a worker declined a fold that it may not"))
@@ -216,13 +185,13 @@ impl Tree {
         request: &R,
     ) -> Result<(R::Reply, Edge)> {
         let probe = Probe(Some((shard, through)));
-        self.call(&self.holders(layout, shard.partition, probe), request, probe).await
+        self.call(&self.holders(layout, shard.partition, probe).nodes, request, probe).await
     }
 
     /// In the order to ask them. A former replica gets no new batches, so it is the last resort.
-    fn holders(&self, layout: &Layout, partition: PartitionId, probe: Probe) -> Vec<NodeId> {
+    fn holders(&self, layout: &Layout, partition: PartitionId, probe: Probe) -> Ranking {
         let mut holders = self.hedger.rank(layout, replicas(layout, partition), probe);
-        holders.extend(layout.partitions.get(&partition).iter().flat_map(|it| &it.leaving));
+        holders.nodes.extend(layout.partitions.get(&partition).iter().flat_map(|it| &it.leaving));
         holders
     }
 

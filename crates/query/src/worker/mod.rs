@@ -166,13 +166,14 @@ impl Worker {
         self.running.try_acquire().map_err(|error| Error::new(Code::Overloaded, full(error)))
     }
 
+    /// One that may be declined is refused sooner: as soon as another replica would serve it better.
     fn admit_scan(&self, may_decline: bool) -> Result<Admitted<'_>> {
-        let behind = || format!("{} is behind with its scans", self.net.me());
-        let is_wanted = !may_decline || self.scans.oldest() < BUSY_AFTER;
-        self.scans
-            .admit()
-            .filter(|_| is_wanted)
-            .ok_or_else(|| Error::new(Code::Overloaded, behind()))
+        let behind =
+            || Error::new(Code::Overloaded, format!("{} is behind with its scans", self.net.me()));
+        if may_decline && self.scans.oldest() >= BUSY_AFTER {
+            return Err(behind());
+        }
+        self.scans.admit().ok_or_else(behind)
     }
 
     async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {
@@ -217,6 +218,8 @@ impl Worker {
         Ok(plan)
     }
 
+    /// Gives nothing if it is overloaded and may decline. On an error the asker's hedge would take this
+    /// very request to the next replica, and the last of them would be free to decline it too.
     async fn fold(
         self: Arc<Self>,
         Fold { task, piece, may_decline }: Fold,
