@@ -32,9 +32,8 @@ impl Picked {
 
     /// Keeps those that pass.
     pub fn retain(&mut self, passes: &[bool]) {
-        for list in [&mut self.rows, &mut self.places] {
-            retain(list, passes);
-        }
+        retain(&mut self.rows, passes);
+        retain(&mut self.places, passes);
     }
 }
 

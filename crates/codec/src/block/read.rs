@@ -30,6 +30,8 @@ pub struct BlockReader {
     /// Of all the columns, as is `sources`.
     schema: SchemaRef,
     sources: Vec<Source>,
+    /// How many of them each page has of its own.
+    own_columns: usize,
     projection: Vec<usize>,
     projected: SchemaRef,
     roster_rows: usize,
@@ -72,7 +74,7 @@ impl BlockReader {
                 Source::Roster(column.transpose()?.map(Box::new))
             };
         }
-        reader.roster_rows = roster.rows;
+        (reader.roster_rows, reader.own_columns) = (roster.rows, reader.own_columns - shared);
         let mut verdict = Verdict::All;
         for condition in std::mem::take(&mut reader.conditions) {
             match reader.judge_roster(&condition) {
@@ -95,6 +97,7 @@ impl BlockReader {
         Ok(Self {
             schema: schema.clone(),
             sources: (0..schema.fields().len()).map(Source::Page).collect(),
+            own_columns: schema.fields().len(),
             projection: projection.to_vec(),
             projected: Arc::new(schema.project(projection).map_err(corrupt)?),
             roster_rows: 0,
@@ -142,8 +145,7 @@ impl BlockReader {
     pub fn rows(&self, page: &[u8], wanted: &[Range<usize>]) -> Result<RecordBatch> {
         let mut input = Reader::new(page);
         let own = input.coded_rows()?;
-        let own_columns = self.sources.iter().filter(|it| matches!(it, Source::Page(_))).count();
-        if own.columns.len() != own_columns || wanted.iter().any(|it| it.end > own.rows) {
+        if own.columns.len() != self.own_columns || wanted.iter().any(|it| it.end > own.rows) {
             return Err(Error::corrupt("a page does not have the rows and columns that it should"));
         }
         input.afford(own.rows, size_of::<i128>())?;

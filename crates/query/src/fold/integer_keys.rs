@@ -12,7 +12,6 @@ use hashbrown::HashTable;
 use tallyfold_codec::is_uniform;
 use tallyfold_model::Result;
 
-use super::keys::unknown;
 use crate::error::OrModelError;
 
 /// A smaller table stays in the cache.
@@ -66,7 +65,7 @@ impl IntegerKeys {
         by_runs(column, |key| Some(self.follow(&mut trail, key).unwrap_or_else(|| self.push(key))))
     }
 
-    pub fn find(&self, column: &ArrayRef) -> Result<Vec<usize>> {
+    pub fn find_while_known(&self, column: &ArrayRef) -> Result<Vec<usize>> {
         if self.values.len() < TRAIL_FROM_KEYS || column.null_count() > 0 {
             return by_runs(column, |key| self.find_one(key));
         }
@@ -74,15 +73,20 @@ impl IntegerKeys {
         let keys = keys.as_primitive::<Int64Type>().values();
         let (mut numbers, mut trail) = (Vec::with_capacity(keys.len()), Trail::default());
         while let Some(&key) = keys.get(numbers.len()).filter(|_| trail.trust > 0) {
-            numbers.push(self.follow(&mut trail, Some(key)).ok_or_else(unknown)?);
+            let Some(number) = self.follow(&mut trail, Some(key)) else { return Ok(numbers) };
+            numbers.push(number);
         }
         // First by the hash alone and then by the key: in a short loop many cache misses overlap.
         let followed = numbers.len();
         let guess = |&key: &i64| self.numbers.find(hash(key), |_| true).map(|&it| it as usize);
         numbers.extend(keys[followed..].iter().map(|key| guess(key).unwrap_or(usize::MAX)));
-        for (number, key) in numbers.iter_mut().zip(keys).skip(followed) {
+        for (row, (number, key)) in numbers.iter_mut().zip(keys).enumerate().skip(followed) {
             if self.values.get(*number) != Some(key) {
-                *number = self.find_one(Some(*key)).ok_or_else(unknown)?;
+                let Some(found) = self.find_one(Some(*key)) else {
+                    numbers.truncate(row);
+                    break;
+                };
+                *number = found;
             }
         }
         Ok(numbers)
@@ -147,7 +151,7 @@ fn hash(key: i64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
-/// Looks up only the first of equal neighbours.
+/// Looks up each row until one is not found, but of equal neighbours only the first.
 fn by_runs(
     column: &ArrayRef,
     mut look_up: impl FnMut(Option<i64>) -> Option<usize>,
@@ -159,9 +163,10 @@ fn by_runs(
     let (mut numbers, mut last) = (Vec::with_capacity(keys.len()), None);
     for key in keys.as_primitive::<Int64Type>() {
         let number = match last {
-            Some((same, number)) if same == key => number,
-            _ => look_up(key).ok_or_else(unknown)?,
+            Some((same, number)) if same == key => Some(number),
+            _ => look_up(key),
         };
+        let Some(number) = number else { break };
         numbers.push(number);
         last = Some((key, number));
     }
@@ -194,12 +199,18 @@ mod tests {
             let expected: Vec<_> = column.iter().copied().map(number).collect();
             let column: ArrayRef = Arc::new(Int64Array::from(column));
             assert_eq!(keys.number(&column).unwrap(), expected);
-            assert_eq!(keys.find(&column).unwrap(), expected);
+            assert_eq!(keys.find_while_known(&column).unwrap(), expected);
             let present = (0..column.len()).filter(|&row| column.is_valid(row));
             let expected: Vec<_> = present.map(|row| expected[row]).collect();
             let present = filter(&column, &is_not_null(&column).unwrap()).unwrap();
-            assert_eq!(keys.find(&present).unwrap(), expected);
+            assert_eq!(keys.find_while_known(&present).unwrap(), expected);
         }
-        assert!(keys.find(&(Arc::new(Int64Array::from(vec![1])) as ArrayRef)).is_err());
+        // Whether the unknown key is met on the trail, or after that has been given up.
+        for (step, known) in [(1, 0), (1, 50), (77, 50)] {
+            let mut column = Vec::from_iter((0..60).map(|row| keys.key(row * step)));
+            column[known] = Some(1);
+            let found = keys.find_while_known(&(Arc::new(Int64Array::from(column)) as ArrayRef));
+            assert_eq!(found.unwrap(), Vec::from_iter((0..known).map(|row| row * step)));
+        }
     }
 }

@@ -66,8 +66,18 @@ impl Keys {
 
     /// The number of each row's key, all of which must be known.
     pub fn find(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        let numbers = self.find_while_known(columns)?;
+        if numbers.len() < columns[0].len() {
+            let message = "a key is missing from a table that must have it";
+            return Err(Error::new(Code::Internal, message));
+        }
+        Ok(numbers)
+    }
+
+    /// The number of each row's key, up to the first that is not known.
+    pub fn find_while_known(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
         match &self.0 {
-            Form::Integer(keys) => keys.find(&columns[0]),
+            Form::Integer(keys) => keys.find_while_known(&columns[0]),
             Form::Any(keys) => by_runs(&keys.converter, columns, |row| keys.find(row)),
         }
     }
@@ -142,20 +152,16 @@ impl RowKeys {
     }
 }
 
-pub(super) fn unknown() -> Error {
-    Error::new(Code::Internal, "a key is missing from a table that must have it")
-}
-
 fn hash(row: Row<'_>) -> u64 {
     xxh3_64(row.data())
 }
 
-/// Looks up each row. A batch tends to have one district and one hour, and comparing neighbours is
-/// several times cheaper than hashing, so only the first row of a run is looked up.
+/// Looks up each row until one is not found. A batch tends to have one district and one hour, and
+/// comparing neighbours is several times cheaper than hashing, so only a run's first row is looked up.
 fn by_runs(
     converter: &RowConverter,
     columns: &[ArrayRef],
-    mut look_up: impl FnMut(Row<'_>) -> Option<usize>,
+    look_up: impl FnMut(Row<'_>) -> Option<usize>,
 ) -> Result<Vec<usize>> {
     let rows = columns[0].len();
     if rows > 1 && columns.iter().all(|column| is_uniform(column)) {
@@ -165,16 +171,15 @@ fn by_runs(
     let runs = partition(columns).or_model()?;
     let mut numbers = Vec::with_capacity(rows);
     if runs.len() > rows / 2 {
-        for row in &converter.convert_columns(columns).or_model()? {
-            numbers.push(look_up(row).ok_or_else(unknown)?);
-        }
+        numbers.extend(converter.convert_columns(columns).or_model()?.iter().map_while(look_up));
         return Ok(numbers);
     }
     let runs = runs.ranges();
     let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
     let heads = take_arrays(columns, &heads, None).or_model()?;
-    for (run, head) in runs.iter().zip(&converter.convert_columns(&heads).or_model()?) {
-        numbers.resize(run.end, look_up(head).ok_or_else(unknown)?);
+    let heads = converter.convert_columns(&heads).or_model()?;
+    for (run, number) in runs.iter().zip(heads.iter().map_while(look_up)) {
+        numbers.resize(run.end, number);
     }
     Ok(numbers)
 }

@@ -83,6 +83,8 @@ pub fn rows_for(
     reader.scan_where(scan, &spec.arrow_schema(), conditions)
 }
 
+/// [`crate::region::within`] would say the same. But that would have to be compiled for each edge of
+/// each question, and its two conjuncts would be two passes over the times.
 fn within(column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
     let test = move |columns: Vec<ArrayRef>, _| {
         let times = columns[0].as_primitive::<TimestampMicrosecondType>();

@@ -9,7 +9,7 @@
 //! taken its census from a replica that never saw those batches, so which values the shard holds,
 //! and since when, is found out anew under each floor.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, slice, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, UInt32Array},
@@ -80,15 +80,18 @@ impl Lexicon {
 
     /// The new values that a scan has `seen` are its own until it settles. If it is cancelled, the
     /// next may be of a shorter span, in which they had not yet come.
-    fn add(&self, columns: &[ArrayRef], seen: &mut RoaringBitmap) -> Result<()> {
+    fn add(&self, values: &ArrayRef, seen: &mut RoaringBitmap) -> Result<()> {
         if self.is_bare {
             let held = self.held.read();
             let is_new = |&it: &u32| !held.fingerprints.contains(it);
-            seen.extend(fingerprint::of_column(&columns[0]).filter(is_new));
+            seen.extend(fingerprint::of_column(values).filter(is_new));
             return Ok(());
         }
-        let known = self.words.read().values.find(columns);
-        let numbers = known.or_else(|_| self.words.write().values.number(columns))?;
+        let mut numbers = self.words.read().values.find_while_known(slice::from_ref(values))?;
+        if numbers.len() < values.len() {
+            let rest = values.slice(numbers.len(), values.len() - numbers.len());
+            numbers.extend(self.words.write().values.number(&[rest])?);
+        }
         let held = self.held.read();
         let is_new = |&it: &usize| held.is_held.get(it) != Some(&true);
         seen.extend(numbers.into_iter().filter(is_new).map(|it| it as u32));
@@ -285,7 +288,7 @@ impl Lexicons {
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
         let growing = lexicon.clone();
         let add = move |seen: &mut RoaringBitmap, batch: arrow::array::RecordBatch| {
-            growing.add(batch.columns(), seen)?;
+            growing.add(batch.column(0), seen)?;
             let each_bytes = size_of::<u32>() + if growing.is_bare { 2 } else { 0 };
             match growing.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
                 true => Err(Error::new(Code::TooLarge, "too many values")),
@@ -304,10 +307,24 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn values_are_numbered_in_order_wherever_in_a_batch_the_new_ones_are() {
+        let mixed = [1, 1, 1, 1, 2, 2, 2, 0, 3, 3, 3, 3];
+        for data_type in [DataType::Int64, DataType::Utf8] {
+            let lexicon = Lexicon::new(data_type.clone(), false).unwrap();
+            for batch in [&[0, 0][..], &[0, 1, 0], &mixed, &[4, 4], &[3, 5, 2, 6], &[]] {
+                let values = arrow::compute::cast(&Int64Array::from(batch.to_vec()), &data_type);
+                let mut seen = RoaringBitmap::new();
+                lexicon.add(&values.unwrap(), &mut seen).unwrap();
+                assert_eq!(seen, batch.iter().map(|&value| value as u32).collect());
+            }
+        }
+    }
+
     /// Another replica may give the census of the first span, and it will not list the later value.
     #[test]
     fn a_cancelled_scan_does_not_make_a_later_value_seem_old() {
-        let batch = |value| [Arc::new(Int64Array::from(vec![value])) as ArrayRef];
+        let batch = |value| Arc::new(Int64Array::from(vec![value])) as ArrayRef;
         let span = |at| Span { after: Snapshot(at - 1), through: Snapshot(at) };
         for is_bare in [false, true] {
             let lexicon = Lexicon::new(DataType::Int64, is_bare).unwrap();
