@@ -164,6 +164,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     })
 }
 
+/// A partition's next entries, of all tables, cut at the end of a snapshot if they are too many.
 fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize) -> Result<News> {
     let bytes_of = |entry: &Entry| encode(entry).len();
     let mut news = News::default();

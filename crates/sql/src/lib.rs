@@ -7,10 +7,12 @@
 //! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
 //! 4. `expand` turns grouping sets and `sum(DISTINCT x)` into plain aggregates.
-//! 5. `accuracy` works out what each output column promises.
+//! 5. `copies` refuses a plan that would grow too large when it is cut, and `accuracy` works out what
+//!    each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
-//! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called.
+//! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
+//!    with a `seal` between each step and the next.
 //!
 //! Wherever an expression or a step runs, `weighed` and `swell` make it pay out of the node's `room`.
 //!

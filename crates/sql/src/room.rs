@@ -33,7 +33,7 @@ pub(crate) struct Room {
     held: Mutex<Vec<(Weak<dyn Array>, usize)>>,
 }
 
-/// Some of the room, until this is dropped.
+/// Some of the room, until this is dropped. The empty array is only there for the room to refer to.
 #[derive(Debug)]
 pub(crate) struct Claim(ArrayRef);
 

@@ -35,9 +35,11 @@ const ROWS_A_PAUSE: usize = 32;
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
+/// A step, hidden behind a leaf.
 #[derive(Clone, Debug)]
 pub(crate) struct Seal {
     step: Arc<dyn ExecutionPlan>,
+    /// The step's own, which is told of the rows that it gives.
     swell: Option<Arc<Swell>>,
     properties: Arc<PlanProperties>,
     pub(crate) reader: Option<Reader>,
@@ -72,6 +74,7 @@ fn one_stream(known: EquivalenceProperties) -> Arc<PlanProperties> {
 }
 
 impl Reader {
+    /// The same rows, each weighed before the step is given it.
     fn feed(self, batches: Batches) -> Batches {
         let Self { swell, input, trickles } = self;
         let batches = if trickles { sliced(batches, |_| Ok(ROWS_A_PAUSE)) } else { batches };
@@ -120,6 +123,7 @@ fn batched(batches: Batches) -> Batches {
     pieces.try_flatten().boxed()
 }
 
+/// Each step polls the one below, so a deep plan may need its stack to grow.
 #[recursive::recursive]
 fn poll_deeply(batches: &mut Batches, task: &mut Context) -> Poll<Option<Result<RecordBatch>>> {
     batches.poll_next_unpin(task)

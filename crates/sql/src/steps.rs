@@ -37,7 +37,7 @@ use crate::{
     weighed::weighed_plan,
 };
 
-/// JSON may take six, and is copied on its way out.
+/// For each byte of an answer: JSON may take six, and is copied on its way out.
 const WRITTEN_BYTES_A_BYTE: usize = 12;
 
 type Step = Arc<dyn ExecutionPlan>;
@@ -50,6 +50,7 @@ pub async fn run_whole(
     execute(session, &session.optimize(plan)?, &Room::new(usize::MAX)).await
 }
 
+/// Runs what follows the fragments, within the room.
 pub(crate) async fn run(
     session: &SessionState,
     plan: &LogicalPlan,
@@ -84,12 +85,13 @@ async fn execute(
     let steps = session.query_planner().create_physical_plan(plan, session).await?;
     let steps = JoinSelection::new().optimize(steps, session.config_options())?;
     let steps = CombinePartialFinalAggregate::new().optimize(steps, session.config_options())?;
-    prepared(steps, room)?.execute(0, session.task_ctx())
+    sealed(steps, room)?.execute(0, session.task_ctx())
 }
 
+/// Seals a step and all below it.
 #[recursive::recursive]
-fn prepared(step: Step, room: &Arc<Room>) -> Result<Seal> {
-    let inputs = step.children().into_iter().map(|input| prepared(input.clone(), room));
+fn sealed(step: Step, room: &Arc<Room>) -> Result<Seal> {
+    let inputs = step.children().into_iter().map(|input| sealed(input.clone(), room));
     let inputs = inputs.collect::<Result<Vec<_>>>()?;
     let with = |step, inputs: Vec<Seal>| {
         replace_children_if_necessary(

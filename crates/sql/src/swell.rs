@@ -125,6 +125,7 @@ impl Window {
         Self { functions: functions.iter().map(|it| (it.clone(), 0)).collect(), ..Self::default() }
     }
 
+    /// The most bytes that the step may keep once it has these rows.
     fn takes(&mut self, batch: &RecordBatch, room: &Room) -> Result<usize> {
         let bytes: usize = batch.columns().iter().map(|column| total_bytes(column)).sum();
         self.row_bytes = self.row_bytes.max(bytes / batch.num_rows());
@@ -172,7 +173,7 @@ fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRe
     expr.evaluate(batch)?.into_array(batch.num_rows())
 }
 
-/// All of them. Of those of `lag`, the function itself admits only the first.
+/// All of a function's arguments. For `lag` and its like, `expressions` gives only the first.
 fn arguments(function: &dyn WindowExpr) -> Vec<Arc<dyn PhysicalExpr>> {
     let standard = function.as_any().downcast_ref::<StandardWindowExpr>();
     let call = standard.and_then(|it| it.get_standard_func_expr().as_any().downcast_ref());
@@ -198,7 +199,8 @@ fn values_collected(function: &dyn WindowExpr, partition_rows: usize) -> usize {
     most.min(partition_rows)
 }
 
-/// A frame that begins with its partition is summed up as it goes, and needs none of those rows again.
+/// How many rows that have been given a function may still look at. A frame that begins with its
+/// partition is summed up as it goes, and needs none of those rows again.
 fn rows_behind(function: &dyn WindowExpr) -> usize {
     let frame = function.get_window_frame();
     let by_frame = match &frame.start_bound {
@@ -214,6 +216,7 @@ fn rows_behind(function: &dyn WindowExpr) -> usize {
     by_frame.max(offset.unwrap_or(0))
 }
 
+/// How far a bound lies from the row, unless it is unbounded or not a count.
 fn rows_to(bound: &WindowFrameBound) -> Option<usize> {
     match bound {
         WindowFrameBound::CurrentRow => Some(0),

@@ -62,23 +62,24 @@ pub(crate) fn weighed(
     passed_on: &mut BTreeSet<Column>,
 ) -> Result<Expr> {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-    let through = |function: Option<Arc<ScalarUDF>>, arguments| {
+    let paid_for = |function: Option<Arc<ScalarUDF>>, arguments| {
         ScalarUDF::from(Weighed { function, room: room.clone() }).call(arguments)
     };
+    // For a value that stands where it will be given to every row.
     let mut spread = |value: Expr| match &value {
         Expr::Literal(constant, _) if !is_wide(constant) => value,
-        // Where a constant will be copied to every row, it is done here instead.
-        Expr::Literal(..) | Expr::ScalarSubquery(_) => through(None, vec![value]),
+        // The copying is then done here, where it is counted.
+        Expr::Literal(..) | Expr::ScalarSubquery(_) => paid_for(None, vec![value]),
         // It is free for now, but the next step will copy it once for each of its names.
-        Expr::Column(column) if !passed_on.insert(column.clone()) => through(None, vec![value]),
+        Expr::Column(column) if !passed_on.insert(column.clone()) => paid_for(None, vec![value]),
         _ => value,
     };
     let inner = expr.transform_up(|node| {
         Ok(Transformed::yes(match node {
-            Expr::ScalarFunction(call) => through(Some(call.func), call.args),
+            Expr::ScalarFunction(call) => paid_for(Some(call.func), call.args),
             node @ (Expr::Case(_)
             | Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. })) => {
-                through(None, vec![node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data])
+                paid_for(None, vec![node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data])
             }
             // As a call, if each row may have a pattern of its own.
             Expr::BinaryExpr(BinaryExpr {
@@ -88,7 +89,7 @@ pub(crate) fn weighed(
             }) if right.any_column_refs() => {
                 let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
                 let arguments = [*left, *right].into_iter().chain(flags).collect();
-                let found = through(Some(FUNCTIONS.scalars["regexp_like"].clone()), arguments);
+                let found = paid_for(Some(FUNCTIONS.scalars["regexp_like"].clone()), arguments);
                 if matches!(op, RegexMatch | RegexIMatch) { found } else { !found }
             }
             node @ Expr::Alias(_) => node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data,
@@ -149,6 +150,7 @@ struct Weighed {
 }
 
 impl Weighed {
+    /// Makes the call, on a part of the rows at a time if its result could be large.
     fn call(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = call.args.iter().all(|it| matches!(it, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { call.number_rows };
@@ -175,7 +177,8 @@ impl Weighed {
         Ok(ColumnarValue::Array(arrow::compute::concat(&parts)?))
     }
 
-    fn kept(&self, value: ColumnarValue, rows: usize) -> Result<ColumnarValue> {
+    /// Has a result counted while it lives. A wide constant is first copied to every row.
+    fn counted(&self, value: ColumnarValue, rows: usize) -> Result<ColumnarValue> {
         let values = match value {
             _ if is_fixed(&value.data_type()) => return Ok(value),
             ColumnarValue::Array(values) => values,
@@ -233,6 +236,6 @@ impl ScalarUDFImpl for Weighed {
             Some(function) => self.call(function, call)?,
             None => call.args.swap_remove(0),
         };
-        self.kept(value, rows)
+        self.counted(value, rows)
     }
 }

@@ -39,6 +39,7 @@ pub(super) struct Report {
 }
 
 impl Report {
+    /// Whether its log names this node as a voter.
     fn seats(&self, node: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&node))
     }
@@ -54,6 +55,7 @@ pub(super) enum Verdict {
     Return { ballot: Ballot, floor: Option<LogId> },
 }
 
+/// The report with the best log, unless even that names no voters.
 fn best(reports: &BTreeMap<NodeId, Report>) -> Option<&Report> {
     reports.values().max_by_key(|report| report.last).filter(|best| !best.voters.is_empty())
 }
@@ -81,12 +83,14 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     }
 }
 
+/// Steps 1 to 3, on just these reports.
 fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     let Some(best) = best(reports) else { return Verdict::Wait };
     let ballots = reports.iter().filter(|&(&node, _)| best.seats(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
+    // Whether those who count meet every quorum that this node could have been in.
     let enough = |counts: &dyn Fn(&Report) -> bool| {
         best.voters.iter().all(|voters| {
             let others = || voters.iter().filter(|&&voter| voter != me);
@@ -94,10 +98,12 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
             heard.count() >= voters.len().div_ceil(2).min(others().count())
         })
     };
+    let is_owner_silent = !reports.contains_key(&top.node_id);
 
-    if !enough(&|_| true) {
+    // Only a voter may move the others to a ballot of its own.
+    if !enough(&|_| true) || is_owner_silent && !best.seats(me) {
         Verdict::Wait
-    } else if best.seats(me) && !reports.contains_key(&top.node_id) {
+    } else if is_owner_silent {
         let ballot = Ballot { term: top.term + 1, node_id: me };
         // A sole voter has nobody to move but itself.
         if is_alone(me, reports) {
@@ -105,8 +111,6 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
         } else {
             Verdict::Raise(ballot)
         }
-    } else if !reports.contains_key(&top.node_id) {
-        Verdict::Wait
     } else if !enough(&|report| report.ballot == Some(top)) {
         Verdict::Raise(top)
     } else {

@@ -1,7 +1,7 @@
 //! A model of Raft with a voter that forgets, searched exhaustively by stateright. It calls the real
 //! [`judge`].
 //!
-//! Voters 0 and 1 each campaign once, in any order and at any time, and a leader writes one entry.
+//! Voters 0 and 1 each campaign once, in any order and at any time, and a leader writes an entry.
 //! If the voters are to change, a leader that has committed all it wrote takes the next step: to the
 //! joint membership, and from there to the new one. Either may begin that, and either finish it.
 //!
