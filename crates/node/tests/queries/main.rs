@@ -6,6 +6,7 @@
 //! - `shortcuts::*` tries to fool each way of saving bytes, and holds each to a budget.
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
+//! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -18,6 +19,7 @@
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
+mod crowds;
 mod darkness;
 mod frozen;
 mod medley;
@@ -51,6 +53,7 @@ fn main() {
         ("shortcuts", shortcuts::STORIES),
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
+        ("crowds", crowds::STORIES),
         ("shuffles", shuffles::STORIES),
         ("darkness", darkness::STORIES),
     ] {

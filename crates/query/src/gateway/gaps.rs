@@ -17,10 +17,7 @@ use tallyfold_model::{ColumnType, Snapshot, TableId, TimeSpan};
 use tallyfold_sql::{Fragment, Measure, Shape, Sieve};
 use tallyfold_summary::Statistic;
 
-use super::{
-    cache::{Outcome, Wanted},
-    run::Run,
-};
+use super::run::Run;
 use crate::{
     grain::Grain,
     plan::Plan,
@@ -102,15 +99,13 @@ impl Run<'_> {
     }
 
     /// The start of the first second that has a row at or after `start`, or else the probe's end, at
-    /// the run's snapshot or a later one. Whatever fails here, the question itself will meet if it matters.
+    /// the run's snapshot or a later one.
     async fn next_second_with_rows(
         &self,
         probe: &Arc<Plan>,
         start: i64,
     ) -> Option<(Snapshot, i64)> {
-        let wanted = Wanted { snapshot: self.snapshot, or_later: true, is_patient: false };
-        let served = self.gateway.cache.serve(self.gateway, probe, wanted, &self.stats).await;
-        let Ok(Outcome::Ready(served)) = served else { return None };
+        let served = self.aside(probe).await?;
         let lasts = served.rows.column(1).as_primitive_opt::<TimestampMicrosecondType>()?;
         let next = lasts.iter().flatten().filter(|&last| start <= last).min();
         let next = Grain::SECOND.round_down(next.unwrap_or(probe.region.times?.last + 1))?;

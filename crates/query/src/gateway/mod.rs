@@ -6,12 +6,14 @@ mod explain;
 mod floors;
 mod gaps;
 mod gathering;
+mod pace;
 mod question;
 mod repeats;
 mod rounds;
 mod run;
 mod session;
 mod shuffle;
+mod widening;
 
 use std::{
     sync::{
@@ -34,8 +36,8 @@ use tokio::{
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 use self::{
-    cache::Cache, directory::Directories, gaps::Probes, repeats::Repeats, run::Run,
-    session::Session,
+    cache::Cache, directory::Directories, gaps::Probes, pace::Paces, repeats::Repeats, run::Run,
+    session::Session, widening::Families,
 };
 use crate::{
     Memory, QueryConfig,
@@ -67,6 +69,8 @@ struct Shared {
     cache: Cache,
     repeats: Repeats,
     probes: Probes,
+    paces: Paces,
+    families: Families,
     log: Log,
     asked: AtomicU32,
 }
@@ -93,6 +97,8 @@ impl Gateway {
             cache: Cache::new(config.cache_budget_bytes - repeats_bytes),
             repeats: Repeats::new(repeats_bytes),
             probes: Probes::default(),
+            paces: Paces::default(),
+            families: Families::default(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,
             planner,
@@ -120,7 +126,8 @@ impl Gateway {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
         let mut line = self.0.log.begin(query, "query", Some(&question.sql));
-        let answer = line.note(self.0.ask(question, Stats::of(query)).await)?;
+        let stats = Stats::of(query, self.0.paces.of(&question));
+        let answer = line.note(self.0.ask(question, stats).await)?;
         Ok(Answer { rows: answer.rows.map(move |rows| line.note(rows)).boxed(), ..answer })
     }
 }
@@ -171,6 +178,7 @@ impl Shared {
         let deadline = question.deadline();
         let session: Session =
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
+        let mut seat = stats.pace().wait(question.timeout).await;
 
         // Read only now, after the question has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
@@ -188,7 +196,7 @@ impl Shared {
         }
 
         let (planner, sql, tables) = (self.planner.clone(), question.sql.clone(), catalog.clone());
-        let now_micros = self.tree.host.wall_clock_micros();
+        let now_micros = seat.now_micros(&self.tree.host);
         let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
         let run = || Run::new(self, &question, catalog, newest, deadline, stats.clone());
         let statement = timeout_at(deadline, statement).await.map_err(|_| question.too_late())?;

@@ -10,6 +10,7 @@ use tallyfold_model::{Code, Error, Extent, PartitionId, Result, Rights, Snapshot
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
+use super::pace::Pace;
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -39,6 +40,10 @@ impl Question {
     /// When its time is up, if it is asked now.
     pub fn deadline(&self) -> Instant {
         Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
+    }
+
+    pub(crate) fn may_cache(&self) -> bool {
+        self.cache && self.as_of.is_none()
     }
 
     pub(crate) fn too_late(&self) -> Error {
@@ -121,7 +126,7 @@ pub struct Missing {
 
 /// What a question has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<Mutex<Costs>>, QueryId);
+pub struct Stats(Arc<Mutex<Costs>>, QueryId, Pace);
 
 #[derive(Debug, Default)]
 pub(crate) struct Costs {
@@ -142,8 +147,13 @@ impl Costs {
 }
 
 impl Stats {
-    pub(crate) fn of(query: QueryId) -> Self {
-        Self(Arc::default(), query)
+    pub(super) fn of(query: QueryId, pace: Pace) -> Self {
+        Self(Arc::default(), query, pace)
+    }
+
+    /// That of the question's text.
+    pub(super) fn pace(&self) -> &Pace {
+        &self.2
     }
 
     /// What the nodes' logs call the question.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tallyfold_model::{Result, Snapshot, Span, Table, TableId};
 use tokio::{sync::OwnedMutexGuard, time::timeout};
 
-use super::{OnUnreachable, Shared, run::Run};
+use super::{OnUnreachable, Shared, Stats, run::Run};
 use crate::{plan::Plan, recent::Recent};
 
 /// A turn that takes this long may be waiting for a call that was lost, so those behind it form a
@@ -28,6 +28,8 @@ type Queue = Arc<tokio::sync::Mutex<()>>;
 pub struct Repeats {
     kept: Recent<Key, Arc<Mutex<Repeat>>>,
     least_bytes: usize,
+    /// So that those who bring a new question at the same instant get one queue.
+    looking: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -61,13 +63,16 @@ pub struct Turn {
 
 impl Repeats {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { kept: Recent::new(budget_bytes), least_bytes: budget_bytes / MOST_REPEATS }
+        let (kept, least_bytes) = (Recent::new(budget_bytes), budget_bytes / MOST_REPEATS);
+        Self { kept, least_bytes, looking: Mutex::default() }
     }
 
-    fn of(&self, plan: &Plan) -> Arc<Mutex<Repeat>> {
+    fn of(&self, plan: &Plan, stats: &Stats) -> Arc<Mutex<Repeat>> {
+        let _looking = self.looking.lock();
         self.kept.get(&(plan.table.id, plan.encoded.clone())).unwrap_or_else(|| {
             let repeat = Repeat { last: None, queue: Queue::default(), patience: LONG_TURN };
             let repeat = Arc::new(Mutex::new(repeat));
+            stats.pace().note_new();
             self.kept.forget_idle();
             self.put(plan, &repeat, 0);
             repeat
@@ -97,7 +102,7 @@ impl Run<'_> {
             return Ok(Shortcut::Ask(Turn::default()));
         }
         let (gateway, mut place) = (self.gateway, None);
-        let repeat = gateway.repeats.of(plan);
+        let repeat = gateway.repeats.of(plan, &self.stats);
         loop {
             let Repeat { last, queue, patience } = repeat.lock().clone();
             let has_been_answered = last.is_some();

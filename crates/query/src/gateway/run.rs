@@ -66,7 +66,7 @@ impl<'a> Run<'a> {
             gateway,
             catalog,
             snapshot,
-            may_cache: question.cache && question.as_of.is_none(),
+            may_cache: question.may_cache(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
@@ -203,6 +203,8 @@ impl<'a> Run<'a> {
             shards.iter().filter(|it| plan.region.meets(&it.extent)).count() > FEW_PARTITIONS;
         let is_patient = is_wide && self.on_unreachable == OnUnreachable::Wait;
         let wanted = Wanted { snapshot: self.snapshot, or_later, is_patient };
+        let members =
+            if or_later && self.may_share() { self.widen(plan).await } else { Vec::new() };
         let Served { snapshot, rows, edges } = loop {
             match gateway.cache.serve(gateway, plan, wanted, &self.stats).await? {
                 Outcome::Ready(served) => break served,
@@ -215,6 +217,7 @@ impl<'a> Run<'a> {
                 _ => return Ok(None),
             }
         };
+        self.weigh(plan, members).await;
         if snapshot != self.snapshot && !gateway.holds_at(fragment, plan, snapshot)? {
             return Ok(None);
         }
@@ -238,6 +241,16 @@ impl<'a> Run<'a> {
             });
         }
         Ok(Some(rows))
+    }
+
+    /// A question that only helps with the run's own, from the cache, at the run's snapshot or a later
+    /// one. Whatever fails here, the run's own will meet if it matters.
+    pub async fn aside(&self, plan: &Arc<Plan>) -> Option<Served> {
+        let wanted = Wanted { snapshot: self.snapshot, or_later: true, is_patient: false };
+        match self.gateway.cache.serve(self.gateway, plan, wanted, &self.stats).await {
+            Ok(Outcome::Ready(served)) => Some(served),
+            _ => None,
+        }
     }
 
     pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {

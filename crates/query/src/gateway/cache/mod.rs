@@ -86,7 +86,7 @@ impl Cache {
         let Some(groups) = question.groups().filter(|_| may_keep).cloned() else {
             return Ok(Outcome::Unfit);
         };
-        let Some(route) = self.route(gateway, question)? else { return Ok(Outcome::Unfit) };
+        let Some(route) = self.route(gateway, question, stats)? else { return Ok(Outcome::Unfit) };
         {
             let mut status = route.standing.status.lock();
             (status.used, status.askings) = (Instant::now(), status.askings + 1);
@@ -131,7 +131,12 @@ impl Cache {
         encoded.ok_or_else(|| Error::unavailable("the gateway no longer keeps that question"))
     }
 
-    fn route(&self, gateway: &Shared, question: &Plan) -> Result<Option<Arc<Route>>> {
+    fn route(
+        &self,
+        gateway: &Shared,
+        question: &Plan,
+        stats: &Stats,
+    ) -> Result<Option<Arc<Route>>> {
         let known = self.kept.lock().routes.get(&question.encoded).cloned();
         let is_good = |it: &Arc<Route>| {
             it.chosen.elapsed() < ROUTE_KEPT_FOR
@@ -143,20 +148,26 @@ impl Cache {
         }
         self.kept.lock().evict(self.budget_bytes);
         let normal = Normal::of(question);
-        let route = match self.best(gateway, question, &normal) {
+        let best = self.best(gateway, question, &normal);
+        let mut kept = self.kept.lock();
+        // A crowd that is let in at one tick comes here on several threads at once.
+        if let Some(route) = kept.routes.get(&question.encoded).cloned().filter(is_good) {
+            return Ok(Some(route));
+        }
+        let route = match best {
             Some(route) => Arc::new(route),
             None => {
-                let mut kept = self.kept.lock();
                 kept.made += 1;
                 let standing = Arc::new(Standing::new(gateway, kept.made, question, normal)?);
                 let reading =
                     Reading::find(&gateway.planner, &standing.plan, &standing.shape, question);
                 let Some(reading) = reading else { return Ok(None) };
                 kept.standing.insert(standing.number, standing.clone());
+                stats.pace().note_new();
                 Arc::new(Route { standing, reading, is_own: true, chosen: Instant::now() })
             }
         };
-        self.kept.lock().routes.insert(question.encoded.clone(), route.clone());
+        kept.routes.insert(question.encoded.clone(), route.clone());
         Ok(Some(route))
     }
 
