@@ -16,6 +16,10 @@ use crate::QueryConfig;
 
 /// So little is never refused, or one heavy question would send every dashboard to the disk.
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
+/// The smallest node's half of the budget holds so many slices. One that holds a multiple of them has
+/// that many times the turns, up to a point: a merger spends most of its turn waiting for sources.
+const FEWEST_SLICES: usize = 9;
+const MOST_PLENTY: usize = 4;
 
 /// What the roles of one node share.
 pub struct Memory {
@@ -32,8 +36,10 @@ pub struct Memory {
 impl Memory {
     /// All of the budget is free.
     pub fn new(config: &QueryConfig) -> Arc<Self> {
-        let [spilling, serving, merging] = [2, 2, 4].map(|turns| Turns(Semaphore::new(turns)));
         let (pool_bytes, granted_bytes) = (config.groups_budget_bytes / 2, AtomicUsize::new(0));
+        let plenty = (pool_bytes / config.slice_bytes / FEWEST_SLICES).clamp(1, MOST_PLENTY);
+        let [spilling, serving, merging] =
+            [2, 2 * plenty, 4 * plenty].map(|turns| Turns(Semaphore::new(turns)));
         Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })
     }
 

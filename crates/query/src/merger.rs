@@ -5,11 +5,12 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Coverage, Result, Span};
+use tallyfold_model::{Coverage, PartitionId, Result, Span};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     fold::batch_of,
+    hedge::Hedger,
     messages::{MergeSlice, Merged, Probe, Pull, Pulled},
     plan::Plan,
     tree::Tree,
@@ -33,13 +34,30 @@ impl Tree {
         }
     }
 
+    /// Only the source has it parked, so there is nobody to hedge with. But to have it parked again
+    /// costs nothing if it was only slow.
+    fn puller(&self, request: &MergeSlice) -> Hedger {
+        if request.is_patient { self.hedger.clone() } else { self.hedger.hasty() }
+    }
+
+    /// The partitions whose sources have just been silent for as long as the request would wait.
+    pub fn silent_sources(&self, request: &MergeSlice) -> Vec<PartitionId> {
+        let hedger = self.puller(request);
+        let silent = request.sources.iter().filter(|&&(.., holder)| hedger.has_given_up_on(holder));
+        silent.map(|&(partition, ..)| partition).collect()
+    }
+
     /// Pulls a slice from every source, and finishes its groups.
     pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
-        let MergeSlice { ticket, sources, slice, is_patient, .. } = request;
+        let MergeSlice { ticket, sources, slice, .. } = request;
         let _turn = self.memory.merging.take().await;
-        // Only the source has it parked, so there is nobody to hedge with. But to have it parked again
-        // costs nothing if it was only slow.
-        let hedger = &if *is_patient { self.hedger.clone() } else { self.hedger.hasty() };
+        // The sources were named before the wait for a turn. If each slice in the queue waited out
+        // the same silence, a few at a time, one frozen worker would hold them all up for seconds.
+        let mut lost = self.silent_sources(request);
+        if !lost.is_empty() {
+            return Ok(Merged::Lost(lost));
+        }
+        let hedger = &self.puller(request);
         let pull = |at: usize| async move {
             let (partition, _, holder) = sources[at];
             let (from, pull) =
@@ -47,7 +65,7 @@ impl Tree {
             until_answered(|| hedger.call(&from, &pull, Probe(None))).await
         };
         let pulls = stream::iter(0..sources.len()).map(pull).buffered(self.config.fan_in);
-        let (mut pulled, mut lost) = (Vec::new(), Vec::new());
+        let mut pulled = Vec::new();
         for (outcome, (partition, ..)) in pulls.collect::<Vec<_>>().await.into_iter().zip(sources) {
             match outcome {
                 Ok((_, reply)) => pulled.push(reply),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use arrow::{array::AsArray, datatypes::Int64Type};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
 use tallyfold_query::{Answer, OnUnreachable, Passing, Question};
@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("ties_at_a_limit_go_to_the_smaller_keys", || ties().boxed_local()),
     ("so_do_ties_at_a_limit_of_thousands", || many_ties().boxed_local()),
     ("a_death_in_the_middle_costs_one_share", || a_death().boxed_local()),
+    ("a_frozen_source_is_waited_for_once", || a_frozen_source().boxed_local()),
     ("a_pull_that_is_lost_is_made_again", || lost_pulls().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
@@ -154,6 +155,28 @@ async fn a_death() -> Result<()> {
         ensure!(again > 0 && again == share as u64 * 1000, "{again} rows were scanned again");
     }
     Ok(())
+}
+
+/// Three questions have all their slices queued at a merger with few turns. The clock is simulated.
+async fn a_frozen_source() -> Result<()> {
+    const NARROW: Setup = Setup {
+        name: "narrow",
+        nodes: 9,
+        sites: 3,
+        tune: |it| {
+            (it.query.gather_bytes, it.query.slice_bytes) = (0, 10_000);
+            it.query.groups_budget_bytes = 300_000;
+        },
+    };
+    let cluster = filled(&NARROW, |nth| nth % 1500).await?;
+    let mut answers = Vec::new();
+    for _ in 0..3 {
+        let question = Question { timeout: Duration::from_secs(1), ..Question::new(SUMS) };
+        answers.push(begun(&cluster, question).await?);
+    }
+    cluster.wires.pause(NodeId(3));
+    let checks = answers.into_iter().map(|(it, got)| check_sums(it, got, |nth| nth % 1500));
+    try_join_all(checks).await.map(drop)
 }
 
 /// The cut is over before anyone is probed, so no node seems to be at fault.

@@ -23,7 +23,8 @@ const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 pub struct Doubts {
     /// A stall is of the whole node, and has no shard.
     doubts: Mutex<BTreeMap<(NodeId, Option<Shard>), Doubt>>,
-    silences: Mutex<BTreeMap<NodeId, Instant>>,
+    /// When each node last left a probe unanswered, for each length of wait.
+    silences: Mutex<BTreeMap<NodeId, BTreeMap<Duration, Instant>>>,
 }
 
 struct Doubt {
@@ -61,12 +62,14 @@ impl Doubts {
         Some(if last.shard() == newest.shard() { last } else { newest })
     }
 
-    pub fn was_silent(&self, node: NodeId) -> bool {
-        self.silences.lock().get(&node).is_some_and(|at| at.elapsed() < SILENCE_REMEMBERED)
+    pub fn was_silent(&self, node: NodeId, at_least: Duration) -> bool {
+        let silences = self.silences.lock();
+        let mut long_enough = silences.get(&node).into_iter().flat_map(|it| it.range(at_least..));
+        long_enough.any(|(_, at)| at.elapsed() < SILENCE_REMEMBERED)
     }
 
-    pub fn silent(&self, node: NodeId) {
-        self.silences.lock().insert(node, Instant::now());
+    pub fn silent(&self, node: NodeId, wait: Duration) {
+        self.silences.lock().entry(node).or_default().insert(wait, Instant::now());
     }
 
     pub fn heard(&self, node: NodeId) {

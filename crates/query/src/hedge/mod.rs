@@ -82,6 +82,11 @@ impl Hedger {
         }
     }
 
+    /// Whether a node has just been silent for as long as this hedger would wait.
+    pub fn has_given_up_on(&self, node: NodeId) -> bool {
+        self.doubts.was_silent(node, self.silence)
+    }
+
     /// The fittest first, and among those the nearest.
     pub fn rank(&self, layout: &Layout, nodes: &[NodeId], probe: Probe) -> Ranking {
         let me = self.me();
@@ -177,14 +182,11 @@ impl Hedger {
     }
 
     async fn probe(&self, node: NodeId, probe: Probe) -> Result<Pulse> {
-        let limit = if self.doubts.was_silent(node) { SHORT_SILENCE } else { self.silence };
+        let limit = if self.has_given_up_on(node) { SHORT_SILENCE } else { self.silence };
         let pulse = self.net.call(node, &probe, limit).await;
         match &pulse {
             Ok(_) => self.doubts.heard(node),
-            // A short wait proves too little to be remembered: the node may only be slow.
-            Err(error) if error.code == Code::Timeout && limit == SILENCE => {
-                self.doubts.silent(node)
-            }
+            Err(error) if error.code == Code::Timeout => self.doubts.silent(node, limit),
             Err(_) => {}
         }
         pulse

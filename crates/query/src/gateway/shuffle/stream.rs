@@ -126,7 +126,9 @@ impl Shuffle {
             let holders = self.lease.holders.lock().clone();
             let source = |it: &Piece| (it.partition, it.span.through, holders[&it.partition]);
             request.sources = self.pieces.iter().map(source).collect();
-            let merger = nth.and_then(|nth| self.merger(nth));
+            // No merger need find out again what this node knows.
+            let merger = nth.filter(|_| tree.silent_sources(&request).is_empty());
+            let merger = merger.and_then(|nth| self.merger(nth));
             let merged = match merger {
                 None => tree.merge_slice(self.plan.clone(), &request).await?,
                 Some(merger) => match hasty.call(&[merger], &request, Probe(None)).await {
@@ -148,12 +150,14 @@ impl Shuffle {
                     return Ok(Finished { rows, pulled_bytes });
                 }
                 Merged::Lost(lost) => {
-                    let lost = holders.into_iter().filter(|(it, _)| lost.contains(it));
-                    self.mend(&lost.collect::<Vec<_>>()).await?;
+                    let lost = holders.iter().filter(|(it, _)| lost.contains(it));
+                    self.mend(&Vec::from_iter(lost.map(|(&it, &holder)| (it, holder)))).await?;
                 }
             }
-            // If it goes on, the merger may be cut off from a worker that the gateway can reach.
-            if std::mem::replace(&mut request.is_patient, true) {
+            // A source that has kept its partition was only slow, and is given more time. If that goes
+            // on, the merger may be cut off from a worker that the gateway can reach.
+            let is_unchanged = *self.lease.holders.lock() == holders;
+            if std::mem::replace(&mut request.is_patient, is_unchanged) {
                 nth = None;
                 sleep(RETRY).await;
             }
