@@ -25,6 +25,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
+    ("keys_that_recur_in_every_run_make_no_more_slices", || recurring_keys().boxed_local()),
     ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
     ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
 ];
@@ -257,6 +258,16 @@ async fn beyond_the_budget() -> Result<()> {
     let (mut answer, mut got) = (cluster.gateway(0).ask(Question::new(SUMS)).await?, Vec::new());
     ensure!(read_some(&mut answer, &mut got).await? && cluster.spills() == 1);
     check_sums(answer, got, |nth| -nth).await
+}
+
+/// Each batch has all the keys and becomes a run, so the runs weigh 36 times what the groups do.
+async fn recurring_keys() -> Result<()> {
+    const SPILLING: Setup =
+        Setup { tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (0, 10_000), ..PLAIN };
+    let cluster = filled(&SPILLING, |nth| nth % 1000).await?;
+    let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+    ensure!(got.len() >= 1000 / 32, "a slice has only {} groups", got.len());
+    check_sums(answer, got, |nth| nth % 1000).await
 }
 
 /// There is room for the fingerprints of a partition's keys, but not for the keys.

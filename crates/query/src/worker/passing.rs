@@ -34,7 +34,12 @@ pub enum Passing {
 impl Export {
     /// While folding: stops keeping the rows of groups that are already better sent as states.
     pub fn review(&self, cells: &mut Cells) -> Result<()> {
-        if self.folder.passing != Passing::Measured || !cells.tail().is_some_and(|it| it.is_due()) {
+        if cells.tail().is_some_and(|it| it.is_due()) { self.trim_tail(cells) } else { Ok(()) }
+    }
+
+    /// The same, whether or not that is due.
+    pub fn trim_tail(&self, cells: &mut Cells) -> Result<()> {
+        if self.folder.passing != Passing::Measured {
             return Ok(());
         }
         let groups: Vec<usize> = (0..cells.keys().len()).collect();

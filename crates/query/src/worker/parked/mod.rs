@@ -19,11 +19,13 @@ use crate::{
     fold::Cells,
     memory::{Allowance, Grant},
     messages::{Keep, LEASE, Outline, Park, Pull, Pulled, Ticket},
-    slice::Sample,
+    slice::{Sample, Slice},
 };
 
 /// Larger runs are fewer, and each slice must look into all of them.
 const SLICES_PER_RUN: usize = 3;
+/// To find out that fewer runs have no keys in common would cost too large a part of reading them all.
+const FEWEST_CONDENSED: usize = 4;
 /// A slice that takes this long lies on a disk that has hung, and is better folded elsewhere.
 const LONGEST_PULL: Duration = Duration::from_secs(20);
 
@@ -108,8 +110,7 @@ impl Worker {
             return Err(Error::new(Code::Overloaded, message));
         }
         let _turn = self.tree.memory.spilling.take().await;
-        let disk = host.clone();
-        let runs = Arc::new(RwLock::new(host.io(move || Runs::create(&disk)).await?));
+        let runs = self.no_runs().await?;
         let (coverage, run_bytes) = (piece.coverage(), config.slice_bytes * SLICES_PER_RUN);
         let room = Room::OnDisk { runs: runs.clone(), run_bytes, host: host.clone() };
         let mut folding = self.folding(&task, piece, room).await?;
@@ -120,10 +121,50 @@ impl Worker {
             return Err(Error::corrupt("a shuffle began before its census had ended"));
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
-        let parked = Arc::new(Parked { coverage, runs: runs.clone(), export });
-        self.tree.shuffle_step(last.heap_bytes(), move || runs.write().write(&last, salt)).await?;
+        let (bytes, spilled) = (last.heap_bytes(), runs.clone());
+        self.tree.shuffle_step(bytes, move || spilled.write().write(&last, salt)).await?;
+        let runs = self.condensed(&runs, &export).await?.unwrap_or(runs);
+        let parked = Arc::new(Parked { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
         Ok(Outline { samples: parked.samples(), rows_scanned: folding.rows_scanned })
+    }
+
+    async fn no_runs(&self) -> Result<Arc<RwLock<Runs>>> {
+        let disk = self.tree.host.clone();
+        Ok(Arc::new(RwLock::new(self.tree.host.io(move || Runs::create(&disk)).await?)))
+    }
+
+    /// The same groups with each key once, unless that is seen not to halve them. Keys that recur in
+    /// every run would make the slices many times too many, and each slice reads from every run.
+    async fn condensed(
+        &self,
+        runs: &Arc<RwLock<Runs>>,
+        export: &Arc<Export>,
+    ) -> Result<Option<Arc<RwLock<Runs>>>> {
+        let (count, all_bytes) = (runs.read().samples.len(), runs.read().bytes());
+        if count < FEWEST_CONDENSED {
+            return Ok(None);
+        }
+        let slices = Slice::tile(&runs.read().samples, count);
+        let (condensed, share_bytes) = (self.no_runs().await?, all_bytes / slices.len());
+        for (done, slice) in (1..).zip(slices) {
+            let (from, into, export) = (runs.clone(), condensed.clone(), export.clone());
+            let (memory, salt) = (self.tree.memory.clone(), self.tree.host.random());
+            let step = move || {
+                let mut cells = from.read().read(&export.folder, &slice, &memory)?;
+                export.trim_tail(&mut cells)?;
+                into.write().write(&cells, salt)
+            };
+            match self.tree.shuffle_step(share_bytes, step).await {
+                Err(error) if error.code == Code::TooLarge => return Ok(None),
+                written => written?,
+            }
+            self.scanner.note_progress();
+            if 2 * condensed.read().bytes() > done * share_bytes {
+                return Ok(None);
+            }
+        }
+        Ok(Some(condensed))
     }
 
     pub(super) async fn pull(self: Arc<Self>, pull: Pull) -> Result<Pulled> {
@@ -131,8 +172,7 @@ impl Worker {
         let lost = || Error::unavailable(format!("{} has lost what it parked", self.net.me()));
         let parked = self.lot.get(ticket, partition).ok_or_else(lost)?;
         let _turn = self.tree.memory.serving.take().await;
-        let parked_bytes = Sample::total_bytes(&parked.runs.read().samples) as usize;
-        let bytes = parked_bytes.min(self.tree.config.slice_bytes);
+        let bytes = parked.runs.read().bytes().min(self.tree.config.slice_bytes);
         let serve = self.tree.shuffle_step(bytes, move || {
             let cells = parked.runs.read().read(&parked.export.folder, &slice, &memory)?;
             Ok(Pulled { coverage: parked.coverage.clone(), states: parked.export.all(&cells)? })

@@ -1,7 +1,7 @@
 //! Groups on disk: sorted runs, cut into pages, from which any slice can be read back.
 //!
 //! Each time a fold fills its share of memory, its groups become a run and it starts afresh. A key
-//! may so be in several runs. They are never merged as a whole, only slice by slice as asked for.
+//! may so be in several runs. They are merged only a slice at a time.
 
 use std::sync::Arc;
 
@@ -48,6 +48,11 @@ impl Runs {
         let file = host.create(&path)?;
         host.remove(&path)?;
         Ok(Self { file, file_bytes: 0, runs: Vec::new(), samples: Vec::new() })
+    }
+
+    /// About the memory that the groups of all runs took.
+    pub fn bytes(&self) -> usize {
+        Sample::total_bytes(&self.samples) as usize
     }
 
     pub fn write(&mut self, cells: &Cells, salt: u64) -> Result<()> {
