@@ -248,5 +248,4 @@ No. That one part of the check was run four times side by side, twice on `818cb7
 The whole check was repeated once, unchanged, on `f98d632`, which mends the tie. In 29 clusters, 345 faults and 434,608 requests no answer was wrong, no batch was lost or counted twice, and no estimate missed its bound.
 **But it failed**, on the same check of service: two forced shuffles that began in the last 0.6 s of a worker's cut were still running when the next fault killed a partition. One was refused and one timed out at 3 s.
 
-This is not mended. In that run such a shuffle usually took 0.3 to 1 s, and those that met a paused or cut-off worker took 3 s or more, with little in between. So we suspect one long wait and not general slowness:
-perhaps a slice's second, patient try at a lost source, which keeps one of a merger's four turns for 1.5 s.
+We suspected one long wait, and were half right: [shuffle.md](shuffle.md#a-shuffle-that-meets-a-lost-worker) tells the two causes and their cures. The check was left as it was.

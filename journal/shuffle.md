@@ -53,6 +53,30 @@ The machine was shared and overloaded, so the times are upper bounds.
 The p99 is of 100 to 200 askings, with a load average near 100 on 32 cores. In three runs it passed 250 ms for 2 of 18 questions, each time for another.
 One run at `5fff571`, with a load average of 20 to 40, gave 18 to 25 ms for all six, and the same bytes.
 
+## A shuffle that meets a lost worker
+
+[An independent check](independent-check.md#the-seventh-check) forces shuffles with slices of 50 KB, gives them 3 s, and demands that a lost worker fail none. Some took
+3 s or more where others took 0.3 to 1. We suspected a slice's patient second try. A log of every slice showed no such try, and reading it beside the code gave two other causes.
+
+**The same silence was waited out again and again.** A slice names its sources and then queues for one of the merger's four turns. With 32 in the queue and a source frozen, each
+waited its own 0.36 s: eight rounds, or 2.9 s. A node now remembers a silence with its length, and a slice that would wait no longer than that gives up at once.
+We did not build the other option, to have the gateway cancel its slices when a source moves, since each question would still pay once while holding all the turns.
+
+**6,000 groups were cut into 550 slices.** Every run on disk held the same keys, and the samples counted each again. Each slice then read a page from every run.
+With one of a site's two mergers gone, a few such questions were more than the other could do. So a worker with four runs or more now merges them into runs that share no key,
+and stops as soon as that is seen not to halve them. A merger also has up to four times the turns, where its budget holds that many slices.
+
+Six clusters ran that part of the check at once, beside builds (a load of 170 to 230). Seconds for the question, while the worker is paused or cut off:
+
+| | runs | median | longest | runs that failed |
+| --- | --- | --- | --- | --- |
+| before (`f98d632`) | 5 | 1.3 to 3.0 | timed out | 5 |
+| silences remembered, more turns | 3 | 1.3 to 2.9 | timed out | 3 |
+| and runs merged | 4 | 0.3 to 0.7 | 1.6 | none |
+
+So the first cause is real, and has a test that fails without its cure, but on a busy machine the second was the larger.
+At a real size, merging runs neither gains nor costs: a sum for a million keys over 80M scattered rows, on nodes of 512 MiB, took 36, 41 and 46 core-seconds before, and 36, 38 and 43 after.
+
 ## Wrong turns
 
 - Packed, the top 100 first moved 71 MB. A partition's five million keys did not fit the budget for lexicons, so nothing could be proven private.
@@ -63,6 +87,7 @@ One run at `5fff571`, with a load average of 20 to 40, gave 18 to 25 ms for all 
 ## Where it still misses
 
 - The switch is made by memory, not by bytes. At 100 workers the shuffle would have saved 41%, since groups this small do not shrink in a tree.
+- A run is written at 48 MiB or less, even when the node has room for all the groups. Keys that recur then cost about 450 ns a row, much of it in sorting and spilling them again and again.
 - One group cannot be cut. A hot key costs a merger little as long as its states are bounded; if they are exact sets or histograms, only rounds help.
 - A top 100 whose keys are everywhere moves all partials once the groups have spilled: the thresholds of the rounds work only in memory.
 - Every merger calls every worker. At 600 workers that and the small messages make a row cost 6.0 B, against 4.8 at 100.
