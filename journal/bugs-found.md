@@ -217,5 +217,5 @@ At first the gateway sifted the slices' groups once more instead, which held the
 ## By reading the parser's printing
 
 **A view could mean something else than its query.** A view is kept as text, printed from its syntax tree, and so is a query that selects `tallyfold_snapshot()`. The parser prints `- -3` as `--3`, which begins
-a comment. Mostly that gave a syntax error, but `id > - -3 AND district = '⏎1 --'` became `id > 1`. It also takes a text for a name after `AS` and in `EXTRACT`, and prints a quote in a name unescaped if that follows a backslash, so a
-parameter in `EXTRACT($1 FROM ts)` could go on as SQL. [Signs are now bracketed, and such names refused](../crates/sql/src/syntax/print.rs).
+a comment. Mostly that gave a syntax error, but `id > - -3 AND district = '⏎1 --'` became `id > 1`. It also takes a text for a name after `AS` and in `EXTRACT`, and prints a quote in a name unescaped if that follows a backslash, so the
+rest of it went on as SQL: after `AS` that gave a view a `WHERE` of its own, and in `EXTRACT` only a misleading error. [Signs are now bracketed, and such names refused](../crates/sql/src/syntax/print.rs).
