@@ -9,6 +9,7 @@ use futures::{
     FutureExt,
     future::{try_join, try_join_all},
 };
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_host::Host;
 use tallyfold_model::Snapshot;
 use tallyfold_net::{Purpose, Weather};
@@ -48,7 +49,8 @@ struct Trial {
 }
 
 fn rows(seq: i64, times: impl Iterator<Item = i64>) -> Vec<Row> {
-    let row = |(at, ms)| Row { store: (at + seq) % STORES, ms, n: 1 + (at * 7919 + seq) % 997 };
+    let mut chance = Chance::seed_from_u64(seq as u64);
+    let row = |(at, ms)| Row { store: (at + seq) % STORES, ms, n: chance.random_range(1..40_000) };
     (0..).zip(times).map(row).collect()
 }
 
@@ -164,6 +166,14 @@ impl Trial {
         (0..).zip(&replies).try_for_each(|(nth, reply)| self.check_store(reply, nth % stores))?;
         Ok(bytes)
     }
+
+    /// The same once they all stand, for questions that will not wait and so go their own way.
+    async fn never_widened(&self, stores: i64, batch: impl Fn(i64) -> Vec<Row>) -> Result<u64> {
+        let of_store = |nth| Question::new(of_store(nth % stores, "n"));
+        let question = |nth| Question { on_unreachable: Refuse, ..of_store(nth) };
+        self.crowd(80, question, &batch).await?;
+        Ok(self.crowd(80, question, &batch).await?.0)
+    }
 }
 
 /// The `now()` of an answer, as [`Trial::clock_ms`] would give it.
@@ -225,17 +235,14 @@ async fn no_waiting() -> Result<()> {
 
 async fn many_constants() -> Result<()> {
     let trial = Trial::start().await?;
-    let question =
-        |nth| Question { on_unreachable: Refuse, ..Question::new(of_store(nth % 40, "n")) };
-    trial.crowd(80, question, late).await?;
-    let (narrow, _) = trial.crowd(80, question, late).await?;
+    let narrow = trial.never_widened(STORES, late).await?;
     trial.stores((200, STORES), "n", late).await?;
     // With two that have no rows.
     let wide = trial.stores((100, STORES + 2), "n", late).await?;
     ensure!(wide * 2 < narrow, "{wide} B each, where the narrow questions take {narrow}");
 
     let (first, _) = trial.saved.borrow()[0];
-    let look_back = trial.cluster.put_at(0, Question { as_of: Some(first), ..question(7) }).await?;
+    let look_back = trial.cluster.ask(&of_store(7, "n"), Some(first)).await?;
     ensure!(look_back.snapshot == first, "it has not looked back");
     trial.check_store(&look_back, 7)
 }
@@ -244,13 +251,15 @@ async fn too_wide() -> Result<()> {
     let trial = Trial::start().await?;
     // Nobody asks about the stores that have nearly all the new rows.
     let elsewhere = |seq| {
-        let all = rows(seq, (0..80_000).step_by(40)).into_iter();
+        let all = rows(seq, (0..80_000).step_by(20)).into_iter();
         all.enumerate().filter(|(at, row)| *at < 10 || row.store >= 10).map(|it| it.1).collect()
     };
-    let trying = trial.stores((240, 10), "n", elsewhere).await?;
-    trial.stores((1000, 10), "n", late).await?;
-    let after = trial.stores((100, 10), "n", elsewhere).await?;
-    ensure!(after * 2 < trying, "{after} B each, after trials that took {trying}");
+    let narrow = trial.never_widened(10, elsewhere).await?;
+    let trying = trial.stores((100, 10), "n", elsewhere).await?;
+    ensure!(trying > 2 * narrow, "{trying} B each show no trial, beside {narrow}");
+    trial.stores((220, 10), "n", elsewhere).await?;
+    let after = trial.stores((200, 10), "n", elsewhere).await?;
+    ensure!(after * 2 < narrow * 3, "{after} B each, where the narrow questions take {narrow}");
     Ok(())
 }
 

@@ -29,8 +29,8 @@ use crate::{
 
 /// Only askings of a constant that has been seen before count: the others cost more, but only once.
 const ASKINGS_A_SPELL: u32 = 32;
-/// After each trial the next is twice as far off, up to so many spells.
-const MOST_SPELLS_BETWEEN_TRIALS: u32 = 1024;
+/// How many narrow spells come before each trial. The last is repeated.
+const SPELLS_BEFORE_TRIALS: [u32; 6] = [1, 4, 16, 64, 256, 1024];
 const FEWEST_CONSTANTS: usize = 8;
 const MOST_CONSTANTS: usize = 1024;
 /// With more values than this for each that is asked about, even a trial might cost too much.
@@ -56,7 +56,9 @@ struct Family {
     narrow_bytes: u64,
     /// Whether the last wide spell took more. One may have been the first asking, but not two.
     was_dearer: bool,
+    /// Since the last trial.
     narrow_spells: u32,
+    trials: usize,
 }
 
 /// A question as one of a family.
@@ -129,9 +131,10 @@ impl Family {
         if bytes == 0 || self.constants.len() < FEWEST_CONSTANTS {
             return false;
         }
-        self.narrow_spells = self.narrow_spells.wrapping_add(1);
-        self.narrow_spells.is_power_of_two()
-            || self.narrow_spells.is_multiple_of(MOST_SPELLS_BETWEEN_TRIALS)
+        self.narrow_spells = (self.narrow_spells + 1) % SPELLS_BEFORE_TRIALS[self.trials];
+        let is_due = self.narrow_spells == 0;
+        self.trials = (self.trials + usize::from(is_due)).min(SPELLS_BEFORE_TRIALS.len() - 1);
+        is_due
     }
 
     fn begin_spell(&mut self, is_wide: bool, was_dearer: bool) {
@@ -164,10 +167,16 @@ impl Run<'_> {
                 let mut family = family.lock();
                 is_repeat && is_wide == family.is_wide && family.count(spent - bytes_before)
             };
-            if is_due && let Some(values) = self.values_of(plan, column, wide).await {
-                let mut family = family.lock();
-                let is_worth_it = values <= family.constants.len() * MOST_VALUES_A_CONSTANT;
-                family.begin_spell(is_worth_it, false);
+            let is_given_up = is_wide && !family.lock().is_wide;
+            if is_given_up && let Ok(wide) = wide.encode(&plan.table) {
+                self.gateway.cache.withdraw(&wide);
+            }
+            if is_due
+                && let Some(values) = self.values_of(plan, column, wide).await
+                && values <= family.lock().constants.len() * MOST_VALUES_A_CONSTANT
+            {
+                family.lock().begin_spell(true, false);
+                self.gateway.cache.reroute();
             }
         }
     }

@@ -90,7 +90,7 @@ impl Cache {
         {
             let mut status = route.standing.status.lock();
             (status.used, status.askings) = (Instant::now(), status.askings + 1);
-            status.wanted = if route.is_own { status.used } else { status.wanted };
+            status.wanted = if route.is_own { Some(status.used) } else { status.wanted };
         }
         let sheet = match route.standing.sheet(gateway, wanted, stats).await {
             Ok(Outcome::Ready(sheet)) => sheet,
@@ -124,6 +124,20 @@ impl Cache {
         let route = self.best(gateway, question, &Normal::of(question))?;
         let sheet = route.standing.status.lock().sheet.clone()?;
         Some((route.standing.plan.clone(), sheet.snapshot))
+    }
+
+    /// Has every question choose anew which standing one serves it.
+    pub fn reroute(&self) {
+        self.kept.lock().routes.clear();
+    }
+
+    /// A question, by its encoding, serves no narrower ones until it is asked again.
+    pub fn withdraw(&self, question: &Bytes) {
+        let route = self.kept.lock().routes.get(question).cloned();
+        if let Some(route) = route.filter(|it| it.is_own) {
+            route.standing.status.lock().wanted = None;
+            self.reroute();
+        }
     }
 
     pub fn recall(&self, number: u32) -> Result<Bytes> {
@@ -183,7 +197,7 @@ impl Cache {
                 let is_own = standing.family == normal.family;
                 let is_shared = sheet.is_some()
                     && askings > 1
-                    && wanted.elapsed() < WANTED_FOR
+                    && wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
                     && standing.trouble().is_none();
                 let will_do = is_shared || is_own && !standing.holds_up(gateway, question);
                 will_do.then_some((standing, sheet, is_own))

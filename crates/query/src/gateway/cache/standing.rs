@@ -83,7 +83,7 @@ pub struct Status {
     pub made: Instant,
     /// When it last answered anything, and when it last answered a question of its own family.
     pub used: Instant,
-    pub wanted: Instant,
+    pub wanted: Option<Instant>,
     pub askings: u64,
     troubled: Option<(Instant, PartitionId)>,
     /// How long the next wave may take.
@@ -107,7 +107,7 @@ impl Standing {
             heap_bytes: 0,
             made: now,
             used: now,
-            wanted: now,
+            wanted: None,
             askings: 0,
             troubled: None,
             patience: LONG_WAVE,
