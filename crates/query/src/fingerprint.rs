@@ -8,6 +8,8 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{ClusterKey, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub const SAMPLED_ONE_IN: u64 = 64;
+
 /// Most ids are small numbers. They stand for themselves, so they never collide and stay dense.
 pub fn of_key(key: &ClusterKey) -> u32 {
     let hash = |bytes: &[u8]| xxh3_64(bytes) as u32;
@@ -22,6 +24,11 @@ pub fn of_key(key: &ClusterKey) -> u32 {
 
 pub fn of_column(column: &dyn Array) -> impl Iterator<Item = u32> {
     (0..column.len()).map(|row| ClusterKey::at(column, row).map_or(0, |key| of_key(&key)))
+}
+
+/// Every partition draws the same sample, so the share of strays in it is that among all values.
+pub fn is_sampled(fingerprint: u32) -> bool {
+    xxh3_64(&fingerprint.to_le_bytes()).is_multiple_of(SAMPLED_ONE_IN)
 }
 
 pub fn encode(fingerprints: impl Iterator<Item = u32>) -> bytes::Bytes {

@@ -165,6 +165,8 @@ pub struct Census {
     pub column: usize,
     pub span: Span,
     pub batches: u64,
+    /// Whether only those in [the sample](crate::fingerprint::is_sampled) are wanted.
+    pub is_trial: bool,
 }
 
 /// The reply to a [`Census`], unless the values are too many to be worth listing. It may go on

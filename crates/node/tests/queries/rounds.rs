@@ -17,6 +17,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("awkward_values_do_not_fool_the_bounds", || awkward_values().boxed_local()),
     ("a_standing_top_follows_groups_in_and_out", || a_standing_top().boxed_local()),
     ("thresholds_keep_their_budgets", || thresholds().boxed_local()),
+    ("a_long_tail_stays_home", || a_long_tail().boxed_local()),
     ("narrowing_keeps_its_budgets", || narrowing().boxed_local()),
     ("huge_sets_are_counted_by_mergers", || huge_sets().boxed_local()),
 ];
@@ -94,11 +95,12 @@ impl Trial {
 }
 
 async fn awkward_values() -> Result<()> {
-    const RANKS: [&str; 9] = [
+    const RANKS: [&str; 10] = [
         "sum(n)",
         "sum(x)",
         "count(*)",
         "count(DISTINCT n)",
+        "approx_count_distinct(n)",
         "min(x)",
         "max(n)",
         "avg(x)",
@@ -137,6 +139,7 @@ async fn awkward_values() -> Result<()> {
                 "ORDER BY 2 DESC NULLS LAST, 3, 1 DESC LIMIT 3 OFFSET 2",
                 "ORDER BY 2 LIMIT 3",
                 "HAVING count(*) % 3 > 0 ORDER BY 2 NULLS FIRST LIMIT 2",
+                "HAVING count(*) > 9 ORDER BY 2 DESC LIMIT 3",
                 &format!("HAVING {rank} >= 12 ORDER BY 1"),
                 &format!("HAVING {rank} < -3 AND count(*) > 5 ORDER BY 1"),
             ] {
@@ -228,6 +231,28 @@ async fn thresholds() -> Result<()> {
     let lines = trial.clusters[1].ask(explain, None).await?.rows;
     ensure!(lines.iter().any(|it| text(&it[0]).contains("rounds: thresholds")), "{lines:?}");
     Ok(())
+}
+
+/// Every producer has the same pages, a few of them often. The table is packed, so a directory is tried.
+async fn a_long_tail() -> Result<()> {
+    let chance = &mut Chance::seed_from_u64(0);
+    let mut trial = Trial::start(&[&USUAL, &FULL_MERGE], "placement = 'packed'").await?;
+    for producer in 0..2 * u64::from(PARTITIONS) {
+        let line = |row: i64| {
+            let page = if row < 9000 { row / 2 } else { 3000_f64.powf(chance.random()) as i64 };
+            let (user, time) = (chance.random_range(0..100_000), normal(chance));
+            format!("{},{user},{time:.2}", page * 7919 % 1_000_003)
+        };
+        trial.save(producer, (0..12_000).map(line)).await?;
+    }
+    let moved = trial.ask_anew("SELECT k FROM t GROUP BY k ORDER BY count(*) DESC LIMIT 3").await?;
+    ensure!(moved[0] < 4000, "{moved:?} bytes, with the census that is given up");
+    trial
+        .hold_to(&[
+            (10, "SELECT k FROM t GROUP BY k ORDER BY approx_count_distinct(n) DESC LIMIT 3"),
+            (10, "SELECT k FROM t GROUP BY k HAVING count(*) > 300 ORDER BY avg(x) DESC LIMIT 3"),
+        ])
+        .await
 }
 
 async fn narrowing() -> Result<()> {

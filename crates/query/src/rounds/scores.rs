@@ -22,6 +22,10 @@ use crate::{error::OrModelError, plan::GroupPlan};
 const FEWEST_SCORES: usize = 4;
 /// An excess keeps seven bits after its first, and so errs by under 1%.
 const DROPPED_BITS: u64 = (1 << 45) - 1;
+/// Far more than the rounding of a million partitions' scores could take from their sum.
+const ROUNDING: f64 = 1.0 + 1e-9;
+/// The estimate of a union exceeds the sum of its parts' by so much only if one errs by twice its bound.
+const ESTIMATING: f64 = 1.085;
 
 /// Which groups a question is after.
 #[derive(Clone, Debug)]
@@ -30,6 +34,8 @@ pub struct Goal {
     pub statistic: usize,
     options: SortOptions,
     pub bound: Bound,
+    /// What the bound is multiplied by, to be safe.
+    pub slack: f64,
     pub wanted: Wanted,
 }
 
@@ -54,7 +60,11 @@ impl Goal {
         let first = first
             .and_then(|((by, options), limit)| Self::on(by, *options, Wanted::First(limit), plan));
         let mut tests = sieve.having.iter().flat_map(split_conjunction);
-        first.or_else(|| tests.find_map(|test| Self::passing(test, plan)))
+        let passing = tests.find_map(|test| Self::passing(test, plan));
+        // The highest means are of the smallest groups, which is why a `HAVING` rules those out.
+        let is_by_mean = |it: &Self| plan.grouping.statistics[it.statistic].0 == Statistic::Avg;
+        let is_by_size = passing.as_ref().is_some_and(|it| it.bound == Bound::Sum);
+        first.filter(|it| !(is_by_mean(it) && is_by_size)).or(passing)
     }
 
     fn passing(test: &Expr, plan: &GroupPlan) -> Option<Self> {
@@ -80,14 +90,17 @@ impl Goal {
         let (at, field) = plan.finished.column_with_name(&column.try_as_col()?.name)?;
         let own = field.data_type();
         let statistic = at.checked_sub(plan.types.keys.len())?;
-        let bound = match plan.grouping.statistics[statistic].0 {
-            Statistic::Count | Statistic::CountDistinct if !options.descending => Bound::Highest,
-            Statistic::Count | Statistic::CountDistinct | Statistic::Sum => Bound::Sum,
-            Statistic::Min | Statistic::Max | Statistic::Avg => Bound::Highest,
+        let (bound, slack) = match plan.grouping.statistics[statistic].0 {
+            Statistic::Count | Statistic::CountDistinct if !options.descending => {
+                (Bound::Highest, 1.0)
+            }
+            Statistic::Count | Statistic::CountDistinct | Statistic::Sum => (Bound::Sum, ROUNDING),
+            Statistic::ApproxCountDistinct if options.descending => (Bound::Sum, ESTIMATING),
+            Statistic::Min | Statistic::Max | Statistic::Avg => (Bound::Highest, 1.0),
             _ => return None,
         };
         ((own.is_numeric() || own.is_temporal()) && cast_to.is_none_or(|to| to == *own))
-            .then_some(Self { statistic, options, bound, wanted })
+            .then_some(Self { statistic, options, bound, slack, wanted })
     }
 
     /// A value that sorts before another never has a lower score.

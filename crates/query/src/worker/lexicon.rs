@@ -169,7 +169,7 @@ impl Lexicon {
     }
 
     /// At least the values that first came after a snapshot, unless a directory would not pay.
-    pub fn census(&self, after: Snapshot) -> Option<Values> {
+    pub fn census(&self, after: Snapshot, is_trial: bool) -> Option<Values> {
         let (words, held) = (self.words.read(), self.held.read());
         let all = &held.arrivals[..held.arrived_by(held.through)];
         if all.len() > FEW_VALUES && held.rows < all.len() as u64 * FEWEST_ROWS_PER_VALUE {
@@ -178,6 +178,7 @@ impl Lexicon {
         let new = all[held.arrived_by(after)..].iter();
         let mut new: Vec<_> = new
             .map(|&it| if self.is_bare { it } else { words.fingerprints[it as usize] })
+            .filter(|&it| !is_trial || fingerprint::is_sampled(it))
             .collect();
         new.sort_unstable();
         Some(Values { through: held.through, fingerprints: fingerprint::encode(new.into_iter()) })

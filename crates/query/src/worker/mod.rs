@@ -271,13 +271,14 @@ impl Worker {
 
     async fn census(
         self: Arc<Self>,
-        Census { shard, column, span, batches }: Census,
+        Census { shard, column, span, batches, is_trial }: Census,
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
         let table = self.table(shard.table)?;
         let lexicon = self.lexicons.get_or_bare(&table, shard, column, &reader).await?;
-        let mut values = self.tree.host.compute(move || lexicon?.census(span.after)).await;
+        let mut values =
+            self.tree.host.compute(move || lexicon?.census(span.after, is_trial)).await;
         // Only within the span is it proven that the asker's batches have not expired here.
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
             values.through = span.through;

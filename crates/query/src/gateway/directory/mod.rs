@@ -36,6 +36,10 @@ use crate::{
 
 const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
 const CENSUSES_AT_ONCE: usize = 32;
+/// Before a first census, a sample from so many partitions shows whether values are everywhere.
+const MOST_TRIED: usize = 16;
+/// A census of fewer costs little more than such a trial.
+const TRIAL_FROM_ROWS: u64 = 4096;
 const LARGE_CENSUS_BYTES: usize = 256 << 10;
 /// A directory is made for a question only if that spans this share of some partition's rows,
 /// since a census reads them all.
@@ -51,6 +55,16 @@ pub struct Directory {
 }
 
 impl Directory {
+    fn new(id: u32, table: TableId, column: usize, register: Register) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            column,
+            table,
+            register: register.into(),
+            counting: Default::default(),
+        })
+    }
+
     /// Whether a partition has never registered, so that asking it first would be wasted.
     pub fn lacks(&self, partition: PartitionId) -> bool {
         self.register.lock().registered(partition) == Snapshot::EMPTY
@@ -72,20 +86,34 @@ impl Directory {
         }
         let _counting = self.counting.lock().await;
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
-        // Two partitions are enough to show that values are everywhere, before all have sent theirs.
-        let first = if self.register.lock().counts().0 == 0 { behind.len().min(2) } else { 0 };
+        let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
+        if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
+            let trial = Self::new(self.id, self.table, self.column, Register::trial());
+            let some = behind.iter().step_by(behind.len().div_ceil(MOST_TRIED)).cloned().collect();
+            let unreached = trial.count_all(tree, ledger, some, stats).await?;
+            if !unreached.is_empty() {
+                return Ok(unreached);
+            }
+        }
+        self.count_all(tree, ledger, behind, stats).await
+    }
+
+    async fn count_all(
+        self: &Arc<Self>,
+        tree: &Tree,
+        ledger: &Ledger,
+        shards: Vec<ShardStatus>,
+        stats: &Stats,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        let count = |shard: ShardStatus| async move {
+            (shard.partition, self.count(tree, ledger, shard, stats).await)
+        };
+        let mut counted = stream::iter(shards).map(count).buffer_unordered(CENSUSES_AT_ONCE);
         let mut unreached = Vec::new();
-        for some in [&behind[..first], &behind[first..]] {
-            let count = |shard: ShardStatus| async move {
-                (shard.partition, self.count(tree, ledger, shard, stats).await)
-            };
-            let mut counted =
-                stream::iter(some.to_vec()).map(count).buffer_unordered(CENSUSES_AT_ONCE);
-            while let Some((partition, outcome)) = counted.next().await {
-                match outcome {
-                    Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
-                    outcome => outcome?,
-                }
+        while let Some((partition, outcome)) = counted.next().await {
+            match outcome {
+                Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
+                outcome => outcome?,
             }
         }
         Ok(unreached)
@@ -101,7 +129,8 @@ impl Directory {
         let ShardStatus { partition, changed, batches, .. } = status;
         let span = Span { after: self.register.lock().registered(partition), through: changed };
         let shard = Shard { table: self.table, partition };
-        let census = Census { shard, column: self.column, span, batches };
+        let is_trial = self.register.lock().is_trial;
+        let census = Census { shard, column: self.column, span, batches, is_trial };
         let (values, edge) = tree.ask_holder(&ledger.layout(), shard, changed, &census).await?;
         stats.costs().edges.push(edge);
         let not_worthwhile = || Error::new(Code::Conflict, "a directory would not pay");
@@ -184,9 +213,7 @@ impl Directories {
             _ if !may_make || table.spec.placement == Placement::Scattered => return None,
             _ => {
                 *made += 1;
-                let (register, counting) = Default::default();
-                let directory =
-                    Arc::new(Directory { id: *made, column, table: table.id, register, counting });
+                let directory = Directory::new(*made, table.id, column, Register::default());
                 by_column.insert((table.id, column), Slot::InUse(directory.clone()));
                 directory
             }

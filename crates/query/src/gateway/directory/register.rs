@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Snapshot};
 
+use crate::fingerprint::SAMPLED_ONE_IN;
+
 /// So few strays cost nothing to list, whatever share of the values they are.
 const FEW_STRAYS: u64 = 1000;
 /// About 2 B each in memory.
@@ -15,6 +17,8 @@ const MOST_VALUES: u64 = 128 << 20;
 pub struct Register {
     values: RoaringBitmap,
     strays: RoaringBitmap,
+    /// Whether it is told only of a sample of the values, to find out if all are worth telling.
+    pub is_trial: bool,
     holders: BTreeMap<PartitionId, Holder>,
 }
 
@@ -27,6 +31,10 @@ struct Holder {
 }
 
 impl Register {
+    pub fn trial() -> Self {
+        Self { is_trial: true, ..Self::default() }
+    }
+
     /// Takes in values that a partition holds, which with the earlier ones are all that it held at
     /// a snapshot. Told twice, or told of more than that, it is none the worse.
     pub fn note(&mut self, partition: PartitionId, through: Snapshot, values: RoaringBitmap) {
@@ -61,7 +69,8 @@ impl Register {
 
     /// Where most values stray, a directory proves little and costs much.
     pub fn is_worthwhile(&self) -> bool {
-        let (values, strays) = self.counts();
+        let weight = if self.is_trial { SAMPLED_ONE_IN } else { 1 };
+        let (values, strays) = (self.values.len() * weight, self.strays.len() * weight);
         values <= MOST_VALUES && strays <= FEW_STRAYS.max(values / 2)
     }
 }

@@ -28,8 +28,6 @@ use crate::{
 
 /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
 const FLOORS_PER_MARK: f64 = 0.85;
-/// Far more than the rounding of a million partitions' scores could take from their sum.
-const ROUNDING: f64 = 1.0 + 1e-9;
 
 /// What one round of notes says of every group.
 struct Ceilings {
@@ -58,9 +56,13 @@ impl Ceilings {
             }
             (unlisted, groups) = (join(unlisted, note.floor), groups.saturating_add(note.groups));
         }
-        let slack = if goal.bound == Bound::Sum { ROUNDING } else { 1.0 };
-        listed.iter_mut().for_each(|ceiling| *ceiling = join(*ceiling, unlisted) * slack);
-        Ok(Self { keys, listed, unlisted: unlisted * slack, groups_each: groups / notes.len() })
+        listed.iter_mut().for_each(|ceiling| *ceiling = join(*ceiling, unlisted) * goal.slack);
+        Ok(Self {
+            keys,
+            listed,
+            unlisted: unlisted * goal.slack,
+            groups_each: groups / notes.len(),
+        })
     }
 
     /// The numbers of so many keys, those with the highest ceilings.
