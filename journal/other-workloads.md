@@ -37,7 +37,7 @@ help with any data, but changes answers, and does nothing for literal times. To 
 
 **One odd double cost a column its digits.** A price times a quantity is often a bit off its decimal, and rounding −0.04 gives −0. Either made the whole column go as bit patterns.
 Now it goes as decimals and [corrections](../crates/codec/src/floats.rs): a copy of a sale takes 7.6 B instead of 12.9, where its columns, each alone, hold about 7.
-Nodes therefore speak version 4 to each other. Older data opens as it is, but an older release cannot read such a column.
+Nodes therefore speak a new version to each other. Older data opens as it is, but an older release cannot read such a column.
 
 The benchmark at the small scale is as it was: 0.222 MB/s in one run, which counts.
 

@@ -100,6 +100,25 @@ for scattered is half of ClickHouse's tuned bytes.
 
 Only Q6 owes its figures to this work. Its scattered figure is with the floors at 0.7.
 
+## Questions about a web log
+
+Thirty-three questions of the kind that ClickBench asks went to 10M rows of page views on 24 nodes, with long tails of pages, users and phrases in every partition. The exact ones agreed with DuckDB. Most tops
+took about 5 KB, and four stood out. Payload of a first asking, one run each:
+
+| | before | now | why |
+| --- | --- | --- | --- |
+| the ten pages with the most users, estimated | 59,053 KB | **612** | An estimate had no bound, so every page's sketch was sent. |
+| the same for ten of 5,000 regions | 8,617 | **683** | |
+| the ten pages with the most views | 3,888 | **80** | The rounds took 8 KB. The rest was [a census](locality.md) that was then given up. |
+| large sites by a mean (`HAVING count(*) > 100000`) | 128 | **3.3** | The rounds went after the highest means, which the `HAVING` ruled out. |
+
+- A union has no more values than its parts together, so the sum of the parts' estimates, and 8.5% more, bounds the whole's. It fails only if an estimate errs by twice its bound.
+- A first census now begins with one value in 64 from up to 16 partitions. It began with all the values of two, and a long tail needs more than two to show.
+- Rounds over distinct counts fetch whole sets, and at every asking. A dashboard that used to stand would have been far worse off with them. So a question keeps
+  [an account](../crates/query/src/gateway/rounds/rent.rs) of what its rounds move beyond what waves would, and stands once that would have paid for a full merge.
+
+Still dear: exact counts of 62-bit user ids (19 MB, or 41 MB by day), a histogram of views a user (20 MB), and a top ten among keys that all occur once (82 MB).
+
 ## Can the tests fail?
 
 Six faults were put in on purpose, and each failed a test: a tie ruled out; a negative floor; NULL,
@@ -112,10 +131,10 @@ and then NaN, scored as any other value; a missed bracket taken for a hit; an ol
 - Bounds cannot prune ties, noise, the *least* sums of positive values, or keys that are each in one
   partition without a directory to prove it. Nor can they where many partitions have only NULLs for a
   group and NULL sorts first, as it does under a bare `DESC`.
-- A ranking by an expression, a variance, a percentile, an estimate or text is merged in full.
+- A ranking by an expression, a variance, a percentile, an estimated quantile or text is merged in full.
 - Rounds need each partition's groups in memory, and thresholds need them to fit a memo. Beyond that
   the groups are shuffled: sifted at the mergers, but all moved.
-- A question that rounds answer does not stand. Asked again it reads only new batches, but moves as
+- A question whose rounds take under 32 KB does not stand. Asked again it reads only new batches, but moves as
   much as before. One that is found too small for rounds has paid one round trip for the survey.
 - Sets are split by value only among fewer than 65,536 groups. One huge set among more must fit a node.
 - Nothing here was measured beyond eight partitions.

@@ -18,6 +18,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_standing_top_follows_groups_in_and_out", || a_standing_top().boxed_local()),
     ("thresholds_keep_their_budgets", || thresholds().boxed_local()),
     ("a_long_tail_stays_home", || a_long_tail().boxed_local()),
+    ("dear_rounds_come_to_stand", || dear_rounds().boxed_local()),
     ("narrowing_keeps_its_budgets", || narrowing().boxed_local()),
     ("huge_sets_are_counted_by_mergers", || huge_sets().boxed_local()),
 ];
@@ -253,6 +254,23 @@ async fn a_long_tail() -> Result<()> {
             (10, "SELECT k FROM t GROUP BY k HAVING count(*) > 300 ORDER BY avg(x) DESC LIMIT 3"),
         ])
         .await
+}
+
+/// Each asking fetches the sets of the first few groups, which hold most of the rows.
+async fn dear_rounds() -> Result<()> {
+    const TOP: &str = "SELECT k, count(DISTINCT n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 3";
+    let chance = &mut Chance::seed_from_u64(0);
+    let (mut trial, mut moved) = (Trial::start(&[&USUAL], SCATTERED).await?, Vec::new());
+    for _ in 0..PARTITIONS {
+        let line = |row: i64| format!("{},{},", (row - 4000).max(row % 4), chance.random::<i64>());
+        trial.save(0, (0..7000).map(line)).await?;
+    }
+    for step in 0..12 {
+        trial.save(0, [format!("{},{step},", step % 4)].into_iter()).await?;
+        moved.push(trial.put(Question::new(TOP)).await?[0]);
+    }
+    ensure!(moved[1] > 50_000 && moved[11] < 1000, "{moved:?}");
+    Ok(())
 }
 
 async fn narrowing() -> Result<()> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tallyfold_model::{Result, Snapshot, Span, Table, TableId};
 use tokio::{sync::OwnedMutexGuard, time::timeout};
 
-use super::{OnUnreachable, Shared, Stats, run::Run};
+use super::{OnUnreachable, Shared, Stats, rounds::Rent, run::Run};
 use crate::{plan::Plan, recent::Recent};
 
 /// A turn that takes this long may be waiting for a call that was lost, so those behind it form a
@@ -37,6 +37,7 @@ struct Repeat {
     last: Option<Last>,
     queue: Queue,
     patience: Duration,
+    rent: Rent,
 }
 
 #[derive(Clone)]
@@ -61,6 +62,13 @@ pub struct Turn {
     _place: Option<OwnedMutexGuard<()>>,
 }
 
+impl Turn {
+    /// Runs `on` with the account of the question, if one is kept.
+    pub fn rent<T: Default>(&self, on: impl FnOnce(&mut Rent) -> T) -> T {
+        self.repeat.as_ref().map(|repeat| on(&mut repeat.lock().rent)).unwrap_or_default()
+    }
+}
+
 impl Repeats {
     pub fn new(budget_bytes: usize) -> Self {
         let (kept, least_bytes) = (Recent::new(budget_bytes), budget_bytes / MOST_REPEATS);
@@ -70,7 +78,8 @@ impl Repeats {
     fn of(&self, plan: &Plan, stats: &Stats) -> Arc<Mutex<Repeat>> {
         let _looking = self.looking.lock();
         self.kept.get(&(plan.table.id, plan.encoded.clone())).unwrap_or_else(|| {
-            let repeat = Repeat { last: None, queue: Queue::default(), patience: LONG_TURN };
+            let (queue, rent) = Default::default();
+            let repeat = Repeat { last: None, queue, patience: LONG_TURN, rent };
             let repeat = Arc::new(Mutex::new(repeat));
             stats.pace().note_new();
             self.kept.forget_idle();
@@ -104,7 +113,7 @@ impl Run<'_> {
         let (gateway, mut place) = (self.gateway, None);
         let repeat = gateway.repeats.of(plan, &self.stats);
         loop {
-            let Repeat { last, queue, patience } = repeat.lock().clone();
+            let Repeat { last, queue, patience, .. } = repeat.lock().clone();
             let has_been_answered = last.is_some();
             if let Some(mut last) = last.filter(|last| last.table == plan.table) {
                 if self.snapshot < last.snapshot && may_move_to(last.snapshot)? {

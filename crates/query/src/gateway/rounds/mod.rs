@@ -5,6 +5,7 @@
 
 mod by_value;
 mod narrowing;
+mod rent;
 mod thresholds;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use tallyfold_model::{Code, Coverage, Result};
 use tallyfold_sql::Fragment;
 
+pub use self::rent::Rent;
 use super::{
     Shared,
     gathering::{Gathering, Scope},
@@ -35,9 +37,14 @@ struct Rounds<'a, 'b> {
 
 /// The rounds that a question will try, unless it is small or already stands.
 pub fn method<'a>(gateway: &Shared, plan: &'a Plan, scope: &Scope) -> Option<&'a Method> {
-    let rows = scope.asked.iter().map(|it| it.rows as f64 * plan.region.share_of(&it.extent));
-    let is_large = rows.fold(0.0, f64::max) >= gateway.tree.config.rounds.from_entries as f64;
+    let from_rows = gateway.tree.config.rounds.from_entries as u64;
+    let is_large = rows_covered(plan, scope).any(|rows| rows >= from_rows);
     plan.groups()?.rounds.as_ref().filter(|_| is_large && scope.asked.len() > 1)
+}
+
+/// About how many in each partition.
+fn rows_covered(plan: &Plan, scope: &Scope) -> impl Iterator<Item = u64> {
+    scope.asked.iter().map(|it| (it.rows as f64 * plan.region.share_of(&it.extent)) as u64)
 }
 
 impl Run<'_> {
@@ -66,12 +73,18 @@ impl Run<'_> {
             Shortcut::Ask(_) if stands(self) => return Ok(None),
             Shortcut::Ask(turn) => turn,
         };
+        if turn.rent(Rent::take_if_enough_to_buy) {
+            return Ok(None);
+        }
+        let bytes_before = self.stats.bytes_moved();
         let mut rounds = Rounds { run: self, plan, groups };
         let rows = match method {
             Method::Thresholds(goal) => rounds.thresholds(goal).await,
             Method::Narrowing(histograms) => rounds.narrowing(histograms).await,
         };
         if let Ok(Some(rows)) = &rows {
+            let bytes = self.stats.bytes_moved() - bytes_before;
+            turn.rent(|rent| rent.pay(bytes, rows_covered(plan, &scope).sum()));
             self.end_turn(turn, plan, rows);
         }
         match rows {
