@@ -40,6 +40,8 @@ pub enum Lane {
 pub trait Machine: Disk {
     /// Runs a job. Dropping the future cancels a job only if it has not started.
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()>;
+    /// How many jobs of [`Lane::Background`] run at once.
+    fn background_width(&self) -> usize;
     /// Microseconds since 1970. It may jump either way, so nothing's safety may rest on it.
     fn wall_clock_micros(&self) -> i64;
     /// 64 random bits.

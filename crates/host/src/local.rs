@@ -32,6 +32,7 @@ pub struct LocalMachine {
     anchored: Mutex<BTreeSet<PathBuf>>,
     cores: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
+    background_width: usize,
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -42,15 +43,22 @@ impl LocalMachine {
     pub fn new(root: impl AsRef<Path>, cores: usize, stack_bytes: usize) -> Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
-        let [cores, background_cores] =
-            [cores, cores.div_ceil(2)].map(Semaphore::new).map(Arc::new);
+        let background_width = cores.div_ceil(2);
+        let [cores, background_cores] = [cores, background_width].map(Semaphore::new).map(Arc::new);
         let background = Builder::new_current_thread()
             .thread_name("background")
             .thread_stack_size(stack_bytes)
             .on_thread_start(give_way)
             .build()?;
         let anchored = Mutex::default();
-        Ok(Self { root, anchored, cores, background_cores, background: Some(background) })
+        Ok(Self {
+            root,
+            anchored,
+            cores,
+            background_cores,
+            background_width,
+            background: Some(background),
+        })
     }
 
     /// Syncs a folder. The first time, it syncs those above it too: whoever made them has not, or may
@@ -130,6 +138,10 @@ impl Machine for LocalMachine {
                 std::panic::resume_unwind(panic);
             }
         })
+    }
+
+    fn background_width(&self) -> usize {
+        self.background_width
     }
 
     fn wall_clock_micros(&self) -> i64 {

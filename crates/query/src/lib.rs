@@ -35,7 +35,7 @@ pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
 pub use rounds::RoundsConfig;
-pub use worker::{Passing, Worker};
+pub use worker::{Passing, ScanConfig, Worker};
 
 /// The limits that a node's queries run under.
 #[derive(Clone, Debug)]
@@ -60,10 +60,12 @@ pub struct QueryConfig {
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,
+    /// When a scan is long, and what it may then take.
+    pub scans: ScanConfig,
 }
 
 impl QueryConfig {
-    /// The limits for a node with this much memory, of which they share out three quarters.
+    /// The limits for a node with this much memory, of which they share out thirteen sixteenths.
     pub fn within(memory_bytes: usize) -> Self {
         let sixteenth = memory_bytes / 16;
         Self {
@@ -78,6 +80,7 @@ impl QueryConfig {
             lexicons_budget_bytes: 2 * sixteenth,
             cache_budget_bytes: sixteenth,
             rounds: RoundsConfig::default(),
+            scans: ScanConfig::with_forks_budget(sixteenth),
         }
     }
 }

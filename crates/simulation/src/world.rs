@@ -10,7 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Config, Node};
-use tallyfold_query::RoundsConfig;
+use tallyfold_query::{RoundsConfig, ScanConfig};
 use tokio::time::sleep;
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
@@ -133,6 +133,7 @@ impl World {
             config.store.log_slack_bytes = 512;
             config.query.fan_in = 2;
             config.query.rounds = RoundsConfig::EAGER;
+            config.query.scans = ScanConfig::EAGER;
         }
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter,
     sync::Arc,
 };
 
@@ -23,6 +24,9 @@ use crate::{
     piece::{self, Piece, Pieces},
     segment::{OpenSegment, Segment},
 };
+
+/// The log is long only while settling is behind, as in a bulk load.
+const COPIES_A_MORSEL: usize = 64;
 
 /// What all shards of a store share.
 pub struct Surroundings {
@@ -114,8 +118,8 @@ impl Folder {
     }
 
     /// All the batches of a selection, or an error. Which they are is settled at once; they are read
-    /// as they are asked for.
-    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Pieces> {
+    /// as they are asked for, in [morsels](crate::morsels).
+    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Vec<Pieces>> {
         let (holdings, span) = (self.holdings.lock(), selection.span);
         if holdings.cursor() < span.through {
             return Err(self.damaged());
@@ -136,17 +140,27 @@ impl Folder {
         let repaired: BTreeSet<_> = repaired.map(|id| id.position()).collect();
         drop(holdings);
 
-        let folder = self.clone();
-        let settled = segments.into_iter().flat_map(move |segment| {
-            let wanted = |b: &Batch| selection.takes(b) && !repaired.contains(&b.id.position());
-            let pieces = folder.read_segment(segment, wanted);
-            pieces.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
+        let wanted =
+            Arc::new(move |b: &Batch| selection.takes(b) && !repaired.contains(&b.id.position()));
+        let settled = segments.into_iter().map(|segment| -> Pieces {
+            let (folder, wanted) = (self.clone(), wanted.clone());
+            let open = move || {
+                let pieces = folder.read_segment(segment, &*wanted);
+                pieces.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
+            };
+            Box::new(iter::once_with(open).flatten())
         });
-        let folder = self.clone();
-        Ok(Box::new(settled.chain(loose.into_iter().map(move |(batch, place)| {
-            let bytes = folder.read_copy(batch.id.copy_name(), &place);
-            Ok(Piece::Copy(batch, bytes.ok_or_else(|| folder.damaged())?))
-        }))))
+        let mut loose = loose.into_iter().peekable();
+        let logged = iter::from_fn(|| -> Option<Pieces> {
+            loose.peek()?;
+            let (folder, copies) =
+                (self.clone(), Vec::from_iter(loose.by_ref().take(COPIES_A_MORSEL)));
+            Some(Box::new(copies.into_iter().map(move |(batch, place)| {
+                let bytes = folder.read_copy(batch.id.copy_name(), &place);
+                Ok(Piece::Copy(batch, bytes.ok_or_else(|| folder.damaged())?))
+            })))
+        });
+        Ok(settled.chain(logged).collect())
     }
 
     /// Each batch if there is a good copy, until `budget_bytes` have been found.

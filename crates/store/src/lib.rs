@@ -19,6 +19,7 @@ mod frame;
 mod holdings;
 mod log;
 mod lull;
+mod morsels;
 mod piece;
 mod reader;
 mod recovery;
@@ -28,6 +29,7 @@ mod upkeep;
 
 pub use batch::Wanted;
 pub use holdings::Status;
-pub use reader::{Scan, Scanned, ShardReader};
+pub use morsels::{Morsels, Scanned};
+pub use reader::{Scan, ShardReader};
 pub use store::{Scrubbed, Store, StoreConfig};
 pub use tallyfold_codec::Condition;

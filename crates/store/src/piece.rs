@@ -3,7 +3,7 @@
 //! Bytes that pass their checksum and do not decode are an error, but are not marked as damaged.
 //! Every replica has the same, and would give up its copy for the same mistake.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
@@ -43,26 +43,31 @@ impl LastBlock {
     }
 }
 
-/// Some columns of each piece's rows. `schema` is the whole table's.
-pub fn rows(
-    pieces: Pieces,
-    schema: SchemaRef,
-    columns: Vec<usize>,
-    conditions: Vec<Condition>,
-) -> impl Iterator<Item = Result<Scanned>> + Send {
-    let mut block = LastBlock::default();
-    let alone = BlockReader::without_roster(&schema, &columns, &conditions);
-    pieces.map(move |piece| match piece? {
-        Piece::Copy(batch, copy) => {
-            let (reader, read_rows) = (alone.as_ref().map_err(Error::clone)?, batch.rows as usize);
-            Ok(Scanned { rows: reader.all_rows(&copy, read_rows)?, read_rows })
-        }
-        Piece::Page { head, page, batches } => {
-            let runs = batches.chunk_by(|(_, a), (_, b)| a.end == b.start);
-            let wanted: Vec<_> = runs.map(|run| run[0].1.start..run[run.len() - 1].1.end).collect();
-            let open = |head: &[u8]| BlockReader::new(head, &schema, &columns, &conditions);
-            let rows = block.reader(head, open)?.rows(&page, &wanted)?;
-            Ok(Scanned { rows, read_rows: wanted.iter().map(Range::len).sum() })
+/// The whole table's schema, the columns to decode, and what their rows must meet.
+type Wish = (SchemaRef, Vec<usize>, Vec<Condition>);
+
+/// Some columns of each piece's rows.
+pub fn rows(pieces: Pieces, wish: Arc<Wish>) -> impl Iterator<Item = Result<Scanned>> + Send {
+    let (mut block, mut alone) = (LastBlock::default(), None);
+    pieces.map(move |piece| {
+        let (schema, columns, conditions) = &*wish;
+        match piece? {
+            Piece::Copy(batch, copy) => {
+                let alone = alone.get_or_insert_with(|| {
+                    BlockReader::without_roster(schema, columns, conditions)
+                });
+                let (reader, read_rows) =
+                    (alone.as_ref().map_err(Error::clone)?, batch.rows as usize);
+                Ok(Scanned { rows: reader.all_rows(&copy, read_rows)?, read_rows })
+            }
+            Piece::Page { head, page, batches } => {
+                let runs = batches.chunk_by(|(_, a), (_, b)| a.end == b.start);
+                let wanted: Vec<_> =
+                    runs.map(|run| run[0].1.start..run[run.len() - 1].1.end).collect();
+                let open = |head: &[u8]| BlockReader::new(head, schema, columns, conditions);
+                let rows = block.reader(head, open)?.rows(&page, &wanted)?;
+                Ok(Scanned { rows, read_rows: wanted.iter().map(Range::len).sum() })
+            }
         }
     })
 }

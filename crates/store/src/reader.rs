@@ -2,21 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use tallyfold_codec::Condition;
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
     folder::{Folder, Selection},
     holdings::Holdings,
+    morsels::{Morsel, Morsels},
     piece,
 };
-
-/// Small batches are joined until they have about this many rows, stand for this many, or take this
-/// much memory.
-const ENOUGH_ROWS: usize = 2048;
-const ENOUGH_READ_ROWS: usize = 1 << 16;
-const ENOUGH_BYTES: usize = 1 << 20;
 
 /// Which rows to read. Whole batches are skipped or read, so the caller still filters the rows.
 #[derive(Clone, Debug)]
@@ -29,20 +24,6 @@ pub struct Scan {
     pub keys: KeySet,
     /// The positions of the columns to decode, in the order wanted.
     pub columns: Vec<usize>,
-}
-
-/// One step of a scan.
-pub struct Scanned {
-    /// Those that meet the conditions.
-    pub rows: RecordBatch,
-    /// How many rows it stands for, with those that a condition has left out.
-    pub read_rows: usize,
-}
-
-impl From<RecordBatch> for Scanned {
-    fn from(rows: RecordBatch) -> Self {
-        Self { read_rows: rows.num_rows(), rows }
-    }
 }
 
 /// Reads one shard, at one snapshot or before it.
@@ -99,51 +80,24 @@ impl ShardReader {
         scan: Scan,
         schema: &SchemaRef,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send + 'static + use<> {
-        self.scan_where(scan, schema, Vec::new()).map(|scanned| Ok(scanned?.rows))
+        self.scan_where(scan, schema, Vec::new()).rows().map(|scanned| Ok(scanned?.rows))
     }
 
-    /// As [`Self::scan`], but only the rows that meet all the conditions.
+    /// As [`Self::scan`], but only the rows that meet all the conditions, and for many readers.
     pub fn scan_where(
         &self,
         scan: Scan,
         schema: &SchemaRef,
         conditions: Vec<Condition>,
-    ) -> impl Iterator<Item = Result<Scanned>> + Send + 'static + use<> {
+    ) -> Morsels {
         let Scan { span, times, keys, columns } = scan;
-        let pieces = if span.through > self.through {
+        let morsels = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
             self.folder.select(Selection { span, times, keys, floor: self.floor })
         };
-        let mut parts =
-            Some(pieces.map(|pieces| piece::rows(pieces, schema.clone(), columns, conditions)));
-        std::iter::from_fn(move || {
-            let next = parts.take()?.and_then(|mut rest| {
-                let rows = next_rows(&mut rest)?;
-                parts = Some(Ok(rest));
-                Ok(rows)
-            });
-            next.transpose()
-        })
+        let wish = Arc::new((schema.clone(), columns, conditions));
+        let decode = |pieces| Box::new(piece::rows(pieces, wish.clone())) as Morsel;
+        Morsels::new(morsels.map(|morsels| morsels.into_iter().map(decode).collect()))
     }
-}
-
-fn next_rows(rest: &mut impl Iterator<Item = Result<Scanned>>) -> Result<Option<Scanned>> {
-    let (mut parts, mut rows, mut read_rows, mut bytes) = (Vec::new(), 0, 0, 0);
-    while rows < ENOUGH_ROWS
-        && read_rows < ENOUGH_READ_ROWS
-        && bytes < ENOUGH_BYTES
-        && let Some(part) = rest.next().transpose()?
-    {
-        (rows, read_rows) = (rows + part.rows.num_rows(), read_rows + part.read_rows);
-        bytes += part.rows.get_array_memory_size();
-        parts.push(part.rows);
-    }
-    let rows = match &parts[..] {
-        [] => return Ok(None),
-        [only] => only.clone(),
-        [first, ..] => concat_batches(first.schema_ref(), &parts)
-            .map_err(|error| Error::new(Code::TooLarge, error.to_string()))?,
-    };
-    Ok(Some(Scanned { rows, read_rows }))
 }

@@ -153,7 +153,7 @@ impl Folder {
         let Some(span) = ripe else { return Ok(None) };
         let all = Selection { span, times: None, keys: KeySet::Any, floor };
         let mut batches = Vec::new();
-        for copies in piece::copies(self.select(all)?) {
+        for copies in self.select(all)?.into_iter().flat_map(piece::copies) {
             batches.extend(copies?);
         }
         batches.sort_unstable_by_key(|(batch, _)| batch.id.position());

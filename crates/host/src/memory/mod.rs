@@ -24,6 +24,8 @@ use volume::{Change, Inode, Volume};
 
 /// 2027-01-01, when every simulated machine is switched on.
 const FIRST_MICROS: i64 = 1_798_761_600_000_000;
+/// What it says of itself. In truth it lets any number of jobs wait side by side.
+const BACKGROUND_WIDTH: usize = 4;
 
 /// A simulated machine. All that it does follows from its seed.
 #[derive(Clone)]
@@ -213,6 +215,10 @@ impl Machine for MemoryMachine {
             tokio::time::sleep(wait).await;
             job();
         })
+    }
+
+    fn background_width(&self) -> usize {
+        BACKGROUND_WIDTH
     }
 
     fn wall_clock_micros(&self) -> i64 {

@@ -202,4 +202,16 @@ impl Cells {
         let groups: Vec<usize> = (0..other.keys.len()).collect();
         self.merge_under(&other.keys.columns(&groups)?, &other.states, &groups)
     }
+
+    /// As [`Self::merge`], but a group that is still small keeps the rows of both.
+    pub fn absorb(&mut self, other: Self) -> Result<()> {
+        let tail = self.tail.take();
+        let groups = self.merge(&other)?;
+        if let (Some(mut ours), Some(theirs)) = (tail, other.tail) {
+            ours.grow(self.keys.len());
+            ours.absorb(theirs, &groups)?;
+            self.tail = Some(ours);
+        }
+        Ok(())
+    }
 }

@@ -34,6 +34,11 @@ impl FirstRows {
         self.wanted.schema.clone()
     }
 
+    /// Without an order, the first rows that come are the answer.
+    pub fn fork(&self) -> Option<Self> {
+        (!self.wanted.order.is_empty()).then(|| Self::new(&self.wanted))
+    }
+
     /// Whether no further row could be better than those it has.
     pub fn is_full(&self) -> bool {
         self.wanted.order.is_empty() && self.rows >= self.wanted.limit

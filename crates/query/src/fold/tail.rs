@@ -81,6 +81,19 @@ impl Tail {
         Ok(())
     }
 
+    /// Takes in another table's tail, whose group i is our `groups[i]`.
+    pub fn absorb(&mut self, other: Self, groups: &[usize]) -> Result<()> {
+        self.most_rows = self.most_rows.min(other.most_rows);
+        for (&group, count) in groups.iter().zip(other.counts) {
+            self.counts[group] = self.counts[group].saturating_add(count);
+        }
+        for (columns, theirs) in other.kept {
+            let kept = self.keep(theirs.iter().map(|&group| groups[group as usize]), &columns)?;
+            self.rows_until_review = self.rows_until_review.saturating_sub(kept);
+        }
+        Ok(())
+    }
+
     /// Lets go of the rows of all groups that have more than so many.
     pub fn limit(&mut self, most_rows: u32) -> Result<()> {
         (self.most_rows, self.kept_bytes) = (most_rows.min(self.most_rows), 0);

@@ -7,7 +7,7 @@ use arrow::{
     datatypes::TimestampMicrosecondType,
 };
 use tallyfold_model::{Result, Span, Table, TimeSpan};
-use tallyfold_store::{Condition, Scan, Scanned, ShardReader};
+use tallyfold_store::{Condition, Morsels, Scan, ShardReader};
 
 use super::{Passing, lexicon::Lexicon};
 use crate::{
@@ -70,12 +70,7 @@ pub fn is_same(one: &Option<Arc<Lexicon>>, other: &Option<Arc<Lexicon>>) -> bool
 
 /// The rows of some batches that pass a plan's filter, with the columns that it reads: all of them, or
 /// only those whose time lies in `edge`.
-pub fn rows_for(
-    plan: &Plan,
-    reader: &ShardReader,
-    span: Span,
-    edge: Option<TimeSpan>,
-) -> impl Iterator<Item = Result<Scanned>> + Send + use<> {
+pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, edge: Option<TimeSpan>) -> Morsels {
     let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
     let scan = Scan { span, times: edge.or(times), keys, columns: plan.selection.reads.clone() };
     let edge = spec.time_column.zip(edge).map(|(column, edge)| within(column, edge));

@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, UInt32Array},
+    array::{Array, ArrayRef, RecordBatch, UInt32Array},
     compute::filter,
     datatypes::DataType,
 };
@@ -21,7 +21,7 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table};
 use tallyfold_store::{Scan, ShardReader};
 
-use super::scan::{Appetite, Scanner};
+use super::scan::{Appetite, Fold, Scanner};
 use crate::{error::OrModelError, fingerprint, fold::Keys, messages::Values};
 
 /// A directory costs bytes for each value, so it pays only for values that come again and again.
@@ -287,18 +287,46 @@ impl Lexicons {
         let others = others.iter().filter(|other| !Arc::ptr_eq(other, lexicon));
         let room_bytes = self.budget_bytes.saturating_sub(others.map(|it| it.heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
-        let growing = lexicon.clone();
-        let add = move |seen: &mut RoaringBitmap, batch: arrow::array::RecordBatch| {
-            growing.add(batch.column(0), seen)?;
-            let each_bytes = size_of::<u32>() + if growing.is_bare { 2 } else { 0 };
-            match growing.heap_bytes() + seen.len() as usize * each_bytes > room_bytes {
-                true => Err(Error::new(Code::TooLarge, "too many values")),
-                false => Ok(Appetite::More),
-            }
-        };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let (seen, rows) = self.scanner.fold(span, RoaringBitmap::new(), rows, add).await?;
+        let growth = Growth { lexicon: lexicon.clone(), seen: RoaringBitmap::new(), room_bytes };
+        let (seen, rows) = self.scanner.fold(span, growth, rows, |it| Ok(it.seen)).await?;
         lexicon.settle(span, rows, seen)
+    }
+}
+
+/// The new values that a scan has seen. Its forks number theirs in the same lexicon.
+struct Growth {
+    lexicon: Arc<Lexicon>,
+    seen: RoaringBitmap,
+    room_bytes: usize,
+}
+
+impl Growth {
+    fn check_room(&self) -> Result<()> {
+        let each_bytes = size_of::<u32>() + if self.lexicon.is_bare { 2 } else { 0 };
+        let bytes = self.lexicon.heap_bytes() + self.seen.len() as usize * each_bytes;
+        let too_many = || Error::new(Code::TooLarge, "too many values");
+        (bytes <= self.room_bytes).then_some(()).ok_or_else(too_many)
+    }
+}
+
+impl Fold for Growth {
+    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
+        self.lexicon.add(rows.column(0), &mut self.seen)?;
+        self.check_room().map(|()| Appetite::More)
+    }
+
+    fn fork(&self) -> Result<Option<Self>> {
+        Ok(Some(Self { lexicon: self.lexicon.clone(), seen: RoaringBitmap::new(), ..*self }))
+    }
+
+    fn absorb(&mut self, fork: Self) -> Result<()> {
+        self.seen |= fork.seen;
+        self.check_room()
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.seen.serialized_size()
     }
 }
 

@@ -7,6 +7,7 @@
 mod export;
 mod focus;
 mod folder;
+mod folds;
 mod lexicon;
 mod parked;
 mod passing;
@@ -28,7 +29,6 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-pub use self::passing::Passing;
 pub(crate) use self::rollup::RollupPlan;
 use self::{
     lexicon::Lexicons,
@@ -39,6 +39,7 @@ use self::{
     scan::Scanner,
     strays::StrayLists,
 };
+pub use self::{passing::Passing, scan::ScanConfig};
 use crate::{
     Memory, QueryConfig,
     log::Log,
@@ -89,7 +90,7 @@ impl Worker {
         config: QueryConfig,
         memory: Arc<Memory>,
     ) {
-        let scanner = Scanner::new(host.clone());
+        let scanner = Scanner::new(host.clone(), config.scans);
         let worker = Arc::new(Self {
             readiness: Readiness::new(store.clone()),
             rollups: Rollups::new(

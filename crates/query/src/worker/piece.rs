@@ -11,14 +11,14 @@ use super::{
     export::{Export, Known},
     focus,
     folder::{Folder, rows_for},
+    folds::{GroupsFold, RowsFold},
     lexicon::Lexicon,
     parked::Room,
     rollup::Taken,
-    scan::Appetite,
     strays::StraySet,
 };
 use crate::{
-    fold::{Cells, FirstRows, RowLimit, Selected, identifying_column},
+    fold::{Cells, FirstRows, RowLimit, identifying_column},
     memory::Allowance,
     messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
@@ -75,18 +75,13 @@ impl Folding<'_> {
 
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
         let _admitted = self.worker.admit_scan(self.may_decline)?;
-        let (selection, grant) = (self.plan.selection.clone(), self.worker.tree.memory.grant());
-        let add = move |first: &mut FirstRows, batch| {
-            let Selected { columns, rows } = selection.apply(&batch)?;
-            first.add(columns, rows)?;
-            grant.resize(first.heap_bytes())?;
-            Ok(if first.is_full() { Appetite::Enough } else { Appetite::More })
-        };
         let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
-        let (first, encode) = (FirstRows::new(wanted), |first| encode_rows(&first));
+        let (first, grant) = (FirstRows::new(wanted), Some(self.worker.tree.memory.grant()));
+        let fold = RowsFold { plan: self.plan.clone(), first, grant };
+        let encode = |fold: RowsFold| encode_rows(&fold.first);
         let states;
         (states, self.rows_scanned) =
-            self.worker.scanner.fold_then(self.piece.span, first, rows, add, encode).await?;
+            self.worker.scanner.fold(self.piece.span, fold, rows, encode).await?;
         Ok(states)
     }
 
@@ -262,18 +257,10 @@ impl Folding<'_> {
         (span, edge): (Span, Option<TimeSpan>),
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (export, room) = (export.clone(), self.room.clone());
-        let add = move |cells: &mut Cells, batch| {
-            for slice in export.folder.slices(&batch) {
-                export.folder.add(cells, &slice)?;
-                export.review(cells)?;
-                room.fit(cells, &export.folder)?;
-            }
-            Ok(Appetite::More)
-        };
+        let fold = GroupsFold { export: export.clone(), cells, room: Some(self.room.clone()) };
         let rows = rows_for(&self.plan, &self.reader, span, edge);
         let (finished, rows) =
-            self.worker.scanner.fold_then(span, cells, rows, add, finish).await?;
+            self.worker.scanner.fold(span, fold, rows, |it| finish(it.cells)).await?;
         self.rows_scanned += rows;
         Ok(finished)
     }

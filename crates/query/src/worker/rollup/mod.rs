@@ -14,6 +14,7 @@ mod shedding;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use arrow::array::RecordBatch;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{
@@ -27,7 +28,7 @@ pub use self::{lag::Lag, plan::RollupPlan};
 use super::{
     folder::{Folder, is_same, rows_for},
     lexicon::Lexicons,
-    scan::{Appetite, Scanner},
+    scan::{Appetite, Fold, Scanner},
 };
 use crate::{
     fold::{Cells, Need},
@@ -165,28 +166,53 @@ impl Rollups {
         if span.is_empty() && rollup.cells.read().floor() == floor {
             return Ok(());
         }
-        let (empty, room_bytes) =
+        let (buckets, room_bytes) =
             (Buckets { cells: folder.empty()?, since }, self.room_for(&rollup));
-        let view = rollup.view.clone();
-        let add = move |news: &mut Buckets, batch| {
-            for slice in folder.slices(&batch) {
-                folder.add(&mut news.cells, &slice)?;
-                news.squeeze(&view, &folder, room_bytes)?;
-            }
-            Ok(Appetite::More)
-        };
         let rows = rows_for(&rollup.view.plan, reader, span, None);
-        let extend = move |news| {
+        let extend = move |News { rollup, buckets, .. }| {
             let Rollup { view, folder, cells } = &*rollup;
-            cells.write().extend((view, folder), (span, floor), news, room_bytes)
+            cells.write().extend((view, folder), (span, floor), buckets, room_bytes)
         };
-        self.scanner.fold_then(span, empty, rows, add, extend).await.map(drop)
+        self.scanner.fold(span, News { rollup, buckets, room_bytes }, rows, extend).await.map(drop)
     }
 
     fn room_for(&self, rollup: &Arc<Rollup>) -> usize {
         let kept = self.kept.lock();
         let others = kept.values().flatten().filter(|other| !Arc::ptr_eq(other, rollup));
         self.budget_bytes.saturating_sub(others.map(|it| it.cells.read().heap_bytes()).sum())
+    }
+}
+
+/// The cells of the batches that a rollup lacks.
+struct News {
+    rollup: Arc<Rollup>,
+    buckets: Buckets,
+    room_bytes: usize,
+}
+
+impl Fold for News {
+    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
+        let Rollup { view, folder, .. } = &*self.rollup;
+        for slice in folder.slices(&rows) {
+            folder.add(&mut self.buckets.cells, &slice)?;
+            self.buckets.squeeze(view, folder, self.room_bytes)?;
+        }
+        Ok(Appetite::More)
+    }
+
+    /// A fork sheds nothing.
+    fn fork(&self) -> Result<Option<Self>> {
+        let buckets = Buckets::all(self.rollup.folder.empty()?);
+        Ok(Some(Self { rollup: self.rollup.clone(), buckets, room_bytes: usize::MAX }))
+    }
+
+    fn absorb(&mut self, fork: Self) -> Result<()> {
+        self.buckets.cells.absorb(fork.buckets.cells)?;
+        self.buckets.squeeze(&self.rollup.view, &self.rollup.folder, self.room_bytes)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.buckets.cells.heap_bytes()
     }
 }
 

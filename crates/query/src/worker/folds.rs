@@ -1,0 +1,95 @@
+//! What a question's scan makes of its rows: groups, or the first few rows in some order.
+//!
+//! Only the fold that the scan began with draws on the node's pool. So forks never make a
+//! question too large, be it this one or another.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use tallyfold_model::Result;
+
+use super::{
+    export::Export,
+    parked::Room,
+    scan::{Appetite, Fold},
+};
+use crate::{
+    fold::{Cells, FirstRows, Selected, Tail},
+    memory::Grant,
+    plan::Plan,
+};
+
+pub struct GroupsFold {
+    pub export: Arc<Export>,
+    pub cells: Cells,
+    /// A fork has none.
+    pub room: Option<Arc<Room>>,
+}
+
+impl GroupsFold {
+    fn fit(&mut self) -> Result<()> {
+        self.export.review(&mut self.cells)?;
+        self.room.as_ref().map_or(Ok(()), |room| room.fit(&mut self.cells, &self.export.folder))
+    }
+}
+
+impl Fold for GroupsFold {
+    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
+        for slice in self.export.clone().folder.slices(&rows) {
+            self.export.folder.add(&mut self.cells, &slice)?;
+            self.fit()?;
+        }
+        Ok(Appetite::More)
+    }
+
+    /// Groups that spill are known to be many.
+    fn fork(&self) -> Result<Option<Self>> {
+        let Some(Room::InMemory(_)) = self.room.as_deref() else { return Ok(None) };
+        let mut cells = self.export.folder.empty()?;
+        cells.limit_tail(self.cells.tail().map_or(0, Tail::most_rows))?;
+        Ok(Some(Self { export: self.export.clone(), cells, room: None }))
+    }
+
+    fn absorb(&mut self, fork: Self) -> Result<()> {
+        self.cells.absorb(fork.cells)?;
+        self.fit()
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.cells.heap_bytes()
+    }
+}
+
+pub struct RowsFold {
+    pub plan: Arc<Plan>,
+    pub first: FirstRows,
+    /// A fork has none.
+    pub grant: Option<Grant>,
+}
+
+impl RowsFold {
+    fn keep(&mut self, Selected { columns, rows }: Selected) -> Result<()> {
+        self.first.add(columns, rows)?;
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize(self.first.heap_bytes()))
+    }
+}
+
+impl Fold for RowsFold {
+    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
+        self.keep(self.plan.selection.apply(&rows)?)?;
+        Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
+    }
+
+    fn fork(&self) -> Result<Option<Self>> {
+        Ok(self.first.fork().map(|first| Self { plan: self.plan.clone(), first, grant: None }))
+    }
+
+    fn absorb(&mut self, fork: Self) -> Result<()> {
+        let best = fork.first.best()?;
+        self.keep(Selected { columns: best.columns().to_vec(), rows: best.num_rows() })
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.first.heap_bytes()
+    }
+}

@@ -1,0 +1,155 @@
+//! How a long scan uses more cores than one.
+//!
+//! Each further core gets a *fork*: an empty fold, which takes steps through the same morsels and is
+//! then absorbed by the first. No step waits for another, so a thread that has lost its core holds
+//! up only its own morsel. A fork stops when it finds no more rows, when it is full, or when other
+//! long scans have come, for they all get equal shares of the cores.
+//!
+//! Absorbing is done on one core, and for a group costs about what folding a row does. So forks pay
+//! only while groups are far fewer than rows. A scan that finds them many goes on alone.
+
+use std::{mem, pin::pin, sync::atomic::Ordering::Relaxed};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tallyfold_model::Result;
+use tallyfold_store::Morsels;
+
+use super::{Appetite, Fold, Scanner, step};
+
+/// Absorbing a larger one would keep a core from other work for too long.
+const LARGEST_FORK_BYTES: usize = 16 << 20;
+/// A full fork has paid if it took no more memory than this for each row that it read.
+const BYTES_PER_ROW: usize = 4;
+/// Each row may begin a group, so a fork's size is looked at after this many.
+const SLICE_ROWS: usize = 8192;
+
+struct Fork<F> {
+    fold: F,
+    seen_rows: u64,
+}
+
+/// A fork after a step, how many rows that read, and whether to take another.
+type Stepped<F> = (Fork<F>, u64, Appetite);
+
+/// All the forks of one scan.
+pub struct Forks<'a, F> {
+    scanner: &'a Scanner,
+    morsels: Morsels,
+    /// By the forks and by the first fold.
+    pub seen_rows: u64,
+    running: FuturesUnordered<BoxFuture<'a, Result<Stepped<F>>>>,
+    stopped: Vec<F>,
+    /// Whether it is one of the scanner's `long_scans`.
+    has_claim: bool,
+    are_groups_many: bool,
+}
+
+impl<'a, F: Fold> Forks<'a, F> {
+    pub fn new(scanner: &'a Scanner, morsels: Morsels) -> Self {
+        let (seen_rows, running, stopped, has_claim, are_groups_many) = Default::default();
+        Self { scanner, morsels, seen_rows, running, stopped, has_claim, are_groups_many }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.running.is_empty() && self.stopped.is_empty()
+    }
+
+    pub fn take_stopped(&mut self) -> Vec<F> {
+        mem::take(&mut self.stopped)
+    }
+
+    pub fn note_step(&mut self, read_rows: u64) {
+        self.seen_rows += read_rows;
+        self.scanner.note_progress();
+    }
+
+    /// Starts as many more as there are cores, memory and morsels for.
+    pub fn spread(&mut self, first: &F) -> Result<()> {
+        if self.seen_rows < self.scanner.config.long_rows {
+            return Ok(());
+        }
+        if !mem::replace(&mut self.has_claim, true) {
+            self.scanner.long_scans.fetch_add(1, Relaxed);
+        }
+        self.weigh(first, self.seen_rows);
+        let free = self.most().saturating_sub(self.running.len() + self.stopped.len());
+        for _ in 0..free.min(self.morsels.waiting().saturating_sub(1)) {
+            let Some(fold) = first.fork()? else { break };
+            self.start(Fork { fold, seen_rows: 0 });
+        }
+        Ok(())
+    }
+
+    /// Keeps the forks going while the first fold takes a step.
+    pub async fn beside<T>(&mut self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut step = pin!(step);
+        loop {
+            tokio::select! {
+                biased;
+                stepped = &mut step => return stepped,
+                Some(stepped) = self.running.next() => self.go_on(stepped?),
+            }
+        }
+    }
+
+    pub async fn wait_for_all(&mut self) -> Result<()> {
+        while let Some(stepped) = self.running.next().await {
+            self.go_on(stepped?);
+        }
+        Ok(())
+    }
+
+    fn most(&self) -> usize {
+        let Scanner { host, config, long_scans, .. } = self.scanner;
+        let cores = host.background_width() / long_scans.load(Relaxed);
+        let earned = (self.seen_rows / config.long_rows) as usize;
+        if self.are_groups_many { 0 } else { earned.min(cores.saturating_sub(1)) }
+    }
+
+    fn full_bytes(&self) -> usize {
+        let Scanner { host, config, .. } = self.scanner;
+        (config.forks_budget_bytes / host.background_width()).min(LARGEST_FORK_BYTES)
+    }
+
+    fn weigh(&mut self, fold: &F, its_rows: u64) {
+        let fair_bytes = self.full_bytes().max(its_rows as usize * BYTES_PER_ROW);
+        self.are_groups_many |= fold.heap_bytes() > fair_bytes;
+    }
+
+    fn go_on(&mut self, (mut fork, read_rows, appetite): Stepped<F>) {
+        self.note_step(read_rows);
+        fork.seen_rows += read_rows;
+        self.weigh(&fork.fold, fork.seen_rows);
+        match appetite {
+            Appetite::More if self.running.len() < self.most() => self.start(fork),
+            _ => self.stopped.push(fork.fold),
+        }
+    }
+
+    fn start(&mut self, mut fork: Fork<F>) {
+        let Scanner { host, config, .. } = self.scanner;
+        let (morsels, step_rows, full_bytes) =
+            (self.morsels.clone(), config.step_rows, self.full_bytes());
+        let step = move || {
+            let (read_rows, appetite) = step(&morsels, step_rows, |rows| {
+                for at in (0..rows.num_rows()).step_by(SLICE_ROWS) {
+                    let left = rows.num_rows() - at;
+                    if fork.fold.heap_bytes() > full_bytes {
+                        morsels.put_back(rows.slice(at, left));
+                        return Ok(Appetite::Enough);
+                    }
+                    fork.fold.add(rows.slice(at, left.min(SLICE_ROWS)))?;
+                }
+                Ok(Appetite::More)
+            })?;
+            Ok((fork, read_rows, appetite))
+        };
+        self.running.push(host.background(step).boxed());
+    }
+}
+
+impl<F> Drop for Forks<'_, F> {
+    fn drop(&mut self) {
+        self.scanner.long_scans.fetch_sub(self.has_claim.into(), Relaxed);
+    }
+}
