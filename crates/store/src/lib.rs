@@ -29,7 +29,7 @@ mod upkeep;
 
 pub use batch::Wanted;
 pub use holdings::Status;
-pub use morsels::{Morsels, Scanned};
+pub use morsels::{Morsel, Morsels, Scanned};
 pub use reader::{Scan, ShardReader};
 pub use store::{Scrubbed, Store, StoreConfig};
 pub use tallyfold_codec::Condition;

@@ -24,18 +24,20 @@ pub struct Scanned {
     pub read_rows: usize,
 }
 
-pub(crate) type Morsel = Box<dyn Iterator<Item = Result<Scanned>> + Send>;
+/// Rows that one reader at a time can read.
+pub type Morsel = Box<dyn Iterator<Item = Result<Scanned>> + Send>;
 
 /// What a scan has yet to read. Clones share it.
 #[derive(Clone)]
 pub struct Morsels(Arc<Mutex<VecDeque<Morsel>>>);
 
-impl Morsels {
-    pub(crate) fn new(morsels: Result<VecDeque<Morsel>>) -> Self {
-        let failing = |error| [Box::new(iter::once(Err(error))) as Morsel].into();
-        Self(Arc::new(Mutex::new(morsels.unwrap_or_else(failing))))
+impl FromIterator<Morsel> for Morsels {
+    fn from_iter<All: IntoIterator<Item = Morsel>>(all: All) -> Self {
+        Self(Arc::new(Mutex::new(all.into_iter().collect())))
     }
+}
 
+impl Morsels {
     /// How many are in nobody's hand.
     pub fn waiting(&self) -> usize {
         self.0.lock().len()

@@ -1,6 +1,6 @@
 //! Scans. A [`ShardReader`] is the proof that a shard held everything through some snapshot.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use tallyfold_codec::Condition;
@@ -98,6 +98,9 @@ impl ShardReader {
         };
         let wish = Arc::new((schema.clone(), columns, conditions));
         let decode = |pieces| Box::new(piece::rows(pieces, wish.clone())) as Morsel;
-        Morsels::new(morsels.map(|morsels| morsels.into_iter().map(decode).collect()))
+        match morsels {
+            Ok(morsels) => morsels.into_iter().map(decode).collect(),
+            Err(error) => Morsels::from_iter([Box::new(iter::once(Err(error))) as Morsel]),
+        }
     }
 }

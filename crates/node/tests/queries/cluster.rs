@@ -18,7 +18,7 @@ use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Config, Front, Node, json};
-use tallyfold_query::{Gateway, Passing, Question, RoundsConfig};
+use tallyfold_query::{Gateway, Passing, Question, RoundsConfig, ScanConfig};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -42,7 +42,21 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
     SHUFFLED,
     IN_ROUNDS,
+    Setup { name: "forked", nodes: 1, sites: 1, tune: fork_every_scan },
+    Setup {
+        name: "forked_rows",
+        nodes: 2,
+        sites: 1,
+        tune: |it| {
+            fork_every_scan(it);
+            it.query.passing = Passing::Always;
+        },
+    },
 ];
+
+fn fork_every_scan(config: &mut Config) {
+    (config.query.scans, config.store.segment_batches) = (ScanConfig::EAGER, 1);
+}
 
 /// Every `LIMIT`, `HAVING` and exact percentile that can be is answered in rounds, through mergers.
 pub const IN_ROUNDS: Setup = Setup {

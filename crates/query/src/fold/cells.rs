@@ -215,3 +215,31 @@ impl Cells {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    fn column(values: &[i64]) -> ArrayRef {
+        Arc::new(Int64Array::from(values.to_vec()))
+    }
+
+    #[test]
+    fn a_group_that_is_small_in_sum_keeps_the_rows_of_both_tables() {
+        let types = CellTypes { keys: vec![DataType::Int64], states: Vec::new() };
+        let table = |keys, rows, most_rows| {
+            let mut cells = Cells::new(&types, |_| false).unwrap().with_tail();
+            cells.add(&[column(keys)], &[column(rows)]).unwrap();
+            cells.limit_tail(most_rows).unwrap();
+            cells
+        };
+        let mut ours = table(&[0, 1, 1], &[10, 11, 12], 9);
+        ours.absorb(table(&[2, 1, 0, 3, 3, 3], &[20, 21, 22, 23, 24, 25], 2)).unwrap();
+        assert_eq!([0, 1, 2, 3].map(|group| ours.is_small(group, 9)), [true, false, true, false]);
+        assert_eq!(ours.rows_of(&[0, 2]).unwrap(), [column(&[10, 22, 20])]);
+    }
+}

@@ -1,5 +1,6 @@
 //! What the store does on a good day, one promise at a time.
 
+use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, future::join_all};
 use tallyfold_host::{Host, LocalMachine, MemoryMachine};
 use tallyfold_model::*;
@@ -81,6 +82,27 @@ async fn a_scan_skips_by_span_time_and_key_and_outlives_a_rewrite() {
     assert_eq!(world.files(".segment").len(), 2);
     let sizes: Vec<_> = begun.map(|rows| rows.unwrap().num_rows() as u64).collect();
     assert_eq!(sizes, [10 * ROWS]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_side_by_side_get_each_row_once() {
+    let mut world = World::new(0).await;
+    world.save(10).await;
+    rest().await;
+    world.save(150).await;
+    let reader = world.store.local_reader(SHARD).unwrap();
+    let all = everything(Span::through(world.newest));
+    let morsels = reader.scan_where(all, &table().arrow_schema(), Vec::new());
+    let mut seen = Vec::<i64>::new();
+    assert!(morsels.waiting() > 3);
+    while morsels.waiting() > 0 {
+        for reader in &mut [morsels.rows(), morsels.rows(), morsels.rows()] {
+            let Some(scanned) = reader.next() else { continue };
+            seen.extend(scanned.unwrap().rows.column(0).as_primitive::<Int64Type>().values());
+        }
+    }
+    seen.sort_unstable();
+    assert_eq!(seen, ids(0..160));
 }
 
 #[tokio::test(start_paused = true)]

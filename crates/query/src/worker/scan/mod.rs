@@ -5,6 +5,8 @@
 //! machine it would never do so.
 
 mod forks;
+#[cfg(test)]
+mod tests;
 
 use std::{
     ops::ControlFlow::{Break, Continue},
