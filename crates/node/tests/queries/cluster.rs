@@ -54,6 +54,7 @@ pub const SETUPS: &[Setup] = &[
     },
 ];
 
+/// Each batch settles by itself, so that even a small table has several morsels.
 fn fork_every_scan(config: &mut Config) {
     (config.query.scans, config.store.segment_batches) = (ScanConfig::EAGER, 1);
 }

@@ -5,8 +5,8 @@
 //! up only its own morsel. A fork stops when it finds no more rows, when it is full, or when other
 //! long scans have come, for they all get equal shares of the cores.
 //!
-//! Absorbing is done on one core, and for a group costs about what folding a row does. So forks pay
-//! only while groups are far fewer than rows. A scan that finds them many goes on alone.
+//! Absorbing is done on one core, and for a group costs about what folding a row does. So a fork pays
+//! only if it has read several rows for each group. After one that has not, the scan goes on alone.
 
 use std::{mem, pin::pin, sync::atomic::Ordering::Relaxed};
 
@@ -19,7 +19,7 @@ use super::{Appetite, Fold, Scanner, step};
 /// Absorbing a larger one would keep a core from other work for too long.
 const LARGEST_FORK_BYTES: usize = 16 << 20;
 /// A full fork has paid if it took no more memory than this for each row that it read.
-const BYTES_PER_ROW: usize = 4;
+const BYTES_PER_ROW: usize = 16;
 /// Each row may begin a group, so a fork's size is looked at after this many.
 const SLICE_ROWS: usize = 8192;
 
@@ -54,8 +54,8 @@ impl<'a, F: Fold> Forks<'a, F> {
         self.running.is_empty() && self.stopped.is_empty()
     }
 
-    pub fn take_stopped(&mut self) -> Vec<F> {
-        mem::take(&mut self.stopped)
+    pub fn take_stopped(&mut self) -> Option<F> {
+        self.stopped.pop()
     }
 
     pub fn note_step(&mut self, read_rows: u64) {
@@ -71,7 +71,6 @@ impl<'a, F: Fold> Forks<'a, F> {
         if !mem::replace(&mut self.has_claim, true) {
             self.scanner.long_scans.fetch_add(1, Relaxed);
         }
-        self.weigh(first, self.seen_rows);
         let free = self.most().saturating_sub(self.running.len() + self.stopped.len());
         for _ in 0..free.min(self.morsels.waiting().saturating_sub(1)) {
             let Some(fold) = first.fork()? else { break };
@@ -92,8 +91,11 @@ impl<'a, F: Fold> Forks<'a, F> {
         }
     }
 
-    pub async fn wait_for_all(&mut self) -> Result<()> {
-        while let Some(stepped) = self.running.next().await {
+    /// Returns once there is a fork to absorb, or none at all.
+    pub async fn wait_for_one(&mut self) -> Result<()> {
+        while self.stopped.is_empty()
+            && let Some(stepped) = self.running.next().await
+        {
             self.go_on(stepped?);
         }
         Ok(())
@@ -111,15 +113,11 @@ impl<'a, F: Fold> Forks<'a, F> {
         (config.forks_budget_bytes / host.background_width()).min(LARGEST_FORK_BYTES)
     }
 
-    fn weigh(&mut self, fold: &F, its_rows: u64) {
-        let fair_bytes = self.full_bytes().max(its_rows as usize * BYTES_PER_ROW);
-        self.are_groups_many |= fold.heap_bytes() > fair_bytes;
-    }
-
     fn go_on(&mut self, (mut fork, read_rows, appetite): Stepped<F>) {
         self.note_step(read_rows);
         fork.seen_rows += read_rows;
-        self.weigh(&fork.fold, fork.seen_rows);
+        let paid_bytes = self.full_bytes().max(fork.seen_rows as usize * BYTES_PER_ROW);
+        self.are_groups_many |= fork.fold.heap_bytes() > paid_bytes;
         match appetite {
             Appetite::More if self.running.len() < self.most() => self.start(fork),
             _ => self.stopped.push(fork.fold),

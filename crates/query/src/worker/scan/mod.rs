@@ -110,18 +110,17 @@ impl Scanner {
             if is_long {
                 forks.spread(&fold)?;
             }
+            // Only `spread` adds a fork, so a fold that is alone now stays so until its step has ended.
             let (stopped, is_alone, morsels) =
                 (forks.take_stopped(), forks.is_empty(), morsels.clone());
             let step = move || -> Result<_> {
-                stopped.into_iter().try_for_each(|fork| fold.absorb(fork))?;
+                stopped.map_or(Ok(()), |fork| fold.absorb(fork))?;
                 let (read_rows, appetite) = step(&morsels, rows, |rows| fold.add(rows))?;
-                Ok((
-                    read_rows,
-                    match appetite {
-                        Appetite::Enough if is_alone => Break(finish(fold)?),
-                        appetite => Continue((fold, finish, appetite)),
-                    },
-                ))
+                let next = match appetite {
+                    Appetite::Enough if is_alone => Break(finish(fold)?),
+                    appetite => Continue((fold, finish, appetite)),
+                };
+                Ok((read_rows, next))
             };
             let (read_rows, next) = match is_long {
                 true => forks.beside(self.host.background(step)).await,
@@ -139,7 +138,7 @@ impl Scanner {
                 }
             };
             if let Appetite::Enough = appetite {
-                forks.wait_for_all().await?;
+                forks.wait_for_one().await?;
             }
         }
     }

@@ -84,10 +84,10 @@ async fn a_long_scan_takes_all_cores_and_two_take_half_each() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn short_scans_waves_and_many_groups_keep_to_one_core() {
+async fn short_scans_and_waves_keep_to_one_core() {
     let (scanner, wave) = (&scanner(0, CONFIG), Span { after: Snapshot(1), through: Snapshot(2) });
-    for (span, batches, each_bytes) in [(WHOLE, 30, 100), (WHOLE, 3, 0), (wave, 30, 0)] {
-        assert_eq!(scan(scanner, span, batches, each_bytes).await.0, [0; 0]);
+    for (span, batches) in [(WHOLE, 3), (wave, 30)] {
+        assert_eq!(scan(scanner, span, batches, 0).await.0, [0; 0]);
     }
 }
 
@@ -99,8 +99,7 @@ async fn a_full_fork_leaves_the_rest_and_is_replaced_only_if_it_has_paid() {
         let (forks, _) = scan(&scanner(seed, config), WHOLE, 40 + seed, 2).await;
         assert!(forks.len() > 6 && forks.iter().all(|&it| it < 2 * FULL_BYTES), "{forks:?}");
 
-        let config = ScanConfig { forks_budget_bytes: 40 * FULL_BYTES, ..CONFIG };
-        let (forks, steps) = scan(&scanner(seed, config), WHOLE, 40, 5).await;
+        let (forks, steps) = scan(&scanner(seed, config), WHOLE, 40, 20).await;
         assert!((1..=3).contains(&forks.len()) && steps > 30, "{forks:?}, {steps}");
     }
 }
