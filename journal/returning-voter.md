@@ -50,7 +50,7 @@ entry committed under a lower ballot, and so does whoever could win a further el
 | --- | --- | --- | --- | --- |
 | 3, each in turn the one that forgets | rolled back, interleaved | whole | holds | 43,000 to 57,000 |
 | 4 / 5 / 6 | wiped, in one step | whole | holds | 41,000 / 230,000 / 1.1 million |
-| 4 / 5 / 6 † | rolled back, interleaved | whole | holds | 0.8 / 11 / 81 million |
+| 4 / 5 / 6 † | rolled back, interleaved | whole | holds | 0.9 / 13 / 89 million |
 | 2 to 3, 3 to 2 \* | rolled back, interleaved | whole | holds | up to 340,000 |
 | one of 3 replaced, 4 to 3 \* | rolled back, in one step | whole | holds | up to 610,000 |
 | 3 to 5, 5 to 3 \* | wiped, in one step | whole | holds | up to 4.7 million |
@@ -63,7 +63,7 @@ entry committed under a lower ballot, and so does whoever could win a further el
 | 4 to 3, 6 to 5 ‡ | wiped | without the joint membership | loses a commit | |
 
 \* With every choice of who campaigns and who forgets, 105 searches in all. They run with `LEDGER_THOROUGH=1`, and took nine minutes when optimized; the tests have a few of each kind up to four replicas.
-† Also with that setting, but last run on the model as it was before it knew of changes. ‡ Once, by hand, and for some choices only.
+† Also with that setting. ‡ Once, by hand, and for some choices only.
 
 A second loss, a second change, more than two campaigns, and the transfer of a whole state are outside the model, and it says nothing of whether service returns.
 For those there are [stories](../crates/ledger/tests/cluster/reseating.rs) and [the simulation](fault-tests.md#changes-of-voters).
