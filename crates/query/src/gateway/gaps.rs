@@ -105,7 +105,7 @@ impl Run<'_> {
         probe: &Arc<Plan>,
         start: i64,
     ) -> Option<(Snapshot, i64)> {
-        let served = self.aside(probe).await?;
+        let served = self.gateway.aside(probe, self.snapshot, &self.stats).await?;
         let lasts = served.rows.column(1).as_primitive_opt::<TimestampMicrosecondType>()?;
         let next = lasts.iter().flatten().filter(|&last| start <= last).min();
         let next = Grain::SECOND.round_down(next.unwrap_or(probe.region.times?.last + 1))?;

@@ -217,7 +217,7 @@ impl<'a> Run<'a> {
                 _ => return Ok(None),
             }
         };
-        self.weigh(plan, members).await;
+        self.weigh(plan, members);
         if snapshot != self.snapshot && !gateway.holds_at(fragment, plan, snapshot)? {
             return Ok(None);
         }
@@ -241,16 +241,6 @@ impl<'a> Run<'a> {
             });
         }
         Ok(Some(rows))
-    }
-
-    /// A question that only helps with the run's own, from the cache, at the run's snapshot or a later
-    /// one. Whatever fails here, the run's own will meet if it matters.
-    pub async fn aside(&self, plan: &Arc<Plan>) -> Option<Served> {
-        let wanted = Wanted { snapshot: self.snapshot, or_later: true, is_patient: false };
-        match self.gateway.cache.serve(self.gateway, plan, wanted, &self.stats).await {
-            Ok(Outcome::Ready(served)) => Some(served),
-            _ => None,
-        }
     }
 
     pub async fn gathered(&mut self, plan: &Arc<Plan>) -> Result<Vec<RecordBatch>> {

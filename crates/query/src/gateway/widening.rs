@@ -9,16 +9,18 @@
 //! wide question is tried if a fair share of the column's values are asked about, and given up if it
 //! moves more bytes than the narrow ones did.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use bytes::Bytes;
 use datafusion::logical_expr::{Expr, Operator};
 use parking_lot::Mutex;
+use tallyfold_model::{Snapshot, Table};
 use tallyfold_sql::{Fragment, Measure, Shape};
 use tallyfold_summary::Statistic;
+use tokio::time::timeout;
 
-use super::{cache::Served, run::Run};
+use super::{Shared, Stats, cache::Served, run::Run};
 use crate::{
     fingerprint,
     fold::identifying_column,
@@ -35,8 +37,9 @@ const FEWEST_CONSTANTS: usize = 8;
 const MOST_CONSTANTS: usize = 1024;
 /// With more values than this for each that is asked about, even a trial might cost too much.
 const MOST_VALUES_A_CONSTANT: usize = 8;
-/// About what the packets of a call take, besides their payload.
-const CALL_BYTES: u64 = 150;
+/// About what a call adds in headers, less what its connection spares a small message.
+const CALL_BYTES: u64 = 60;
+const LONGEST_FIRST_ASKING: Duration = Duration::from_secs(30);
 const MOST_COLUMNS: usize = 3;
 const REMEMBERED_BYTES: usize = 2 << 20;
 
@@ -54,7 +57,7 @@ struct Family {
     bytes: u64,
     /// What the last narrow spell took.
     narrow_bytes: u64,
-    /// Whether the last wide spell took more. One may have been the first asking, but not two.
+    /// Whether the last wide spell took more. One may have had to start afresh, but not two.
     was_dearer: bool,
     /// Since the last trial.
     narrow_spells: u32,
@@ -151,7 +154,10 @@ impl Run<'_> {
         let mut members: Vec<_> = members.take(MOST_COLUMNS).collect();
         if let Some(at) = members.iter().position(|member| member.is_wide) {
             let member = members.swap_remove(at);
-            if self.ask_aside(plan, member.wide.clone()).await.is_none() {
+            if ask(self.gateway, &plan.table, member.wide.clone(), self.snapshot, &self.stats)
+                .await
+                .is_none()
+            {
                 member.family.lock().begin_spell(false, false);
             }
             return vec![member];
@@ -160,7 +166,7 @@ impl Run<'_> {
     }
 
     /// Notes what the question has cost since [`Self::widen`], and begins the trials that are due.
-    pub async fn weigh(&self, plan: &Plan, members: Vec<Member>) {
+    pub fn weigh(&self, plan: &Plan, members: Vec<Member>) {
         let spent = self.spent_bytes();
         for Member { family, column, wide, is_repeat, is_wide, bytes_before } in members {
             let is_due = {
@@ -171,28 +177,14 @@ impl Run<'_> {
             if is_given_up && let Ok(wide) = wide.encode(&plan.table) {
                 self.gateway.cache.withdraw(&wide);
             }
-            if is_due
-                && let Some(values) = self.values_of(plan, column, wide).await
-                && values <= family.lock().constants.len() * MOST_VALUES_A_CONSTANT
-            {
-                family.lock().begin_spell(true, false);
-                self.gateway.cache.reroute();
+            if is_due {
+                let trial =
+                    try_wide(self.gateway.clone(), plan.table.clone(), family, column, wide);
+                self.gateway.tree.host.spawn(async move {
+                    timeout(LONGEST_FIRST_ASKING, trial).await.ok();
+                });
             }
         }
-    }
-
-    /// About how many values the column has in the rows of the wide question.
-    async fn values_of(&self, plan: &Plan, column: Expr, wide: Fragment) -> Option<usize> {
-        let count = Measure { statistic: Statistic::ApproxCountDistinct, argument: column };
-        let shape = Shape::Groups { keys: Vec::new(), measures: vec![count] };
-        let served = self.ask_aside(plan, Fragment { shape, ..wide }).await?;
-        let values = served.rows.column(1).as_primitive_opt::<Int64Type>()?.iter().next()??;
-        values.try_into().ok()
-    }
-
-    async fn ask_aside(&self, plan: &Plan, fragment: Fragment) -> Option<Served> {
-        let other = Plan::compile(&self.gateway.planner, plan.table.clone(), fragment).ok()?;
-        self.aside(&Arc::new(other)).await
     }
 
     fn spent_bytes(&self) -> u64 {
@@ -200,4 +192,38 @@ impl Run<'_> {
         let calls = costs.edges.iter().filter(|call| call.parent != call.child);
         calls.fold(0, |bytes, call| bytes.saturating_add(call.bytes).saturating_add(CALL_BYTES))
     }
+}
+
+/// Counts the column's values, and if they are few enough makes the wide question stand. Either may
+/// take a long scan, so nobody waits for them.
+async fn try_wide(
+    gateway: Arc<Shared>,
+    table: Arc<Table>,
+    family: Arc<Mutex<Family>>,
+    column: Expr,
+    wide: Fragment,
+) -> Option<()> {
+    let count = Measure { statistic: Statistic::ApproxCountDistinct, argument: column };
+    let (shape, stats) =
+        (Shape::Groups { keys: Vec::new(), measures: vec![count] }, Stats::default());
+    let at = gateway.ledger.applied();
+    let counted = ask(&gateway, &table, Fragment { shape, ..wide.clone() }, at, &stats).await?;
+    let values = counted.rows.column(1).as_primitive_opt::<Int64Type>()?.iter().next()??;
+    if values as usize <= family.lock().constants.len() * MOST_VALUES_A_CONSTANT {
+        ask(&gateway, &table, wide, at, &stats).await?;
+        family.lock().begin_spell(true, false);
+        gateway.cache.reroute();
+    }
+    Some(())
+}
+
+async fn ask(
+    gateway: &Arc<Shared>,
+    table: &Arc<Table>,
+    fragment: Fragment,
+    at: Snapshot,
+    stats: &Stats,
+) -> Option<Served> {
+    let plan = Plan::compile(&gateway.planner, table.clone(), fragment).ok()?;
+    gateway.aside(&Arc::new(plan), at, stats).await
 }

@@ -230,6 +230,23 @@ impl Cache {
     }
 }
 
+impl Shared {
+    /// A question that only helps with another, at a snapshot or a later one. Whatever fails here,
+    /// the other will meet if it matters.
+    pub(super) async fn aside(
+        self: &Arc<Self>,
+        plan: &Arc<Plan>,
+        snapshot: Snapshot,
+        stats: &Stats,
+    ) -> Option<Served> {
+        let wanted = Wanted { snapshot, or_later: true, is_patient: false };
+        match self.cache.serve(self, plan, wanted, stats).await {
+            Ok(Outcome::Ready(served)) => Some(served),
+            _ => None,
+        }
+    }
+}
+
 impl Kept {
     fn forget(&mut self, number: u32) {
         self.standing.remove(&number);
