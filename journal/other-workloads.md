@@ -45,12 +45,12 @@ The benchmark at the small scale is as it was: 0.222 MB/s in one run, which coun
 
 The likeliest and steepest come first. These runs had 30 or 150 questions a second.
 
-1. **A sliding window over times finer than a second** has no gaps. Stats by service since 15 minutes ago take 13 to 47 KB each, and 100 a second take 8 to 12 cores and miss the limit on latency.
-   From a whole second they take 1.3 KB, and from a whole minute 0.2 to 0.6 KB. With minutes as groups, only the edge is paid for: 1 to 3 KB. Askers of one text could share one reading of the clock, which would bound the load.
-2. **Many constants on a column that is not `cluster_by`.** The hours of one of 200 stores take 4.3 KB a question (640 KB/s) in a run too short for all of them to stand, where one question for all stores takes 360 KB/s.
-   Nothing widens a question unless someone asks the wide one. One device of 50,000 takes only 260 B, but a scan: 4 cores at 30 a second.
+1. **A start that each client works out for itself, over times finer than a second**, has no gaps and [no clock to share](crowds.md). Stats by service since 15 minutes ago take 13 to 47 KB each, and 100 a second take 8 to 12 cores
+   and miss the limit on latency. From a whole second they take 1.3 KB, and from a whole minute 0.2 to 0.6 KB. With minutes as groups, only the edge is paid for: 1 to 3 KB.
+   With `now()` the load is bounded, but each tick still scans the whole window if no rollup fits.
+2. **Few constants among very many, on a column that is not `cluster_by`**, are not [widened](crowds.md), nor are lists of them. One device of 50,000 takes only 260 B, but a scan: 4 cores at 30 a second.
 3. **Sketches of groups that span partitions** cost each gateway nearly as much as the new rows: 3.7 B a row for a quantile by endpoint, and 6 B for a quantile and a distinct count by store.
 4. **Rounds begin afresh after every batch**: 3.5 to 4.5 KB a question for exact percentiles, and over 5 cores for the top ten users.
-5. **A question that will not wait** for a partition (`refuse`, `partial`) takes no turns and is not moved over gaps, so it fares as under "before". So do rounds in a query's second fragment, or with an end to the window that new rows keep passing.
+5. **A question that will not wait** for a partition (`refuse`, `partial`) takes no turns and is neither moved over gaps nor widened, so it fares as under "before". So do rounds in a query's second fragment, or with an end to the window that new rows keep passing.
 
 Copies are no cliff: 8.4 B a row for web and 3.3 for fleet, where we reckon their entropy at 6.6 and 2.7. PostgreSQL's wire, CSV and sessions were not measured here.
