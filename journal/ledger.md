@@ -48,7 +48,13 @@ try by itself, though its clients move on to others that still wait; and that a 
 its own a moment sooner elsewhere. With either, eight clients got 28 answers a second each.
 
 On real processes and a very busy machine, two clients now got 408 queries a second, and eight 1,042. Sixteen fell back to 455, probably as their requests
-took more than a quarter of a tick to come back, which was the limit then. It is now half a tick; that has been run only in simulation.
+took more than a quarter of a tick to come back, which was the limit then. It is now half a tick.
+
+While batches arrived at a fixed rate, any number of waiting clients could still be held to one answer a beat, for seconds on end. Five ticks in a row had to hold *only* requests that
+followed an answer, and one batch or one slow client spoiled that. Now five in six will do; of a fixed load, five in eight follow an answer by chance. In four runs each of
+`peak-queries-live`, in turn on eight cores of a busy machine, the steps of 2 to 32 clients got no more than 36 answers a second for each client 7 times in 20 before, and never after. Two clients
+got 57 to 369 queries a second before, and 335 to 498 after. The fixed load took 225 and 225 KB/s before, 224 and 228 after, with 18 for the ledger in all four.
+The simulated cluster never fell into step under either rule, so the test is of the metronome alone.
 
 Rejected: lease reads, which would save the rounds but rest on clocks.
 

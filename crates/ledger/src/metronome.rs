@@ -4,8 +4,8 @@
 //! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
 //!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
 //! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
-//!   wait would gather nobody else. Their sign is that every request follows close on an answer. The
-//!   metronome then tries *haste*, and keeps it up while requests really do come much faster. Such
+//!   wait would gather nobody else. Their sign is that nearly all requests follow close on an answer.
+//!   The metronome then tries *haste*, and keeps it up while requests really do come much faster. Such
 //!   clients may go from gateway to gateway, so the others *join in* for as long as they hear of it.
 
 use std::time::Duration;
@@ -14,8 +14,11 @@ use tokio::time::Instant;
 
 /// How long requests are made to wait for the beat, after two were last seen at once.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
-/// So many ticks in a row must hold only requests that followed an answer, before haste is tried.
-const PROMPT_TICKS: u32 = 5;
+/// Whether to try haste is decided after every so many ticks.
+const WATCHED_TICKS: u32 = 5;
+/// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
+/// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
+const REQUESTS_PER_UNPROMPTED: usize = 6;
 /// Haste is judged after every so many beats, and must have doubled the requests.
 const TRIAL_BEATS: u32 = 3;
 /// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
@@ -30,9 +33,9 @@ pub(crate) struct Metronome {
     left: Instant,
     answered: Instant,
     crowded_until: Instant,
-    /// When the first of the waiting requests came that was not *prompt*: close on an answer.
-    first_unprompted: Option<Instant>,
-    /// The prompt ticks in a row, or in haste those since it was last judged.
+    /// When those of the waiting requests came that were not *prompt*: close on an answer.
+    unprompted: Vec<Instant>,
+    /// The ticks since haste was last considered, or judged.
     tally: Tally,
     haste: Option<Haste>,
     joined_until: Instant,
@@ -44,11 +47,12 @@ struct Tally {
     since: Instant,
     ticks: u32,
     requests: usize,
+    unprompted: usize,
 }
 
 impl Tally {
     fn from(since: Instant) -> Self {
-        Self { since, ticks: 0, requests: 0 }
+        Self { since, ticks: 0, requests: 0, unprompted: 0 }
     }
 
     fn per_second(&self, now: Instant) -> f64 {
@@ -70,7 +74,7 @@ impl Metronome {
             left: now,
             answered: now,
             crowded_until: now,
-            first_unprompted: None,
+            unprompted: Vec::new(),
             tally: Tally::from(now),
             haste: None,
             joined_until: now,
@@ -106,14 +110,14 @@ impl Metronome {
     pub fn note_request(&mut self, now: Instant) {
         // Clients that take longer to come back could not go twice as fast without the wait.
         if now - self.answered > self.tick / 2 {
-            self.first_unprompted.get_or_insert(now);
+            self.unprompted.push(now);
         }
     }
 
     pub fn note_answer(&mut self, now: Instant) {
         self.answered = now;
-        // Its client may have had the same answer a moment sooner, through another gateway.
-        self.first_unprompted.take_if(|came| now - *came < self.tick / 8);
+        // Their clients may have had the same answer a moment sooner, through another gateway.
+        self.unprompted.retain(|&came| now - came >= self.tick / 8);
     }
 
     /// A tick that was `sent` then had to wait so long at the leader. The next should arrive with
@@ -126,13 +130,13 @@ impl Metronome {
     /// A tick leaves with so many requests.
     pub fn note_tick(&mut self, now: Instant, requests: usize, is_crowded: bool) {
         let was_held = now < self.crowded_until && !self.has_joined_in(now);
-        let is_prompt = self.first_unprompted.take().is_none();
         self.left = now;
         if is_crowded {
             self.crowded_until = now + CROWDED_FOR;
         }
         self.tally.ticks += 1;
         self.tally.requests += requests;
+        self.tally.unprompted += self.unprompted.drain(..).len();
         let per_second = self.tally.per_second(now);
         match &self.haste {
             Some(_) if now - self.tally.since < self.tick * TRIAL_BEATS => return,
@@ -142,10 +146,35 @@ impl Metronome {
                 self.rest = (2 * self.rest).max(self.tick).min(LONGEST_REST);
                 (self.haste, self.rest_until) = (None, now + self.rest);
             }
-            None if !(was_held && is_prompt) || now < self.rest_until => {}
-            None if self.tally.ticks < PROMPT_TICKS => return,
+            None if !was_held || now < self.rest_until => {}
+            None if self.tally.ticks < WATCHED_TICKS => return,
+            None if self.tally.requests < REQUESTS_PER_UNPROMPTED * self.tally.unprompted => {}
             None => self.haste = Some(Haste { until: now + LONGEST_HASTE, to_beat: per_second }),
         }
         self.tally = Tally::from(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether haste is tried, if so many requests follow each answer and so many come between.
+    fn tries_haste(prompt: usize, unprompted: usize) -> bool {
+        let (tick, start) = (Duration::from_millis(32), Instant::now());
+        let mut metronome = Metronome::new(tick, start);
+        (0..20).map(|beat| start + tick * beat).any(|answered| {
+            metronome.note_answer(answered);
+            (0..prompt).for_each(|_| metronome.note_request(answered + tick / 4));
+            (0..unprompted).for_each(|_| metronome.note_request(answered + tick * 5 / 8));
+            metronome.note_tick(answered + tick * 3 / 4, prompt + unprompted, true);
+            metronome.is_hasty(answered + tick)
+        })
+    }
+
+    #[test]
+    fn a_few_requests_that_come_by_themselves_do_not_hide_clients_that_wait() {
+        assert!(tries_haste(2, 0) && tries_haste(5, 1));
+        assert!(!tries_haste(3, 1) && !tries_haste(50, 30));
     }
 }
