@@ -42,6 +42,9 @@ pub struct Pace(Arc<Mutex<State>>);
 struct State {
     /// When it last made a new question.
     renewed: Option<Instant>,
+    /// Whether that was soon after the one before. Once proves nothing: a text in whole seconds may
+    /// first be asked just before one ends.
+    was_renewed_soon: bool,
     is_sliding: bool,
     last_asking: Duration,
     tick: Option<Arc<Tick>>,
@@ -96,8 +99,9 @@ impl Pace {
     /// share with whoever else asks that.
     pub fn note_new(&self) {
         let (mut state, now) = (self.0.lock(), Instant::now());
-        state.is_sliding |= state.was_renewed_near(now);
-        state.renewed = Some(now);
+        let is_soon = state.was_renewed_near(now);
+        state.is_sliding |= is_soon && state.was_renewed_soon;
+        (state.renewed, state.was_renewed_soon) = (Some(now), is_soon);
     }
 }
 
