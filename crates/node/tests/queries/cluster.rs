@@ -34,6 +34,29 @@ pub struct Setup {
     pub tune: fn(&mut Config),
 }
 
+impl Setup {
+    fn member(&self, id: u32) -> Member {
+        Member {
+            id: NodeId(id),
+            site: format!("s{}", id % self.sites),
+            peer: format!("n{id}:1"),
+            roles: Roles { ledger: id < GATEWAYS, gateway: id < GATEWAYS, worker: true },
+            retiring: false,
+        }
+    }
+
+    async fn boot(&self, id: u32, machine: &MemoryMachine, wires: &MemoryNetwork) -> Node {
+        let (member, host) = (self.member(id), Host::new(machine.clone()));
+        let net = wires.attach(&member, host.clone());
+        let seeds = (0..GATEWAYS.min(self.nodes)).map(|id| self.member(id).peer).collect();
+        let mut config = Config::new(member, seeds, Storage::Plain);
+        // So that whatever is read from a disk is read for a query or a rollup.
+        config.ingest.scrub_bytes_per_second = 0;
+        (self.tune)(&mut config);
+        Node::start(config, host, net).await.unwrap()
+    }
+}
+
 /// Every test runs on each of these.
 pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
@@ -123,6 +146,7 @@ pub struct Cluster {
     pub wires: MemoryNetwork,
     ledger: Ledger,
     pub machines: Vec<MemoryMachine>,
+    hosts: Vec<Host>,
     fronts: Vec<Front>,
     requests: AtomicUsize,
 }
@@ -130,27 +154,11 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the cluster takes writes. Its clocks show 2027-01-01, a little after midnight.
     pub async fn start(setup: &'static Setup) -> Self {
-        let member = |id| Member {
-            id: NodeId(id),
-            site: format!("s{}", id % setup.sites),
-            peer: format!("n{id}:1"),
-            roles: Roles { ledger: id < GATEWAYS, gateway: id < GATEWAYS, worker: true },
-            retiring: false,
-        };
-        let members: Vec<_> = (0..setup.nodes).map(member).collect();
-        let voters = members.iter().filter(|member| member.roles.ledger);
-        let seeds: Vec<_> = voters.map(|member| member.peer.clone()).collect();
-        let (wires, mut machines, mut nodes) = (MemoryNetwork::new(0), Vec::new(), Vec::new());
-        for member in &members {
-            let machine = MemoryMachine::new(member.id.0.into());
-            let host = Host::new(machine.clone());
-            let net = wires.attach(member, host.clone());
-            let mut config = Config::new(member.clone(), seeds.clone(), Storage::Plain);
-            // So that whatever is read from a disk is read for a query or a rollup.
-            config.ingest.scrub_bytes_per_second = 0;
-            (setup.tune)(&mut config);
-            nodes.push(Node::start(config, host, net).await.unwrap());
-            machines.push(machine);
+        let members: Vec<_> = (0..setup.nodes).map(|id| setup.member(id)).collect();
+        let machines: Vec<_> = (0..setup.nodes).map(|id| MemoryMachine::new(id.into())).collect();
+        let (wires, mut nodes) = (MemoryNetwork::new(0), Vec::new());
+        for (id, machine) in (0..).zip(&machines) {
+            nodes.push(setup.boot(id, machine, &wires).await);
         }
         nodes[0].ledger().unwrap().init(members).await.unwrap();
         for node in &nodes {
@@ -158,7 +166,16 @@ impl Cluster {
         }
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
-        Self { setup, wires, ledger, machines, fronts, requests: AtomicUsize::new(0) }
+        let hosts = nodes.iter().map(|node| node.host().clone()).collect();
+        Self { setup, wires, ledger, machines, hosts, fronts, requests: AtomicUsize::new(0) }
+    }
+
+    /// Kills a node that is not a gateway, and starts it again on its disk.
+    pub async fn restart(&mut self, NodeId(id): NodeId) {
+        let (host, machine) = (&mut self.hosts[id as usize], &mut self.machines[id as usize]);
+        host.stop();
+        *machine = machine.restart();
+        *host = self.setup.boot(id, machine, &self.wires).await.host().clone();
     }
 
     /// Each request goes to the next gateway.

@@ -1,4 +1,4 @@
-//! A worker freezes under a dashboard, and thaws. Another is merely slow.
+//! A worker freezes under a dashboard, and thaws. Another is merely slow, or has just restarted.
 
 use std::{
     sync::{
@@ -70,6 +70,29 @@ pub async fn declined() -> anyhow::Result<()> {
     let later = sleep(Duration::from_millis(650)).then(|()| ask(&cluster));
     let (_, called) = join(ask(&cluster), later).await;
     assert!(called.len() == usual.len() + 1 && called.contains(&usual[0]), "{called:?}");
+    Ok(())
+}
+
+/// A worker is passed over until it has its rollups again, however late it hears that there are any.
+pub async fn cold() -> anyhow::Result<()> {
+    let mut cluster = with_batches_of(10_000).await;
+    cluster.ask("CREATE MATERIALIZED VIEW m AS SELECT sum(v) FROM t", None).await?;
+    catch_up().await;
+    let victim = ask(&cluster).await[0];
+
+    cluster.wires.isolate(victim);
+    cluster.restart(victim).await;
+    cluster.machines[victim.0 as usize].slow_cores(Duration::from_secs(1));
+    sleep(Duration::from_secs(4)).await;
+    cluster.wires.heal();
+    sleep(Duration::from_secs(1)).await;
+    assert!(!ask(&cluster).await.contains(&victim));
+
+    cluster.machines[victim.0 as usize].slow_cores(Duration::ZERO);
+    catch_up().await;
+    ask(&cluster).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(ask(&cluster).await.contains(&victim));
     Ok(())
 }
 

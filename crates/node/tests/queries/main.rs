@@ -10,7 +10,7 @@
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
-//!   and `declined` see scans go round one that is slow.
+//!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `shedding` gives a rollup too little memory.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `postgres::*` holds those results to PostgreSQL's too, and random nestings of joins,
@@ -63,6 +63,7 @@ fn main() {
     }
     trials.push(trial("shedding".into(), shedding::run));
     trials.push(trial("frozen".into(), frozen::run));
+    trials.push(trial("cold".into(), frozen::cold));
     trials.push(trial("busy".into(), frozen::busy));
     trials.push(trial("declined".into(), frozen::declined));
     for seed in seeds(0..4) {

@@ -144,10 +144,12 @@ impl Worker {
         let mut lag = Lag::default();
         loop {
             tokio::time::sleep(HOUSEKEEPING).await;
-            let shards = self.store.shards();
+            let (catalog, mut shards) = (self.follower.catalog(), self.store.shards());
+            // Until it has heard from the ledger a worker knows of no views, and would think itself warm.
+            shards.retain(|shard| catalog.tables.contains_key(&shard.table));
             let readers = lag.step(&self.store, &shards);
             self.lexicons.retain(|shard| shards.contains(&shard));
-            self.rollups.advance(&self.follower.catalog(), &readers, &self.lexicons).await;
+            self.rollups.advance(&catalog, &readers, &self.lexicons).await;
             self.readiness.note_warm(lag.keeping_up());
             self.memos.forget_idle();
             self.standing.forget_idle();
