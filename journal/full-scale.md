@@ -46,8 +46,8 @@ Writes wait about as long in that second, so most of what is left lies in steps 
 ## What is still wrong
 
 - A wave waits for its slowest partition, so the first to meet a frozen worker takes about 0.35 s. Asking two replicas always would hide that, and double the bytes of queries.
-- A backfill at twice the usual rate takes the dashboards' p99 to about 450 ms. Batches and queries share a gateway's cores in order of arrival.
-- A site that comes back repairs itself as fast as it can, and its gateway takes queries meanwhile, slowly. That was tried only on one machine.
+- A backfill at twice the usual rate takes the dashboards' p99 to about 450 ms. Batches have since got [a queue of their own](overload.md#a-backfill-beside-dashboards), which may not be all of it.
+- A site that comes back costs its gateway's dashboards [about half a second](overload.md#a-site-that-comes-back). That was tried only on one machine.
 - A successor keeps its own partition too, and so has twice the rows of the others.
 - Rollups and lexicons are not kept on disk.
 

@@ -49,3 +49,39 @@ The benchmark's client keeps 512 writes and 512 queries out, and drops what has 
   was too slow for the news was asked for everything. A slow wave now ends with what it has, the next asks for the rest and gets twice as long,
   and a wide question waits or is refused. Nothing goes round.
 - **Hedges.** When every probe is late, every call was hedged twice. See [hedging](merge-tree.md#hedging-on-evidence).
+
+## A backfill beside dashboards
+
+At the full scale a backfill took the dashboards' p99 from 190 to 452 ms. Batches and the steps of queries waited for a core in one queue, and a dashboard has three such steps, or seven and more with a wave.
+We timed every job, on 24 nodes with 450,000 readings and 200 queries a second, and three times the readings for a third of the run.
+
+- With a core for each gateway, of which it used a little over half, a step waited 1 ms and the p99 stayed under 100 ms. A crowded core under six workers did no harm either.
+- With two cores for the three gateways, each step waited 9 to 26 ms, as long as a batch did. That is the case below.
+
+| four runs each, in turn, on a busy machine | p99 of Q1 or Q2, ms | of writes | planning waited for a core, mean |
+| --- | --- | --- | --- |
+| one queue | 666, 752, 961, 1,109 | 244, 469, 826, 1,015 | 9 to 26 |
+| **a queue for batches, with as many places** | 74, 198, 212, 300 | 58, 226, 377, 443 | 1 to 5 |
+| and batches at a niceness of 5 | 64, 66, 89, 99 | 54, 75, 83, 54 | 1 |
+
+Those cores are at the edge of what they carry, so the machine's other work decides much. The last row looks best, but its runs fell at quieter times, and with a quarter more readings it did not hold:
+245 and 303 ms against 156 and 860, and for writes 1.4 and 2.2 s against 0.2 and 4.2. It would need a third pool of threads and let queries starve writes, so it was left out.
+With two queues neither kind can starve the other. In the slowest of those runs 612 batches were refused and sent again, and no request failed.
+
+The gateways of the full scale used about half their cores, like the first case. So this may not be what slowed them, and it has to be measured there again.
+
+## A site that comes back
+
+We had blamed repair. On 90 nodes with 400,000 readings a second, a site was killed and came back after 30 s. Its workers spent 5 s in all on checking what they fetched,
+and 80 s on making their lexicons and rollups again, which gives way to other work. On eight cores for all, everything was slow for three seconds, by up to 0.8 s.
+
+Then we gave that site cores of its own, one for the gateway and two for 29 workers, and it got far worse. **A worker called itself fit while it was cold.** Until it has heard from the ledger it knows of no views,
+so after two seconds it had all the rollups that it knew of. A wave then waited while it read its whole shard at a low priority, and was not hedged, since the worker was fit and made progress.
+One such worker is enough to stop all of a gateway's dashboards. A shard now counts only once its table is known.
+
+| three runs each, in turn | the longest wait of a dashboard, s | queries that failed, of 7,400 |
+| --- | --- | --- |
+| before | 8.8, 10.0, 9.2 | 222, 547, 282 |
+| after | 0.5, 0.7, 0.5 | none |
+
+What is left lasts two or three seconds, while 30 processes start on three cores; we did not take it apart. Repair begins at once and keeps its priority, as before.

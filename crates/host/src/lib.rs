@@ -22,13 +22,17 @@ pub use memory::{DiskImage, MemoryMachine};
 /// A piece of work that would stall an async task.
 pub type Job = Box<dyn FnOnce() + Send>;
 
-/// Where slow work runs. They are kept apart so that a long scan delays no fsync and no dashboard.
+/// Where slow work runs. They are kept apart so that a scan or a backfill delays no dashboard,
+/// and none of them an fsync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// Waits for the disk.
     Disk,
     /// Keeps a core busy. Only so many run at once, in order of arrival.
     Compute,
+    /// The same for coding and checking batches. It has a queue of its own, or each of a question's
+    /// several short steps would wait behind all the batches of a burst.
+    Bulk,
     /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
@@ -91,6 +95,11 @@ impl Host {
     /// Runs work that keeps a core busy.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_in(Lane::Compute, work).await
+    }
+
+    /// Runs the coding or checking of batches.
+    pub async fn bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_in(Lane::Bulk, work).await
     }
 
     /// Runs one of many steps that keep a core busy.

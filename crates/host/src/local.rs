@@ -31,6 +31,7 @@ pub struct LocalMachine {
     /// folder is made, so that none is taken for an earlier one of the same name.
     anchored: Mutex<BTreeSet<PathBuf>>,
     cores: Arc<Semaphore>,
+    bulk_cores: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
     background_width: usize,
     /// Only for its threads, which give way to all others. Present until it is dropped.
@@ -38,13 +39,14 @@ pub struct LocalMachine {
 }
 
 impl LocalMachine {
-    /// Keeps its files under `root`, and runs at most `cores` computations at once. Threads that
-    /// it starts itself get `stack_bytes`.
+    /// Keeps its files under `root`, and runs at most `cores` computations at once in a lane.
+    /// Threads that it starts itself get `stack_bytes`.
     pub fn new(root: impl AsRef<Path>, cores: usize, stack_bytes: usize) -> Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
         let background_width = cores.div_ceil(2);
-        let [cores, background_cores] = [cores, background_width].map(Semaphore::new).map(Arc::new);
+        let [cores, bulk_cores, background_cores] =
+            [cores, cores, background_width].map(Semaphore::new).map(Arc::new);
         let background = Builder::new_current_thread()
             .thread_name("background")
             .thread_stack_size(stack_bytes)
@@ -55,6 +57,7 @@ impl LocalMachine {
             root,
             anchored,
             cores,
+            bulk_cores,
             background_cores,
             background_width,
             background: Some(background),
@@ -108,6 +111,7 @@ impl Machine for LocalMachine {
         let cores = match lane {
             Lane::Disk | Lane::Chore => None,
             Lane::Compute => Some(self.cores.clone()),
+            Lane::Bulk => Some(self.bulk_cores.clone()),
             Lane::Background => Some(self.background_cores.clone()),
         };
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
@@ -265,6 +269,14 @@ mod tests {
 
         let next = tokio::time::timeout(Duration::from_secs(30), host.compute(|| 2));
         assert_eq!((next.await, put_aside.await), (Ok(2), 1));
+    }
+
+    #[tokio::test]
+    async fn batches_and_questions_do_not_wait_in_one_queue() {
+        let host = Host::new(LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap());
+        let (send, receive) = std::sync::mpsc::channel();
+        let batch = host.bulk(move || receive.recv_timeout(Duration::from_secs(30)));
+        assert_eq!(tokio::join!(batch, host.compute(move || send.send(()))), (Ok(()), Ok(())));
     }
 
     #[tokio::test]

@@ -43,7 +43,8 @@ pub fn run(args: Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
         .thread_stack_size(STACK_BYTES)
-        .max_blocking_threads(settings.cores + DISK_THREADS)
+        // Queries and batches may each use all the cores.
+        .max_blocking_threads(2 * settings.cores + DISK_THREADS)
         .enable_all()
         .build()?;
     runtime.spawn(crate::memory::give_back());

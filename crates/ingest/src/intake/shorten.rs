@@ -113,7 +113,7 @@ impl Shortener {
         let (table, whole) = (table.clone(), copy.clone());
         let code =
             move || precedent.unwrap_or_default().encode(labels, &unpack(&table, &whole)?).ok();
-        let (coded, precedent) = self.host.compute(code).await?;
+        let (coded, precedent) = self.host.bulk(code).await?;
         // A first batch has nothing to lean on, and may cost a little for the sake of the next.
         (coded.len() <= copy.len() + copy.len() / 8).then(|| Short {
             form: Form::Short { after, coded: coded.into() },
@@ -144,7 +144,7 @@ impl Shortener {
             };
             let (host, studies) = (self.host.clone(), self.studies.clone());
             self.host.spawn(async move {
-                if let Some(found) = host.compute(trial).await {
+                if let Some(found) = host.bulk(trial).await {
                     studies.lock().entry(id).and_modify(|study| study.conclude(found));
                 }
             });

@@ -107,7 +107,7 @@ impl Sweep<'_> {
             let reply = fetch.ask(&replica.net, holder, timeout).await?;
             let (page, table) = (fetch.wanted.into_iter().zip(reply), self.table.clone());
             let answered = page.len();
-            let (good, missing) = replica.host.compute(move || sort_out(&table, page)).await;
+            let (good, missing) = replica.host.bulk(move || sort_out(&table, page)).await;
             let put = |(it, copy): (Wanted, _)| replica.put(shard, it.attempt, it.digest, copy);
             join_all(good.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
             wanted.splice(asked..asked + answered, missing.iter().copied());

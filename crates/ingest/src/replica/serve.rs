@@ -55,7 +55,7 @@ impl Replica {
         let (copy, _room) = match form {
             Form::Whole(copy) => {
                 let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
-                (self.host.compute(check).await?, None)
+                (self.host.bulk(check).await?, None)
             }
             Form::Short { after, coded } => {
                 let recall = |after| self.precedents.lock().take(&after);
@@ -63,7 +63,7 @@ impl Replica {
                     return Ok(Kept::SendWhole);
                 };
                 let lengthen = move || copies::lengthen(&table.spec, &last, &coded, digest);
-                let Ok((copy, next)) = self.host.compute(lengthen).await else {
+                let Ok((copy, next)) = self.host.bulk(lengthen).await else {
                     return Ok(Kept::SendWhole);
                 };
                 let bytes = next.bytes();
