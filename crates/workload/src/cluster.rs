@@ -1,11 +1,12 @@
 //! A cluster on this machine, started the way an operator would: by running `tallyfold cluster`.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 
 use crate::client::Client;
 use crate::credentials::Credentials;
@@ -187,7 +188,7 @@ pub fn free_ports(nodes: usize) -> Result<u16> {
     let claim = |&base: &usize| {
         let blocks = (base..base + count).step_by(BLOCK).map(|port| UdpSocket::bind(at(port)));
         let Ok(claims) = blocks.collect::<Result<Vec<_>, _>>() else { return false };
-        let is_free = (base..base + count).all(|port| TcpListener::bind(at(port)).is_ok());
+        let is_free = (base..base + count).all(|port| try_bind(at(port).into()).is_ok());
         if is_free {
             std::mem::forget(claims);
         }
@@ -195,4 +196,12 @@ pub fn free_ports(nodes: usize) -> Result<u16> {
     };
     let base = (FIRST..END.saturating_sub(count)).step_by(BLOCK).rev().find(claim);
     base.map(|base| base as u16).with_context(|| format!("found no {count} free ports in a row"))
+}
+
+/// Without listening: a child that another thread is just starting has a copy of the socket for a
+/// moment, and a listener would keep the port taken for that long.
+fn try_bind(address: SocketAddr) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
 }
