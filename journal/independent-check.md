@@ -249,3 +249,26 @@ The whole check was repeated once, unchanged, on `f98d632`, which mends the tie.
 **But it failed**, on the same check of service: two forced shuffles that began in the last 0.6 s of a worker's cut were still running when the next fault killed a partition. One was refused and one timed out at 3 s.
 
 We suspected one long wait, and were half right: [shuffle.md](shuffle.md#a-shuffle-that-meets-a-lost-worker) tells the two causes and their cures. The check was left as it was.
+
+## The eighth check
+
+The commit checked is `df06155`, once, by someone who had written none of it. The 29 earlier runs were repeated unchanged, and five were added after them. **In 34 clusters, 421 faults and 561,037 requests,
+no answer was wrong, no batch was lost or counted twice, and no check of service failed.** There were 270,358 acknowledgements of 228,876 batches and 233,735 answers (2,850 partial). One of 658,869 estimates
+missed its bound, where 1% may, and by less than twice. All 533 probes passed, and all 76 planted errors were caught.
+
+**The run that failed last time passed, with room.** While a worker was killed, paused or cut off, the slowest of 950 questions took 0.35 s of the 3 allowed. None timed out in that whole run, where 18 had. That is over HTTP: the readers on PostgreSQL's wire do not record a timeout.
+
+The new runs killed, paused and cut off workers, and killed a gateway, the leader and all replicas of a partition. Four of them were also run on the seventh check's build, to see that the signs of a new path mean something.
+
+- **A shared clock.** Of 6,242 answers about `now() - …`, 5,631 shared their reading, up to 13 at once. Each lay between its request and its reply, and the answer was exact for it. Before, 74 of 9,247 coincided.
+- **Widening.** 8,038 answers that differ in a constant were exact. 224 of 281 plans read a wide question that no client had asked; before, none.
+- **Rounds.** 139 of 144 plans that rank by an estimate, or by a mean under `HAVING`, merged few groups; before, none. A dear question stood in 7 of 37 plans; before, never. A first asking with a census that was given up moved 2.2 KB, for 5.6.
+- **Ties and merged runs.** 274 answers with a `LIMIT` of up to 15,000, nearly all shuffled, gave ties to the smaller keys. The older build got 75 wrong, as its documents allowed. A shuffle took 30 slices, for 216.
+- **Spread scans and a backfill.** 586 answers over 6 to 8.6 million rows kept their promises while 2.55 million were backfilled. After a restart a node built its rollup on 3 or 4 threads at once, for 1 or 2.
+  A lone scan had 2 or 3, for 1 or 2. No earlier run could have tried this, since their nodes have two cores. That a lexicon's build spreads could not be told apart from the scan beside it.
+- **Haste beside a trickle of batches.** Eight clients were answered in 8 ms at the median, and rightly while leaders failed. A slightly older build was as fast, so this does not show that the new rule was needed.
+
+Not checked: power losses, lost or reordered packets, clocks that jump, the new questions on PostgreSQL's wire, a full disk while runs are merged, scans that spread with little memory, and the printing of views.
+While it was being written the check was wrong once: a new run waited for its own lock, and judged nothing.
+
+On the same commit, 10,000 seeds of the simulation passed, and 2,000 with changes of voters.
