@@ -18,7 +18,7 @@ use crate::QueryConfig;
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
 /// The smallest node's half of the budget holds so many slices. One that holds a multiple of them has
 /// that many times the turns, up to a point: a merger spends most of its turn waiting for sources.
-const FEWEST_SLICES: usize = 9;
+const SLICES_IN_SMALLEST_BUDGET: usize = 9;
 const MOST_PLENTY: usize = 4;
 
 /// What the roles of one node share.
@@ -37,7 +37,8 @@ impl Memory {
     /// All of the budget is free.
     pub fn new(config: &QueryConfig) -> Arc<Self> {
         let (pool_bytes, granted_bytes) = (config.groups_budget_bytes / 2, AtomicUsize::new(0));
-        let plenty = (pool_bytes / config.slice_bytes / FEWEST_SLICES).clamp(1, MOST_PLENTY);
+        let plenty =
+            (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [spilling, serving, merging] =
             [2, 2 * plenty, 4 * plenty].map(|turns| Turns(Semaphore::new(turns)));
         Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })

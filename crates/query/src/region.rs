@@ -7,6 +7,7 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, Operator, ident, lit},
     scalar::ScalarValue,
 };
+use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{ClusterKey, Column, Extent, KeySet, TableSpec, TimeSpan};
 
 use crate::grain::Grain;
@@ -44,6 +45,11 @@ impl Region {
             _ => 1.0,
         };
         if self.meets(extent) { times.unwrap_or(1.0) * keys } else { 0.0 }
+    }
+
+    /// About how many of a shard's rows lie in it.
+    pub fn rows_in(&self, shard: &ShardStatus) -> f64 {
+        shard.rows as f64 * self.share_of(&shard.extent)
     }
 
     /// Whether any row within `extent` may pass.

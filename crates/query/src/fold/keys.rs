@@ -183,3 +183,22 @@ fn by_runs(
     }
     Ok(numbers)
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::{array::Int64Array, compute::cast};
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_must_be_known_and_is_not_is_an_error() {
+        for data_type in [DataType::Int64, DataType::Utf8] {
+            let column = |keys: Vec<i64>| [cast(&Int64Array::from(keys), &data_type).unwrap()];
+            let mut keys = Keys::new(std::slice::from_ref(&data_type)).unwrap();
+            keys.number(&column(vec![7, 8])).unwrap();
+            assert_eq!(keys.find(&column(vec![8, 7])).unwrap(), [1, 0]);
+            assert!(keys.find(&column(vec![1])).is_err());
+            assert!(keys.find(&column(vec![7, 1, 8])).is_err());
+        }
+    }
+}

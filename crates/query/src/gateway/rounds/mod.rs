@@ -44,7 +44,7 @@ pub fn method<'a>(gateway: &Shared, plan: &'a Plan, scope: &Scope) -> Option<&'a
 
 /// About how many in each partition.
 fn rows_covered(plan: &Plan, scope: &Scope) -> impl Iterator<Item = u64> {
-    scope.asked.iter().map(|it| (it.rows as f64 * plan.region.share_of(&it.extent)) as u64)
+    scope.asked.iter().map(|it| plan.region.rows_in(it) as u64)
 }
 
 impl Run<'_> {
