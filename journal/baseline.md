@@ -1,11 +1,11 @@
 # The baseline
 
-The tag `baseline` (`352db3a`) is the first version that passed the fault tests, before any work on moving fewer bytes. Every later gain is measured against it.
+Commit `352db3a` is the first version that passed the fault tests, before any work on moving fewer bytes. Every later gain is measured against it.
 
 It and `ea25fc3` ran in turn on one otherwise idle 32-core machine, three times each, with a new seed for each pair:
 `tallyfold bench --scale small --phases first,everything --seconds 20`. Figures are medians; [performance](../docs/performance.md#the-small-scale) has every run.
 
-| | `baseline` | `ea25fc3` | times less |
+| | `352db3a` | `ea25fc3` | times less |
 | --- | --- | --- | --- |
 | all bytes between nodes | 149.0 MB/s | 0.336 MB/s | 443 |
 | queries carried, of 300 a second | 181 | 300 | |

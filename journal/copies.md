@@ -10,7 +10,7 @@ it reports on, in their usual order, and a guess at each measure. A batch travel
 checks the digest, and stores them whole. If it lacks the precedent or the digest is wrong, it asks for the whole copy. Which columns
 name a thing is found by trial on two batches of one producer, so no table has to declare it.
 
-`tallyfold bench --phases ingest` on 24 nodes, one run each, against the first version (`baseline`):
+`tallyfold bench --phases ingest` on 24 nodes, one run each, against the first version (`352db3a`):
 
 | | before | after |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Finishing where the data is, and proving that we may
 
-**The problem.** The first version (`baseline`) moved 8.5 MB for stats by district and hour, an answer
+**The problem.** The first version (`352db3a`) moved 8.5 MB for stats by district and hour, an answer
 of 31 KB. The meter showed that nearly all of it was sketches and histograms of groups that could
 have been finished where they lay. ClickHouse's users get that saving by rewriting their SQL on the
 assumption that no meter is on two shards, and get wrong answers when one roams.
@@ -10,7 +10,7 @@ All figures are first askings at the small scale, counted by the kernel. Single 
 
 | | Q1 | Q1h | Q2 | Q3 | Q4 | Q5 | Q7 | Q8 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `baseline` | 144 KB | 1.20 MB | 354 KB | 8.54 MB | 72 KB | 154 KB | 7.66 MB | 712 KB |
+| `352db3a` | 144 KB | 1.20 MB | 354 KB | 8.54 MB | 72 KB | 154 KB | 7.66 MB | 712 KB |
 | + directories and samples, placement still hashed | 22 KB | 24 KB | 69 KB | 1.40 MB | 77 KB | 54 KB | 393 KB | 3.4 KB |
 | + packed placement | 0.9 KB | 7.4 KB | 6.0 KB | 39 KB | 24 KB | 5.2 KB | 393 KB | 2.8 KB |
 | the same, with 1% of meters roaming | 0.9 KB | 53 KB | 23 KB | 98 KB | 23 KB | 5.7 KB | 417 KB | 7.6 KB |

@@ -8,7 +8,7 @@ weigh, and by three gateways that have 256 first batches under way.
 
 ## Packed against hashed
 
-Commit `352db3a` (the tag `baseline`) hashes the producer's name: no state, no round trip, and every district in every partition.
+Commit `352db3a` (the first version) hashes the producer's name: no state, no round trip, and every district in every partition.
 To compare like with like, both columns below come from one build, with only the choice of partition changed back.
 `tallyfold bench --scale small --seed 1 --phases first`, one run each, all bytes until the answer:
 
