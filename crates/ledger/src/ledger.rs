@@ -6,14 +6,14 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Floor, Layout, Member, NodeId,
-    PartitionId, Result, Shard, Snapshot, Span, TableId, TableSpec, Token, TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Member, NodeId, PartitionId,
+    Result, Shard, Snapshot, Span, TableId, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Outcome, ShardStatus, Storage,
+    Commit, Config, Fences, Outcome, ShardStatus, Step, Storage, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -274,44 +274,17 @@ impl Ledger {
         self.command(Command::FenceWriter(writer)).await.map(drop)
     }
 
-    /// Makes a table.
-    pub async fn create_table(&self, spec: TableSpec, if_not_exists: bool) -> Result<Snapshot> {
-        let floor = match spec.retention {
-            Some(retention) => Floor::at(retention::agreed_time(&self.0).await, retention),
-            None => Floor::NONE,
+    /// Commits a transaction: all of its steps take effect in one snapshot. `SerializationFailure`,
+    /// and none does, if another transaction has made one of them invalid.
+    pub async fn transact(&self, transaction: Transaction) -> Result<Snapshot> {
+        let steps = transaction.steps().to_vec();
+        let has_retention =
+            |step: &Step| matches!(step, Step::CreateTable(spec) if spec.retention.is_some());
+        let now_micros = match steps.iter().any(has_retention) {
+            true => Some(retention::agreed_time(&self.0).await),
+            false => None,
         };
-        self.change(Change::CreateTable { spec, floor, if_not_exists }).await
-    }
-
-    /// Drops the table that has this name now, with its views.
-    pub async fn drop_table(&self, name: &str, if_exists: bool) -> Result<Snapshot> {
-        let newest = self.newest().await?;
-        match self.catalog().table(name) {
-            Ok(table) => self.change(Change::DropTable(table.id)).await,
-            Err(_) if if_exists => Ok(newest),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Makes a view.
-    pub async fn create_view(
-        &self,
-        name: String,
-        table: TableId,
-        select: String,
-        if_not_exists: bool,
-    ) -> Result<Snapshot> {
-        self.change(Change::CreateView { name, table, select, if_not_exists }).await
-    }
-
-    /// Drops the view that has this name now.
-    pub async fn drop_view(&self, name: &str, if_exists: bool) -> Result<Snapshot> {
-        let newest = self.newest().await?;
-        match self.catalog().view(name) {
-            Some(view) => self.change(Change::DropView(view.id)).await,
-            None if if_exists => Ok(newest),
-            None => Err(Error::new(Code::UnknownTable, format!("there is no view {name:?}"))),
-        }
+        self.change(Change::Transact { steps, now_micros }).await
     }
 
     /// Records a token, unless its name is taken.

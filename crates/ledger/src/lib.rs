@@ -27,4 +27,4 @@ mod ticks;
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{Commit, Fences, Outcome, ShardStatus, too_old};
+pub use rules::{Commit, Fences, Outcome, ShardStatus, Step, Transaction, too_old};

@@ -55,6 +55,11 @@ impl Catalog {
         self.views.values().find(|view| view.name == name)
     }
 
+    /// Whether a table or a view has this name.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.table(name).is_ok() || self.view(name).is_some()
+    }
+
     /// The views over one table.
     pub fn views_of(&self, table: TableId) -> impl Iterator<Item = &Arc<View>> {
         self.views.values().filter(move |view| view.table == table)

@@ -51,7 +51,7 @@ impl From<std::io::Error> for Error {
     }
 }
 
-/// The kinds of failure.
+/// The kinds of failure. The ledger stores these by position, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Code {
     /// The request is malformed.
@@ -96,6 +96,8 @@ pub enum Code {
     Forbidden,
     /// A bug.
     Internal,
+    /// Another transaction has changed what this one relies on, so this one changed nothing.
+    SerializationFailure,
 }
 
 impl Code {
@@ -123,6 +125,7 @@ impl Code {
             Self::Unauthenticated => "unauthenticated",
             Self::Forbidden => "forbidden",
             Self::Internal => "internal",
+            Self::SerializationFailure => "serialization_failure",
         }
     }
 
@@ -131,6 +134,7 @@ impl Code {
         matches!(
             self,
             Self::WouldGoBackwards
+                | Self::SerializationFailure
                 | Self::Overloaded
                 | Self::Unavailable
                 | Self::Timeout

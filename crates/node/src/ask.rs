@@ -74,13 +74,11 @@ impl Front {
             let sql = match self.subject(&question.sql).await? {
                 Subject::Data { sql, .. } => sql,
                 Subject::System(named) => {
-                    return Ok(self
-                        .plan_system(question.sql.clone(), caller, named)
-                        .await?
-                        .columns);
+                    return Ok(self.plan_system(&question, caller, named).await?.columns);
                 }
             };
             let (planner, catalog) = (self.planner.clone(), self.catalog().await?);
+            let catalog = question.catalog(catalog)?;
             let now_micros = self.host.wall_clock_micros();
             Ok(match self.host.compute(move || planner.plan(&sql, &catalog, now_micros)).await? {
                 Statement::Query(query) => query.columns,
@@ -94,7 +92,7 @@ impl Front {
     /// The type of each `$n`, where its place in the question shows one.
     pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
         let (planner, deadline) = (self.planner.clone(), question.deadline());
-        let catalog = before(deadline, self.catalog()).await?;
+        let catalog = question.catalog(before(deadline, self.catalog()).await?)?;
         before(
             deadline,
             self.host.compute(move || planner.parameter_types(&question.sql, &catalog)),
@@ -119,7 +117,7 @@ impl Front {
     ) -> Result<Answer> {
         let full = |_| Error::new(Code::Overloaded, "too many queries about the system at once");
         let place = Arc::clone(&self.system_places).try_acquire_owned().map_err(full)?;
-        let query = self.plan_system(question.sql, caller, named).await?;
+        let query = self.plan_system(&question, caller, named).await?;
         let rows = query.finish(Vec::new()).await?.map_err(error_of);
         let rows = stream::try_unfold((rows, place), move |(mut rows, place)| async move {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
@@ -131,20 +129,22 @@ impl Front {
             missing: Vec::new(),
             session: question.session.unwrap_or_default(),
             stats: Stats::default(),
+            uncommitted: None,
         })
     }
 
     /// Waits only for what the query names, so that `system.nodes` answers when the ledger cannot.
     async fn plan_system(
         &self,
-        sql: String,
+        question: &Question,
         caller: Caller,
         named: BTreeSet<String>,
     ) -> Result<Query> {
         let catalog = match named.iter().all(|name| name.starts_with("system.")) {
             true => self.ledger.catalog(),
-            false => self.catalog().await?,
+            false => question.catalog(self.catalog().await?)?,
         };
+        let sql = question.sql.clone();
         let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
         let status = if needs_survey { Some(self.steward.status().await) } else { None };
         let (planner, now_micros) = (self.planner.clone(), self.host.wall_clock_micros());

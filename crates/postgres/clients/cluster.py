@@ -25,7 +25,7 @@ class Cluster:
         for _ in range(10):
             port = os.environ.get("BASE_PORT") or 20000
             up = self.command("up", *options, f"--nodes={nodes}", f"--set=tether={tether}",
-                              f"--base-port={int(port) + random.randrange(1900)}")
+                              f"--base-port={int(port) + random.randrange(900)}")
             if "is not free" not in up.stderr:
                 break
         assert up.returncode == 0, up.stderr

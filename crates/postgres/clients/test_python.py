@@ -51,12 +51,15 @@ class Psycopg(unittest.TestCase):
                            ("SELECT * FROM pg_class, '/etc/passwd'", errors.UndefinedTable),
                            ("COPY (SELECT * FROM pg_class) TO '/tmp/x'", errors.FeatureNotSupported)]:
             self.assertRaises(error, self.db.execute, sql)
+            self.assertRaises(errors.InFailedSqlTransaction, self.db.execute, "SELECT 1")
+            self.db.rollback()
         with self.assertRaises(errors.UndefinedColumn) as raised:
             self.db.execute("SELECT %s, max(nope) FROM readings", ["a long\nvalue"])
         self.assertEqual(raised.exception.diag.statement_position, "16")
 
     def test_looking_back(self):
         self.db.execute("CREATE TABLE later (n INT)")
+        self.db.commit()
         first, second = (shared().put("later", f"p/{n}", "n\n1\n") for n in (1, 2))
         count = "SELECT count(*), tallyfold_snapshot() FROM later"
         self.db.execute(f"SET LOCAL as_of = {first}")
@@ -65,6 +68,29 @@ class Psycopg(unittest.TestCase):
         self.db.commit()
         self.assertEqual(one(self.db, count), (2, second))
         self.db.execute("DROP TABLE later")
+
+    def test_a_transaction_takes_effect_at_its_commit_or_not_at_all(self):
+        def names():
+            sql = "SELECT relname FROM pg_class WHERE relname LIKE 'tx%' ORDER BY 1"
+            return [name for name, in json.loads(shared().ask(sql)[1])["rows"]]
+
+        self.db.execute("DROP TABLE readings")
+        self.db.rollback()
+        self.assertEqual(one(self.db, "SELECT count(*) FROM readings"), (3,))
+        self.db.execute("CREATE TABLE tx_kept (n INT)")
+        with self.assertRaises(errors.DivisionByZero), self.db.transaction():
+            self.db.execute("CREATE TABLE tx_undone (n INT)")
+            self.db.execute("SELECT 1 / 0")
+        self.assertEqual(one(self.db, "SELECT count(*) FROM tx_kept WHERE n > %s", [1]), (0,))
+        self.assertEqual(names(), [])
+        self.db.commit()
+        self.assertEqual(names(), ["tx_kept"])
+
+        self.db.autocommit = True
+        with self.assertRaises(errors.DivisionByZero), self.db.pipeline():
+            self.db.execute("DROP TABLE tx_kept")
+            self.db.execute("SELECT 1 / 0")
+        self.db.execute("DROP TABLE tx_kept")
 
     def test_a_running_query_is_listed_and_can_be_cancelled_or_timed_out(self):
         def running():
@@ -78,6 +104,7 @@ class Psycopg(unittest.TestCase):
         threading.Thread(target=cancel, daemon=True).start()
         self.assertRaisesRegex(errors.QueryCanceled, "user request", self.db.execute, ENDLESS)
         self.assertEqual(running(), [])
+        self.db.rollback()
         self.db.execute("SET statement_timeout = '200ms'")
         self.assertRaisesRegex(errors.QueryCanceled, "200 ms", self.db.execute, ENDLESS)
 

@@ -58,9 +58,8 @@ impl Connection {
             is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             let outcome = match message {
                 Frontend::Terminate(_) => return Ok(()),
-                Frontend::Sync(_) => Ok(()),
                 // The client sent these before it heard of the error.
-                _ if skips_to_sync => continue,
+                _ if skips_to_sync && !matches!(message, Frontend::Sync(_)) => continue,
                 // A library may panic on a client's SQL. That must cost one statement, and not the session.
                 request => (AssertUnwindSafe(self.serve(request)).catch_unwind().await)
                     .unwrap_or_else(|_| Err(Error::met_a_bug().into())),
@@ -69,6 +68,7 @@ impl Connection {
             match outcome {
                 Err(report) if report.severity == Severity::Fatal => return Err(report),
                 Err(report) => {
+                    self.session.note_error();
                     self.link.send(report.into()).await?;
                     self.link.flush().await?;
                 }
@@ -88,43 +88,45 @@ impl Connection {
             Frontend::Describe(describe) => self.describe(describe).await,
             Frontend::Execute(execute) => self.execute(execute).await,
             Frontend::Close(close) => self.close(close).await,
+            Frontend::Sync(_) => self.session.end_request(&mut self.link).await,
             Frontend::Flush(_) => self.link.flush().await,
             _ => Err(Report::violation("that message has no place here")),
         }
     }
 
     async fn ready(&mut self) -> Result<()> {
-        let status = if self.session.is_in_transaction() {
-            TransactionStatus::Transaction
-        } else {
-            self.session.settings.end_transaction();
+        let status = self.session.status();
+        if status == TransactionStatus::Idle {
             self.portals.clear();
-            TransactionStatus::Idle
-        };
+        }
         self.link.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
         self.link.flush().await
     }
 
-    /// Runs statements until one fails.
+    /// Runs statements until one fails. Outside `BEGIN`, they are one transaction.
     async fn simple(&mut self, text: &str) -> Result<()> {
         let statements = tallyfold_sql::statements(text);
         let statements = statements.map_err(|error| Report::located(error, text, text))?;
         if statements.is_empty() {
-            return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+            self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
         }
-        for bytes in statements {
+        for bytes in &statements {
             let sql = &text[bytes.clone()];
             let in_text = |report: Report| {
                 let before = text[..bytes.start].chars().count();
                 Report { position: report.position.map(|within| before + within), ..report }
             };
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
+            // A client must not hear that its last statement is complete if the commit then fails.
+            if rows.columns.is_empty() && Some(bytes) == statements.last() {
+                self.session.end_request(&mut self.link).await?;
+            }
             if let Some(description) = Formats::TEXT.describe(&rows.columns)? {
                 self.link.send(description).await?;
             }
             rows.send(&mut self.link, &self.session.cancel, &Formats::TEXT, usize::MAX).await?;
         }
-        Ok(())
+        self.session.end_request(&mut self.link).await
     }
 }
 

@@ -13,7 +13,7 @@ use pgwire::messages::{
         Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
         TARGET_TYPE_BYTE_STATEMENT,
     },
-    response::EmptyQueryResponse,
+    response::{EmptyQueryResponse, TransactionStatus::Idle},
 };
 use tallyfold_sql::{OutputColumn, bind, parameter_count, postgres_type, statements};
 
@@ -71,6 +71,7 @@ impl Connection {
 
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let Parse { name, query: mut sql, type_oids: mut parameter_types, .. } = parse;
+        self.session.admit(&sql)?;
         let prepared = &mut self.session.statements;
         if name.is_none() {
             prepared.remove(&None);
@@ -100,6 +101,7 @@ impl Connection {
 
     pub async fn bind(&mut self, request: Bind) -> Result<()> {
         let statement = self.statement(&request.statement_name)?;
+        self.session.admit(&statement.sql)?;
         let (given, wanted) = (request.parameters.len(), statement.parameter_types.len());
         if given != wanted {
             return Err(Report::error("08P01", format!("{given} values for {wanted} parameters")));
@@ -143,6 +145,7 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
         let mut statement = self.statement(&name)?;
+        self.session.admit(&statement.sql)?;
         let Statement { sql, parameter_types, described } = &mut statement;
         if parameter_types.contains(&UNTYPED) {
             let inferred = self.session.parameter_types(&mut self.link, sql).await?;
@@ -179,6 +182,7 @@ impl Connection {
 
     async fn rows_of(&mut self, portal: &mut Portal) -> Result<Rows> {
         if let Some(rows) = portal.rows.take() {
+            self.session.admit(&portal.bound)?;
             return Ok(rows);
         }
         let Statement { sql, described, .. } = &portal.statement;
@@ -197,12 +201,12 @@ impl Connection {
         if portal.bound.is_empty() {
             return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
-        let was_in_transaction = self.session.is_in_transaction();
+        let was_in_transaction = self.session.status() != Idle;
         let mut rows = self.rows_of(&mut portal).await?;
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
         let has_more =
             rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;
-        if was_in_transaction && !self.session.is_in_transaction() {
+        if was_in_transaction && self.session.status() == Idle {
             self.portals.clear();
         } else if has_more {
             self.portals.insert(name, Portal { rows: Some(rows), ..portal });

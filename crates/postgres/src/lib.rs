@@ -7,6 +7,7 @@
 //! | `connection` | the order of messages, and the simple protocol |
 //! | `extended` | prepared statements and portals |
 //! | `session`, `settings` | what a statement does, and what a connection remembers |
+//! | `transaction` | what a transaction has done so far, and the statements that control it |
 //! | `rows`, `value`, `parameter` | values on their way out and in |
 //! | `report` | errors and notices |
 //!
@@ -22,6 +23,7 @@ mod rows;
 mod server;
 mod session;
 mod settings;
+mod transaction;
 mod value;
 
 use futures::future::BoxFuture;

@@ -79,7 +79,7 @@ impl From<Error> for Report {
             Code::TooLarge => "54000",
             Code::Unauthenticated => "28P01",
             Code::Forbidden => "42501",
-            Code::WouldGoBackwards => "40001",
+            Code::WouldGoBackwards | Code::SerializationFailure => "40001",
             Code::Overloaded => "53000",
             Code::Unavailable => "58000",
             Code::Timeout => "57014",

@@ -51,6 +51,7 @@ const REPORTED: usize = 9;
 
 type Values = BTreeMap<&'static str, String>;
 
+#[derive(Clone)]
 pub struct Settings {
     /// As they were when the client had logged in.
     initial: Values,
@@ -120,6 +121,7 @@ impl Settings {
         if value.len() > MOST_VALUE_BYTES {
             return Err(Report::error("54000", format!("the value of {name} is too long")));
         }
+        let value = if name.ends_with("read_only") { on_or_off(name, &value)? } else { value };
         let mut values = self.values.clone();
         let before = values.insert(name, value).unwrap_or_default();
         question(&values, "")?;
@@ -132,23 +134,31 @@ impl Settings {
         Ok(None)
     }
 
-    pub fn reset(&mut self, words: &[&str]) -> Result<()> {
-        if words == ["all"] {
-            (self.values, self.hidden) = (self.initial.clone(), Values::new());
-            return Ok(());
-        }
-        self.set(&[self.name(words)?, "=", "default"]).map(drop)
+    /// The transaction stays read-only if it was.
+    pub fn reset_all(&mut self) {
+        let read_only = self.values["transaction_read_only"].clone();
+        self.values = self.initial.clone();
+        self.values.insert("transaction_read_only", read_only);
+        self.hidden.clear();
     }
 
     pub fn show(&self, words: &[&str]) -> Result<(&'static str, String)> {
         self.name(words).map(|name| (name, self.values[name].clone()))
     }
 
-    pub fn end_transaction(&mut self) {
-        self.values.append(&mut self.hidden);
+    pub fn is_read_only(&self) -> bool {
+        self.values["transaction_read_only"] == "on"
     }
 
-    fn name(&self, words: &[&str]) -> Result<&'static str> {
+    /// Undoes what was set for one transaction only.
+    pub fn next_transaction(&mut self) {
+        self.values.append(&mut self.hidden);
+        let read_only = self.values["default_transaction_read_only"].clone();
+        self.values.insert("transaction_read_only", read_only);
+    }
+
+    /// The setting that some words name.
+    pub fn name(&self, words: &[&str]) -> Result<&'static str> {
         let name = match words {
             ["time", "zone"] => "TimeZone".into(),
             ["transaction", "isolation", "level"] => "transaction_isolation".into(),
@@ -181,6 +191,14 @@ fn question(values: &Values, sql: &str) -> Result<Question> {
     let timeout =
         timeout.ok_or_else(|| bad("statement_timeout", "milliseconds, or a time like '5s'"))?;
     Ok(Question { as_of, on_unreachable, timeout, ..Question::new(sql) })
+}
+
+fn on_or_off(name: &str, value: &str) -> Result<String> {
+    match value.to_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".into()),
+        "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".into()),
+        _ => Err(Report::error("22023", format!("{name} takes on or off, not \"{value}\""))),
+    }
 }
 
 /// Zero means no limit.

@@ -255,6 +255,11 @@ impl Planner {
                     "UPDATE" | "DELETE" | "TRUNCATE" | "MERGE" => {
                         format!("\"{word}\" is not supported: rows are only ever added")
                     }
+                    "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK" | "SAVEPOINT" | "RELEASE" => {
+                        format!(
+                            "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"
+                        )
+                    }
                     "REFRESH" => format!("\"{word}\" is not needed: a view is never stale"),
                     _ => format!(
                         "this \"{word}\" is not supported: there are SELECT, EXPLAIN, and CREATE and DROP of a TABLE or a MATERIALIZED VIEW"

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{ClusterStatus, Config, Format, Intake, Receipt, Replica, Steward};
-use tallyfold_ledger::{Follower, Ledger, Storage};
+use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Purpose, Weather};
 use tallyfold_store::{Status, Store, StoreConfig};
@@ -66,7 +66,7 @@ impl Cluster {
             cluster.start(id, MemoryMachine::new(id.into())).await;
         }
         cluster.ledger(0).init(ids.map(member).collect()).await.unwrap();
-        cluster.ledger(0).create_table(table_of("v"), false).await.unwrap();
+        cluster.ledger(0).transact(Step::CreateTable(table_of("v")).into()).await.unwrap();
         cluster.heal().await;
         cluster
     }
@@ -174,4 +174,12 @@ pub fn held(shard: Status) -> u64 {
 
 pub fn uncommitted(shard: Status) -> u64 {
     shard.uncommitted
+}
+
+/// Drops the table `t`, and then makes another.
+pub async fn replace_table(ledger: &Ledger, spec: TableSpec) {
+    let id = ledger.catalog().table("t").unwrap().id;
+    for step in [Step::DropTable { id, name: "t".into() }, Step::CreateTable(spec)] {
+        ledger.transact(step.into()).await.unwrap();
+    }
 }

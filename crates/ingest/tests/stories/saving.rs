@@ -37,8 +37,7 @@ async fn a_gateway_that_is_behind_does_not_answer_for_a_dropped_table() {
     for column in ["v", "w"] {
         seconds(1).await;
         cluster.wires.isolate(NodeId(behind));
-        cluster.ledger(leader).drop_table("t", false).await.unwrap();
-        cluster.ledger(leader).create_table(table_of(column), false).await.unwrap();
+        replace_table(cluster.ledger(leader), table_of(column)).await;
         cluster.wires.heal();
         assert!(!cluster.save_csv(behind, 0, &format!("{column}\n0")).await.unwrap().duplicate);
     }

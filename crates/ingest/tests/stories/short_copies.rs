@@ -8,7 +8,7 @@ use tallyfold_host::MemoryMachine;
 use tallyfold_model::{Placement, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 
-use crate::cluster::{Cluster, batch, held, seconds, table_of};
+use crate::cluster::{Cluster, batch, held, replace_table, seconds, table_of};
 
 const METERS: u64 = 500;
 
@@ -17,8 +17,7 @@ async fn cluster() -> Cluster {
     let cluster = Cluster::of(3).await;
     let columns = [table_of("reading").columns, table_of("meter").columns].concat();
     let table = TableSpec { columns, placement: Placement::Packed, ..table_of("") };
-    cluster.ledger(0).drop_table("t", false).await.unwrap();
-    cluster.ledger(0).create_table(table, false).await.unwrap();
+    replace_table(cluster.ledger(0), table).await;
     cluster
 }
 

@@ -63,7 +63,7 @@ impl State {
 
     /// A new id for the name, or none if the name is taken and that is no error.
     fn id_for(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
-        if self.catalog.table(name).is_err() && self.catalog.view(name).is_none() {
+        if !self.catalog.has_name(name) {
             self.names_made += 1;
             Ok(Some(self.names_made - 1))
         } else if if_not_exists {

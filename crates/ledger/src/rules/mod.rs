@@ -17,6 +17,7 @@ mod seats;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod transaction;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -37,6 +38,7 @@ pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use seats::{Health, choose_voters};
+pub use transaction::{Step, Transaction};
 
 /// How many changes may pass between a change's first try and its last.
 const REMEMBERED_CHANGES: usize = 1024;
@@ -66,6 +68,9 @@ pub(crate) enum Command {
 }
 
 /// A command that would do harm if it took effect twice.
+///
+/// The log stores these by position, so a new variant goes last. The first four are only read, from
+/// logs that were written before there were transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
@@ -81,6 +86,7 @@ pub(crate) enum Change {
     AddPartition { partition: PartitionId, replicas: Vec<NodeId> },
     Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
     Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
+    Transact { steps: Vec<Step>, now_micros: Option<i64> },
 }
 
 /// What a command answers.
@@ -192,6 +198,7 @@ impl State {
             Change::Release { partition, epoch, node } => {
                 self.release(at, partition, epoch, node)?
             }
+            Change::Transact { steps, now_micros } => self.transact(at, &steps, now_micros)?,
         }
         Ok(Done::Changed(at))
     }

@@ -78,16 +78,31 @@ fn attempt(writer: u64, serial: u64) -> Attempt {
     Attempt { writer: WriterId(writer), serial }
 }
 
-fn create() -> Change {
-    let spec = TableSpec {
-        name: "t".into(),
+fn spec(name: &str) -> TableSpec {
+    TableSpec {
+        name: name.into(),
         columns: Vec::new(),
         time_column: None,
         cluster_by: None,
         retention: None,
         placement: Placement::Packed,
-    };
-    Change::CreateTable { spec, floor: Floor::NONE, if_not_exists: false }
+    }
+}
+
+fn transact(steps: &[Step]) -> Change {
+    Change::Transact { steps: steps.to_vec(), now_micros: None }
+}
+
+fn create() -> Change {
+    transact(&[Step::CreateTable(spec("t"))])
+}
+
+fn drop_table(id: TableId) -> Step {
+    Step::DropTable { id, name: "t".into() }
+}
+
+fn create_view(name: &str, table: TableId) -> Step {
+    Step::CreateView { name: name.into(), table, select: String::new() }
 }
 
 #[test]
@@ -139,6 +154,60 @@ fn a_late_drop_spares_a_newer_table_and_a_late_create_revives_nothing() {
     }
     assert_eq!(story.apply(second).unwrap_err().code, Code::Unavailable);
     assert!(story.state.catalog.tables.is_empty());
+}
+
+#[test]
+fn a_transaction_with_one_invalid_step_changes_nothing() {
+    let mut story = Story::new();
+    story.commit(1, 0, 7);
+    story.change(transact(&[Step::CreateTable(spec("taken"))])).unwrap();
+    let before = story.state.clone();
+    for invalid in [
+        Step::CreateTable(spec("taken")),
+        create_view("taken", TableId(1)),
+        create_view("v", TableId(0)),
+        drop_table(TableId(9)),
+        Step::DropView { id: ViewId(9), name: "v".into() },
+    ] {
+        let steps = [drop_table(TableId(0)), Step::CreateTable(spec("t")), invalid];
+        assert_eq!(story.change(transact(&steps)).unwrap_err().code, Code::SerializationFailure);
+        assert_eq!(story.state.catalog, before.catalog);
+        assert_eq!(story.state.shards, before.shards);
+    }
+}
+
+#[test]
+fn pending_ids_become_real_ones_once_whatever_was_created_meanwhile() {
+    let mut story = Story::new();
+    let mut open = Transaction::from(Step::CreateTable(spec("a")));
+    open.push(Step::CreateTable(spec("b"))).unwrap();
+    let seen = open.applied_to(story.state.catalog.clone()).unwrap();
+    open.push(create_view("of_b", seen.table("b").unwrap().id)).unwrap();
+    open.push(drop_table(seen.table("a").unwrap().id)).unwrap();
+    story.change(transact(&[Step::CreateTable(spec("rival"))])).unwrap();
+
+    let commit = story.command(transact(open.steps()));
+    let answer = story.apply(commit.clone());
+    assert_eq!(answer, Ok(Done::Changed(story.at)));
+    assert_eq!(story.apply(commit), answer);
+    let catalog = &story.state.catalog;
+    let names = Vec::from_iter(catalog.tables.values().map(|table| &table.spec.name));
+    assert_eq!(names, ["t", "rival", "b"]);
+    assert_eq!(catalog.view("of_b").unwrap().table, catalog.table("b").unwrap().id);
+}
+
+#[test]
+fn changes_logged_before_there_were_transactions_keep_their_meaning() {
+    let mut story = Story::new();
+    let mut replay = |bytes: &[u8]| {
+        story.change(postcard::from_bytes(bytes).unwrap()).unwrap();
+        (story.state.catalog.tables.len(), story.state.catalog.views.len())
+    };
+    let create_table = b"\0\x01u\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\0";
+    assert_eq!(replay(create_table), (2, 0), "CREATE TABLE u");
+    assert_eq!(replay(b"\x02\x01v\x01\x01s\x00"), (2, 1), "CREATE MATERIALIZED VIEW v");
+    assert_eq!(replay(b"\x03\x02"), (2, 0), "DROP MATERIALIZED VIEW v");
+    assert_eq!(replay(b"\x01\x01"), (1, 0), "DROP TABLE u");
 }
 
 #[test]

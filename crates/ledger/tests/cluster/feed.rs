@@ -1,6 +1,6 @@
 //! What workers are told, and what a gateway can read of the past.
 
-use tallyfold_ledger::{Cursor, Follower, Update};
+use tallyfold_ledger::{Cursor, Follower, Step, Update};
 use tallyfold_model::*;
 use tokio::time::{Instant, sleep};
 
@@ -118,7 +118,8 @@ async fn a_shard_s_status_can_be_read_at_any_snapshot_until_its_table_is_dropped
         assert_eq!((status.changed, status.batches, status.rows), (at, seq + 1, (seq + 1) * 200));
     }
     assert_eq!(ledger.shards(table, Snapshot(1)).unwrap(), []);
-    let dropped = ledger.drop_table("t", false).await.unwrap();
+    let drop = Step::DropTable { id: table, name: "t".into() };
+    let dropped = ledger.transact(drop.into()).await.unwrap();
     assert_eq!(ledger.shards(table, dropped).unwrap_err().code, Code::UnknownTable);
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_ledger::{Commit, Config, Follower, Ledger, Outcome, Storage};
+use tallyfold_ledger::{Commit, Config, Follower, Ledger, Outcome, Step, Storage};
 use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::{sleep, timeout};
@@ -157,7 +157,7 @@ impl Cluster {
         let members: Vec<_> = (0..nodes).map(|i| member(i, voters)).collect();
         let cluster = Self::unfounded(seed, members.clone(), tune).await;
         soon(cluster.ledger(0).init(members)).await.unwrap();
-        soon(cluster.ledger(0).create_table(table("t"), false)).await.unwrap();
+        soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
         cluster.settle().await;
         cluster
     }

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use tallyfold_host::{Host, LocalMachine};
-use tallyfold_ledger::{Config, Ledger, Storage};
+use tallyfold_ledger::{Config, Ledger, Step, Storage};
 use tallyfold_model::Code;
 use tallyfold_net::MemoryNetwork;
 
@@ -53,7 +53,7 @@ fn batches_survive_a_restart_and_a_spoilt_index_is_fetched_again() {
     let founders = || (0..3).map(|i| member(i, 3)).collect();
     run(folder.path(), async |ledgers| {
         ledgers[0].init(founders()).await.unwrap();
-        ledgers[0].create_table(table("t"), false).await.unwrap();
+        ledgers[0].transact(Step::CreateTable(table("t")).into()).await.unwrap();
         let writer = Writer::open(ledgers[1].clone()).await;
         for seq in 0..30 {
             acknowledged.insert(seq, writer.save(seq).await.unwrap());

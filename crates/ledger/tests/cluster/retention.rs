@@ -1,7 +1,7 @@
 //! Floors rise with time and no faster, and what falls below them leaves every replica.
 
 use tallyfold_host::Machine;
-use tallyfold_ledger::{Commit, Outcome};
+use tallyfold_ledger::{Commit, Outcome, Step};
 use tallyfold_model::*;
 use tokio::time::sleep;
 
@@ -23,7 +23,7 @@ impl Story {
     async fn new() -> Self {
         let cluster = Cluster::new(1, 3, 3, |_| ()).await;
         let spec = TableSpec { retention: Some(ms(10_000)), ..table("r") };
-        soon(cluster.ledger(0).create_table(spec, false)).await.unwrap();
+        soon(cluster.ledger(0).transact(Step::CreateTable(spec).into())).await.unwrap();
         let table = cluster.ledger(0).catalog().table("r").unwrap().id;
         let (writer, start) =
             (Writer::open(cluster.ledger(0)).await, cluster.nodes[&0].machine.wall_clock_micros());
@@ -115,7 +115,8 @@ async fn an_idle_cluster_frees_the_records_of_expired_batches_and_of_dropped_tab
     sleep(ms(20_000)).await;
     let a_record_each = (story.index_bytes() - empty) / (3 * 100);
     assert!((60..130).contains(&a_record_each), "{a_record_each}");
-    soon(story.cluster.ledger(0).drop_table("r", false)).await.unwrap();
+    let drop = Step::DropTable { id: story.shard.table, name: "r".into() };
+    soon(story.cluster.ledger(0).transact(drop.into())).await.unwrap();
     sleep(ms(5000)).await;
     assert!(story.index_bytes() < empty + 20);
 }

@@ -21,7 +21,7 @@ pub fn answer(
     asked: Instant,
     trace: bool,
 ) -> impl Stream<Item = Result<Vec<u8>>> + Send {
-    let Answer { columns, rows, snapshot, missing, session, stats } = answer;
+    let Answer { columns, rows, snapshot, missing, session, stats, .. } = answer;
     let columns = Value::from_iter(columns.iter().map(column));
     let opening = format!(r#"{{"columns":{columns},"rows":["#);
     let pieces = in_pieces(rows);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use datafusion::execution::SendableRecordBatchStream;
-use tallyfold_ledger::ShardStatus;
+use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::Query;
 
@@ -50,6 +50,9 @@ impl Run<'_> {
 impl Shared {
     /// The shards of a table at a snapshot, under that very floor.
     pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        if Transaction::is_pending(table.id) {
+            return Ok(Vec::new());
+        }
         let shards = self.ledger.shards(table.id, at)?;
         self.check_floor(table).map(|()| shards)
     }
@@ -65,6 +68,9 @@ impl Shared {
 
     /// Fails if a batch that the plan may want has expired since the snapshot.
     pub(super) fn check_retained(&self, plan: &Plan, at: Snapshot) -> Result<()> {
+        if Transaction::is_pending(plan.table.id) {
+            return Ok(());
+        }
         let lost = self.ledger.lost(plan.table.id, Span::through(at))?;
         if !lost.iter().any(|extent| plan.region.meets(extent)) {
             return Ok(());

@@ -1,6 +1,7 @@
 //! A gateway's side of a question: from SQL text to an answer that names its snapshot.
 
 mod cache;
+mod ddl;
 mod directory;
 mod explain;
 mod floors;
@@ -189,7 +190,7 @@ impl Shared {
             () = self.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
         heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
-        let catalog = self.ledger.catalog();
+        let catalog = question.catalog(self.ledger.catalog())?;
         let newest = self.ledger.applied().max(catalog.version);
         if newest < session.snapshot {
             return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
@@ -206,10 +207,9 @@ impl Shared {
                 run()?.explain(&query, analyze, &question, session).await?
             }
             change => {
-                question.rights.require(Right::Admin)?;
-                let snapshot = timeout_at(deadline, self.change_catalog(change)).await;
-                let snapshot = snapshot.map_err(|_| question.too_late())??;
-                Answer::without_rows(snapshot, session.to_string(), stats)
+                let outcome = timeout_at(deadline, self.run_ddl(&change, &question)).await;
+                let (snapshot, uncommitted) = outcome.map_err(|_| question.too_late())??;
+                Answer { uncommitted, ..Answer::without_rows(snapshot, session.to_string(), stats) }
             }
         };
         // The question keeps its place, and its deadline, until the last row has been taken.
@@ -220,20 +220,5 @@ impl Shared {
         });
         answer.rows = rows.boxed();
         Ok(answer)
-    }
-
-    async fn change_catalog(&self, change: Statement) -> Result<Snapshot> {
-        let ledger = &self.ledger;
-        match change {
-            Statement::CreateTable { spec, if_not_exists } => {
-                ledger.create_table(spec, if_not_exists).await
-            }
-            Statement::DropTable { name, if_exists } => ledger.drop_table(&name, if_exists).await,
-            Statement::CreateView { name, table, select, if_not_exists } => {
-                ledger.create_view(name, table, select, if_not_exists).await
-            }
-            Statement::DropView { name, if_exists } => ledger.drop_view(&name, if_exists).await,
-            Statement::Query(_) | Statement::Explain { .. } => unreachable!("these change nothing"),
-        }
     }
 }

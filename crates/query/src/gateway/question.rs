@@ -6,7 +6,8 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
+use tallyfold_ledger::{Step, Transaction};
+use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
@@ -34,6 +35,8 @@ pub struct Question {
     pub cache: bool,
     /// What its asker may do.
     pub rights: Rights,
+    /// The open transaction that it is part of. Without one, it commits whatever it changes.
+    pub transaction: Option<Transaction>,
 }
 
 impl Question {
@@ -42,8 +45,18 @@ impl Question {
         Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
     }
 
+    /// The catalog as it sees it: the committed one, with the changes of its own transaction.
+    pub fn catalog(&self, committed: Arc<Catalog>) -> Result<Arc<Catalog>> {
+        match &self.transaction {
+            Some(transaction) => transaction.applied_to(committed),
+            None => Ok(committed),
+        }
+    }
+
     pub(crate) fn may_cache(&self) -> bool {
-        self.cache && self.as_of.is_none()
+        // Caches go by a table's id, and a pending id means another table in each transaction.
+        let has_written = self.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
+        self.cache && self.as_of.is_none() && !has_written
     }
 
     pub(crate) fn too_late(&self) -> Error {
@@ -60,6 +73,7 @@ impl Question {
             timeout: Duration::from_secs(30),
             cache: true,
             rights: Rights::ALL,
+            transaction: None,
         }
     }
 }
@@ -91,6 +105,8 @@ pub struct Answer {
     pub session: String,
     /// What it cost.
     pub stats: Stats,
+    /// What the statement changes, for the caller to add to the question's transaction.
+    pub uncommitted: Option<Step>,
 }
 
 impl Answer {
@@ -103,6 +119,7 @@ impl Answer {
             missing,
             session,
             stats,
+            uncommitted: None,
         }
     }
 }

@@ -101,6 +101,7 @@ impl<'a> Run<'a> {
             missing,
             session: session.to_string(),
             stats: self.stats,
+            uncommitted: None,
         })
     }
 

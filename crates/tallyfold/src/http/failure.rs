@@ -41,6 +41,7 @@ impl From<Error> for Failure {
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Code::WouldGoBackwards
+            | Code::SerializationFailure
             | Code::Unavailable
             | Code::Timeout
             | Code::Disk

@@ -1,5 +1,7 @@
 //! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
 
+mod transactions;
+
 use std::{
     io::{Read, Write},
     net::TcpStream,
@@ -32,7 +34,12 @@ impl Client<TcpStream> {
     }
 
     fn ready(cluster: &Cluster) -> Self {
-        let mut client = Self::new(cluster);
+        Self::ready_at(cluster, 0)
+    }
+
+    fn ready_at(cluster: &Cluster, gateway: usize) -> Self {
+        let socket = TcpStream::connect(cluster.node(gateway).pg).unwrap();
+        let mut client = Self { socket, key: Vec::new() };
         client.socket.write_all(STARTUP).unwrap();
         assert_eq!(client.hear(), "R Z");
         client
@@ -62,7 +69,7 @@ impl<S: Read + Write> Client<S> {
     }
 
     /// The messages up to the next "ready": rows by their first value, errors by their SQLSTATE,
-    /// and others by their letter.
+    /// and others by their letter. "Ready" is `ZT` in a transaction, and `ZE` in one that has failed.
     fn hear(&mut self) -> String {
         let (mut heard, mut head) = (Vec::new(), [0; 5]);
         while head[0] != b'Z' && self.socket.read_exact(&mut head).is_ok() {
@@ -71,6 +78,7 @@ impl<S: Read + Write> Client<S> {
             match head[0] {
                 b'K' => self.key = body,
                 b'S' => {}
+                b'Z' if body != b"I" => heard.push(format!("Z{}", text(&body))),
                 b'D' => heard.push(text(&body[6..])),
                 b'E' => heard.push(text(&body).split("\0C").nth(1).unwrap()[..5].into()),
                 other => heard.push(char::from(other).into()),
@@ -89,8 +97,9 @@ fn statements_run_in_order_until_one_fails() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);
     assert_eq!(client.ask("-- ping"), "I Z");
-    let script = "CREATE TABLE t (n INT); SELECT ';'; SHOW as_of; SELECT nope; DROP TABLE t";
-    assert_eq!(client.ask(script), "C T N ; C T newest C 42703 Z");
+    let script =
+        "CREATE TABLE t (n INT); COMMIT; SELECT ';'; SHOW as_of; SELECT nope; DROP TABLE t";
+    assert_eq!(client.ask(script), "C N C T N ; C T newest C 42703 Z");
     assert_eq!(client.ask("SELECT relname FROM pg_class WHERE relkind = 'r'"), "T t C Z");
     assert_eq!(client.ask("SELECT count(*) FROM pg_index i WHERE any_function(i.x)"), "T 0 C Z");
     assert_eq!(client.ask("SELECT id FROM system.nodes WHERE leader"), "T n0 C Z");

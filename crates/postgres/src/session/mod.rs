@@ -1,7 +1,6 @@
 //! What a statement does: the few that concern the connection are run here, the rest by the gateway.
-//!
-//! There are no transactions, but drivers begin one unasked. So `BEGIN` and `COMMIT` are accepted
-//! and change nothing, and a client that counts on more than that is warned.
+
+mod control;
 
 use std::sync::Arc;
 
@@ -18,6 +17,7 @@ use crate::{
     report::{Report, Result, Severity},
     rows::{Cancel, Rows},
     settings::Settings,
+    transaction::{Control, Transaction},
 };
 
 pub struct Session {
@@ -28,12 +28,7 @@ pub struct Session {
     pub cancel: Cancel,
     /// The last answer about data, which the next must not go back on.
     last: Option<Facts>,
-    transaction: Option<Transaction>,
-}
-
-#[derive(Default)]
-struct Transaction {
-    has_changed_catalog: bool,
+    transaction: Transaction,
 }
 
 /// Whether a statement gives rows, and so changes nothing.
@@ -44,30 +39,48 @@ pub fn is_question(sql: &str) -> Result<bool> {
 }
 
 impl Session {
-    pub fn new(door: Arc<Door>, token: Option<String>, settings: Settings, cancel: Cancel) -> Self {
-        let (statements, last, transaction) = Default::default();
-        Self { door, token, settings, statements, cancel, last, transaction }
+    pub fn new(
+        door: Arc<Door>,
+        token: Option<String>,
+        mut settings: Settings,
+        cancel: Cancel,
+    ) -> Self {
+        let transaction = Transaction::implicit(&mut settings);
+        let statements = Statements::new();
+        Self { door, token, settings, statements, cancel, last: None, transaction }
     }
 
-    pub fn is_in_transaction(&self) -> bool {
-        self.transaction.is_some()
+    /// Refuses a statement that an aborted transaction does not take.
+    pub fn admit(&self, sql: &str) -> Result<()> {
+        self.transaction.admit(sql)
     }
 
     /// Runs `sql`, which was made from the client's `original`.
     pub async fn run(&mut self, link: &mut Link, sql: &str, original: &str) -> Result<Rows> {
+        self.admit(sql)?;
         let words = words(sql)?;
         let words: Vec<_> = words.iter().map(String::as_str).collect();
+        if let Some(control) = Control::parse(&words)? {
+            return self.control(link, control).await;
+        }
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
+        }
+        if matches!(words[..], ["create" | "drop", ..]) && self.settings.is_read_only() {
+            let message = format!("cannot execute {} in a read-only transaction", tag_of(&words));
+            return Err(Report::error("25006", message));
         }
         let (question, caller) = (self.question(sql).await?, self.caller());
         let asking = self.cancel.or(link, self.door.front.ask(question, caller));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
+        self.transaction.statements_run += 1;
+        if let Some(step) = answer.uncommitted {
+            self.transaction.writes.push(step)?;
+            self.transaction.last_write = Some(sql.into());
+        }
         if answer.columns.is_empty() {
-            self.transaction.iter_mut().for_each(|open| open.has_changed_catalog = true);
-            let kind = if words.get(1) == Some(&"materialized") { 3 } else { 2 };
-            return Ok(Rows::none(&words[..kind.min(words.len())].join(" ").to_uppercase()));
+            return Ok(Rows::none(&tag_of(&words)));
         }
         let notice = facts.as_ref().map(notice);
         let is_wanted =
@@ -112,7 +125,8 @@ impl Session {
             })?;
         rights.require(Right::Read)?;
         let session = self.last.as_ref().map(|last| last.session.clone());
-        Ok(Question { session, rights, ..self.settings.question(sql)? })
+        let transaction = Some(self.transaction.writes.clone());
+        Ok(Question { session, rights, transaction, ..self.settings.question(sql)? })
     }
 
     fn caller(&self) -> Caller {
@@ -125,35 +139,14 @@ impl Session {
 
     /// `None` if the statement is for the gateway.
     fn command(&mut self, words: &[&str]) -> Result<Option<Rows>> {
-        let isolates = words.iter().any(|word| ["repeatable", "serializable"].contains(word));
-        let no_isolation = || {
-            let truth = "each statement reads the newest snapshot; SET as_of to keep to one";
-            isolates.then(|| Report::warning(truth))
-        };
         Ok(Some(match words {
-            ["begin", ..] | ["start", "transaction", ..] => {
-                self.transaction.get_or_insert_default();
-                Rows::none("BEGIN").with(no_isolation())
+            ["set", rest @ ..] => Rows::none("SET").with(self.set(rest)?),
+            ["reset", "all"] => {
+                self.settings.reset_all();
+                Rows::none("RESET")
             }
-            ["commit" | "end", ..] => {
-                self.end_transaction();
-                Rows::none("COMMIT")
-            }
-            ["rollback" | "abort", rest @ ..] => {
-                let changed =
-                    self.transaction.as_ref().is_some_and(|open| open.has_changed_catalog);
-                if !rest.contains(&"to") {
-                    self.end_transaction();
-                }
-                let truth = "CREATE and DROP took effect at once, and are not undone";
-                Rows::none("ROLLBACK").with(changed.then(|| Report::warning(truth)))
-            }
-            ["set", "transaction", ..] | ["set", "session", "characteristics", ..] => {
-                Rows::none("SET").with(no_isolation())
-            }
-            ["set", rest @ ..] => Rows::none("SET").with(self.settings.set(rest)?),
             ["reset", rest @ ..] => {
-                self.settings.reset(rest)?;
+                self.set(&[self.settings.name(rest)?, "=", "default"])?;
                 Rows::none("RESET")
             }
             ["show", "all"] => Rows::of_text(
@@ -165,7 +158,11 @@ impl Session {
                 Rows::of_text(&[name], vec![[value]])?
             }
             ["discard", "all"] => {
-                self.settings.reset(&["all"])?;
+                if self.transaction.is_explicit() {
+                    let message = "DISCARD ALL cannot run inside a transaction block";
+                    return Err(Report::error("25001", message));
+                }
+                self.settings.reset_all();
                 (self.statements, self.last) = Default::default();
                 Rows::none("DISCARD ALL")
             }
@@ -177,16 +174,18 @@ impl Session {
                 self.statements.remove(&Some((*name).into()));
                 Rows::none("DEALLOCATE")
             }
-            [word @ ("savepoint" | "release" | "discard" | "unlisten"), _, ..]
-            | [word @ "close", "all"] => Rows::none(&word.to_uppercase()),
+            [word @ ("discard" | "unlisten"), _, ..] | [word @ "close", "all"] => {
+                Rows::none(&word.to_uppercase())
+            }
             _ => return Ok(None),
         }))
     }
+}
 
-    fn end_transaction(&mut self) {
-        self.transaction = None;
-        self.settings.end_transaction();
-    }
+/// What PostgreSQL calls a `CREATE` or a `DROP`.
+fn tag_of(words: &[&str]) -> String {
+    let length = if words.get(1) == Some(&"materialized") { 3 } else { 2 };
+    words[..length.min(words.len())].join(" ").to_uppercase()
 }
 
 fn notice(facts: &Facts) -> Report {

@@ -1,0 +1,211 @@
+//! A session's transaction: its state, its savepoints, and the statements that control it.
+//!
+//! A session is always in a transaction. Outside `BEGIN` that is an implicit one, which ends with
+//! the request: one Query message, or all messages up to a Sync. What a transaction has done is a
+//! list of steps for the ledger and the session's settings, so to roll back is to shorten that
+//! list and restore those settings. This module does no I/O: the session does the committing.
+
+use pgwire::messages::response::TransactionStatus;
+use tallyfold_sql::words;
+
+use crate::{
+    report::{Report, Result},
+    settings::Settings,
+};
+
+/// Each keeps a copy of the settings.
+const MOST_SAVEPOINTS: usize = 256;
+/// PostgreSQL cuts a name off here too.
+const LONGEST_NAME_BYTES: usize = 63;
+
+pub struct Transaction {
+    /// `Idle` in an implicit transaction, as the client is told.
+    pub status: TransactionStatus,
+    /// What the commit will ask of the ledger.
+    pub writes: tallyfold_ledger::Transaction,
+    /// How many statements the gateway has run in it.
+    pub statements_run: usize,
+    /// The last of those statements that made a write.
+    pub last_write: Option<String>,
+    /// The settings as they were when it began.
+    pub settings_before: Settings,
+    savepoints: Vec<Savepoint>,
+}
+
+struct Savepoint {
+    name: String,
+    steps: usize,
+    settings: Settings,
+}
+
+impl Transaction {
+    /// Ends what the last transaction set for itself, and begins an implicit one.
+    pub fn implicit(settings: &mut Settings) -> Self {
+        settings.next_transaction();
+        Self {
+            status: TransactionStatus::Idle,
+            writes: Default::default(),
+            statements_run: 0,
+            last_write: None,
+            settings_before: settings.clone(),
+            savepoints: Vec::new(),
+        }
+    }
+
+    /// Whether it was opened by `BEGIN`.
+    pub fn is_explicit(&self) -> bool {
+        self.status != TransactionStatus::Idle
+    }
+
+    /// After an error, a transaction takes only a statement that ends it or rolls it back.
+    pub fn admit(&self, sql: &str) -> Result<()> {
+        let is_way_out = |verb: &String| ["commit", "end", "rollback", "abort"].contains(&&**verb);
+        if self.status == TransactionStatus::Error && !words(sql)?.first().is_none_or(is_way_out) {
+            let message =
+                "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Report::error("25P02", message));
+        }
+        Ok(())
+    }
+
+    /// Whether it is too late to turn a read-only transaction into one that writes.
+    pub fn is_under_way(&self) -> bool {
+        self.statements_run > 0 || !self.savepoints.is_empty()
+    }
+
+    pub fn require_explicit(&self, statement: &str) -> Result<()> {
+        let message = || format!("{statement} can only be used in transaction blocks");
+        self.is_explicit().then_some(()).ok_or_else(|| Report::error("25P01", message()))
+    }
+
+    pub fn save(&mut self, name: &str, settings: &Settings) -> Result<()> {
+        self.require_explicit("SAVEPOINT")?;
+        if self.savepoints.len() >= MOST_SAVEPOINTS {
+            let message = format!("a transaction may have {MOST_SAVEPOINTS} savepoints at once");
+            return Err(Report::error("54000", message));
+        }
+        self.savepoints.push(Savepoint {
+            name: shortened(name).into(),
+            steps: self.writes.steps().len(),
+            settings: settings.clone(),
+        });
+        Ok(())
+    }
+
+    /// Forgets a savepoint and all later ones, and keeps what was done since.
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        self.require_explicit("RELEASE SAVEPOINT")?;
+        self.savepoints.truncate(self.position_of(name)?);
+        Ok(())
+    }
+
+    /// Undoes what was done since a savepoint, an error too. That savepoint stays.
+    pub fn roll_back_to(&mut self, name: &str, settings: &mut Settings) -> Result<()> {
+        self.require_explicit("ROLLBACK TO SAVEPOINT")?;
+        let position = self.position_of(name)?;
+        self.savepoints.truncate(position + 1);
+        self.writes.truncate(self.savepoints[position].steps);
+        *settings = self.savepoints[position].settings.clone();
+        self.status = TransactionStatus::Transaction;
+        Ok(())
+    }
+
+    fn position_of(&self, name: &str) -> Result<usize> {
+        let name = shortened(name);
+        let found = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        found.ok_or_else(|| Report::error("3B001", format!("savepoint \"{name}\" does not exist")))
+    }
+}
+
+fn shortened(name: &str) -> &str {
+    &name[..name.floor_char_boundary(LONGEST_NAME_BYTES)]
+}
+
+/// A statement that controls the transaction.
+pub enum Control<'a> {
+    Begin(Modes),
+    /// `SET TRANSACTION`.
+    Set(Modes),
+    /// `SET SESSION CHARACTERISTICS AS TRANSACTION`.
+    SetDefaults(Modes),
+    /// `COMMIT` or `ROLLBACK`. With `AND CHAIN`, another like it begins at once.
+    End {
+        commits: bool,
+        chains: bool,
+    },
+    Savepoint(&'a str),
+    Release(&'a str),
+    RollbackTo(&'a str),
+}
+
+/// What may follow `BEGIN`.
+#[derive(Default)]
+pub struct Modes {
+    pub is_read_only: Option<bool>,
+    /// Whether it asks for more than `READ COMMITTED`.
+    pub wants_one_snapshot: bool,
+}
+
+impl<'a> Control<'a> {
+    /// `None` for any other statement. No word is passed over: it might be one that changes the meaning.
+    pub fn parse(words: &[&'a str]) -> Result<Option<Self>> {
+        Ok(Some(match *words {
+            ["begin", "work" | "transaction", ref modes @ ..]
+            | ["begin", ref modes @ ..]
+            | ["start", "transaction", ref modes @ ..] => Self::Begin(Modes::parse(modes)?),
+            ["set", "transaction", ref modes @ ..]
+            | ["set", "local" | "session", "transaction", ref modes @ ..] => {
+                Self::Set(Modes::parse(modes)?)
+            }
+            ["set", "session", "characteristics", "as", "transaction", ref modes @ ..] => {
+                Self::SetDefaults(Modes::parse(modes)?)
+            }
+            ["prepare", "transaction", ..] | ["commit" | "rollback", "prepared", ..] => {
+                return Err(Report::error("0A000", "two-phase commit is not supported"));
+            }
+            [verb @ ("commit" | "end" | "rollback" | "abort"), ref rest @ ..] => {
+                let commits = matches!(verb, "commit" | "end");
+                let (["work" | "transaction", rest @ ..] | rest) = rest;
+                match *rest {
+                    [] | ["and", "no", "chain"] => Self::End { commits, chains: false },
+                    ["and", "chain"] => Self::End { commits, chains: true },
+                    ["to", name] | ["to", "savepoint", name] if verb == "rollback" => {
+                        Self::RollbackTo(name)
+                    }
+                    [word, ..] => return Err(syntax_error(word)),
+                }
+            }
+            ["savepoint", name] => Self::Savepoint(name),
+            ["release", name] | ["release", "savepoint", name] => Self::Release(name),
+            _ => return Ok(None),
+        }))
+    }
+}
+
+impl Modes {
+    fn parse(mut words: &[&str]) -> Result<Self> {
+        let mut modes = Self::default();
+        loop {
+            words = match words {
+                [] => return Ok(modes),
+                ["read", access @ ("only" | "write"), rest @ ..] => {
+                    modes.is_read_only = Some(*access == "only");
+                    rest
+                }
+                ["isolation", "level", "serializable", rest @ ..]
+                | ["isolation", "level", "repeatable", "read", rest @ ..] => {
+                    modes.wants_one_snapshot = true;
+                    rest
+                }
+                ["isolation", "level", "read", "committed" | "uncommitted", rest @ ..]
+                | ["not", "deferrable", rest @ ..]
+                | ["deferrable" | ",", rest @ ..] => rest,
+                [word, ..] => return Err(syntax_error(word)),
+            };
+        }
+    }
+}
+
+fn syntax_error(word: &str) -> Report {
+    Report::error("42601", format!("syntax error at or near \"{word}\""))
+}

@@ -1,0 +1,155 @@
+//! `CREATE` and `DROP` take effect at `COMMIT`, or not at all.
+
+use std::{net::TcpStream, sync::Barrier, thread};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tallyfold_workload::client::Question;
+
+use super::Client;
+use crate::harness::{Cluster, refusal, signal};
+
+const NAMES: &str = "SELECT relname FROM pg_class WHERE relkind IN ('r', 'm') ORDER BY 1";
+
+/// Sends each text as one message, and checks what comes back.
+#[track_caller]
+fn expect(client: &mut Client<TcpStream>, script: &[(&str, &str)]) {
+    for (sql, heard) in script {
+        assert_eq!(client.ask(sql), *heard, "{sql}");
+    }
+}
+
+async fn with_one_row(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    cluster.put(0, 0, "n\n7\n").await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_table_outlives_a_drop_that_is_not_committed() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    expect(
+        &mut client,
+        &[
+            ("BEGIN; DROP TABLE t; ROLLBACK", "C C C Z"),
+            ("DROP TABLE t; SELECT nope", "C 42703 Z"),
+            ("DROP TABLE t; BEGIN; ABORT", "C C C Z"),
+            ("BEGIN; DROP TABLE t; SELEC", "C C 42601 ZE"),
+            ("SELECT 1", "25P02 ZE"),
+            ("COMMIT", "C Z"),
+            ("BEGIN READ ONLY; DROP TABLE t", "C 25006 ZE"),
+            ("ROLLBACK AND CHAIN; COMMIT", "C C Z"),
+            ("BEGIN; DROP TABLE t; PREPARE TRANSACTION 'p'", "C C 0A000 ZE"),
+            ("END", "C Z"),
+        ],
+    );
+    for sql in ["DROP TABLE t", "SELECT nope"] {
+        client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]);
+    }
+    assert_eq!(client.say(b'S', "").hear(), "1 2 C 1 2 42703 Z");
+    assert_eq!(client.ask("BEGIN; DROP TABLE t"), "C C ZT");
+    assert_eq!(client.say(b'X', "").hear(), "");
+
+    for sql in ["BEGIN", "BEGIN; DROP TABLE t; ROLLBACK", "DROP TABLE t; SELECT 1"] {
+        assert_eq!(refusal(cluster.client(0).ask(&Question::new(sql)).await).code, "unsupported");
+    }
+    let script = cluster.run(&["sql", "-c", "BEGIN; DROP TABLE t; ROLLBACK"], b"");
+    assert!(!script.status.success());
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[7]]));
+}
+
+#[tokio::test]
+async fn a_transaction_sees_its_own_changes_and_others_see_them_at_its_commit() {
+    let cluster = with_one_row(3).await;
+    let mut client = Client::ready(&cluster);
+    let mut other = Client::ready_at(&cluster, 1);
+    expect(
+        &mut client,
+        &[
+            ("SELECT count(*) FROM t", "T N 1 C Z"),
+            ("BEGIN; CREATE MATERIALIZED VIEW old AS SELECT sum(n) FROM t", "C C ZT"),
+            ("SELECT sum FROM old", "T N 7 C ZT"),
+            ("DROP TABLE t", "C ZT"),
+            ("CREATE TABLE t (s TEXT, ts TIMESTAMP) WITH (time_column = 'ts')", "C ZT"),
+            ("CREATE MATERIALIZED VIEW new AS SELECT s, count(*) FROM t GROUP BY 1", "C ZT"),
+            (NAMES, "T new t C ZT"),
+            ("SELECT count(*) FROM t WHERE ts > now()", "T N 0 C ZT"),
+            ("SELECT count(DISTINCT s) FROM t", "T N 0 C ZT"),
+            ("SELECT s FROM new ORDER BY count DESC LIMIT 3", "T N C ZT"),
+            ("SELECT s FROM t LIMIT 3", "T N C ZT"),
+        ],
+    );
+    cluster.put(1, 1, "n\n1\n").await.unwrap();
+    expect(&mut other, &[(NAMES, "T t C Z"), ("SELECT sum(n) FROM t", "T N 8 C Z")]);
+    assert_eq!(client.ask("COMMIT"), "C Z");
+    cluster.put(1, 0, "s,ts\na,2026-01-01\n").await.unwrap();
+    expect(&mut other, &[(NAMES, "T new t C Z"), ("SELECT s FROM new", "T N a C Z")]);
+}
+
+#[test]
+fn a_savepoint_undoes_changes_settings_and_an_error() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("SAVEPOINT s", "25P01 Z"),
+            ("BEGIN; CREATE TABLE a (n INT); SAVEPOINT s", "C C C ZT"),
+            ("DROP TABLE a; SET on_unreachable = refuse; SAVEPOINT later", "C C C ZT"),
+            ("SELECT count(*) FROM a", "42P01 ZE"),
+            ("ROLLBACK TO s; SHOW on_unreachable", "C T wait C ZT"),
+            ("RELEASE later", "3B001 ZE"),
+            ("ROLLBACK TO SAVEPOINT s; CREATE TABLE b (n INT); RELEASE s; COMMIT", "C C C C Z"),
+            (NAMES, "T a b C Z"),
+        ],
+    );
+}
+
+#[tokio::test]
+async fn of_two_rival_transactions_the_second_changes_nothing() {
+    let cluster = with_one_row(3).await;
+    let mut first = Client::ready(&cluster);
+    let mut second = Client::ready_at(&cluster, 1);
+    assert_eq!(second.ask("BEGIN; DROP TABLE t; CREATE TABLE u (n INT)"), "C C C ZT");
+    assert_eq!(first.ask("CREATE TABLE u (s TEXT)"), "C Z");
+    expect(&mut second, &[("COMMIT", "40001 Z"), (NAMES, "T t u C Z")]);
+
+    assert_eq!(second.ask("BEGIN; DROP TABLE u"), "C C ZT");
+    assert_eq!(first.ask("DROP TABLE u; CREATE TABLE u (n INT)"), "C C Z");
+    expect(&mut second, &[("SELECT 1", "40001 ZE"), ("COMMIT", "C Z"), (NAMES, "T t u C Z")]);
+}
+
+#[test]
+fn statements_that_commit_by_themselves_never_fail_for_a_rival() {
+    let cluster = Cluster::start(3);
+    let together = Barrier::new(3);
+    let race = |mut client: Client<_>| {
+        let statements = ["CREATE TABLE IF NOT EXISTS t (n INT)", "DROP TABLE IF EXISTS t"];
+        let heard = statements.iter().cycle().take(20).map(|sql| {
+            together.wait();
+            client.ask(sql)
+        });
+        assert_eq!(Vec::from_iter(heard), ["C Z"; 20]);
+    };
+    thread::scope(|scope| {
+        for client in [0, 1, 2].map(|gateway| Client::ready_at(&cluster, gateway)) {
+            scope.spawn(|| race(client));
+        }
+    });
+}
+
+#[test]
+fn a_commit_that_cannot_reach_the_ledger_says_that_its_outcome_is_unknown() {
+    let cluster = Cluster::start(3);
+    let mut client = Client::ready(&cluster);
+    let changes = "BEGIN; CREATE TABLE a (n INT); CREATE TABLE b (n INT)";
+    assert_eq!(client.ask(changes), "C C C ZT");
+    let others = [1, 2].map(|node| cluster.node(node).pid);
+    others.iter().for_each(|&pid| signal(pid, Signal::SIGSTOP));
+    let heard = client.ask("SET LOCAL statement_timeout = 200; COMMIT");
+    others.iter().for_each(|&pid| signal(pid, Signal::SIGCONT));
+    assert_eq!(heard, "C 08007 Z");
+    let names = client.ask(NAMES);
+    assert!(["T a b C Z", "T C Z"].contains(&names.as_str()), "{names}");
+}
