@@ -219,3 +219,15 @@ At first the gateway sifted the slices' groups once more instead, which held the
 **A view could mean something else than its query.** A view is kept as text, printed from its syntax tree, and so is a query that selects `tallyfold_snapshot()`. The parser prints `- -3` as `--3`, which begins
 a comment. Mostly that gave a syntax error, but `id > - -3 AND district = '⏎1 --'` became `id > 1`. It also takes a text for a name after `AS` and in `EXTRACT`, and prints a quote in a name unescaped if that follows a backslash, so the
 rest of it went on as SQL: after `AS` that gave a view a `WHERE` of its own, and in `EXTRACT` only a misleading error. [Signs are now bracketed, and such names refused](../crates/sql/src/syntax/print.rs).
+
+## By trusting ROLLBACK and the README
+
+**`BEGIN; DROP TABLE t; ROLLBACK` destroyed the table.** So did an error later in the same message, and a `DROP` under `BEGIN READ ONLY`. Savepoints were accepted and ignored. No test missed this by accident: we had documented it,
+and two tests relied on it, one on a `CREATE` that outlived an error and one on a table that took batches before its `COMMIT`. They compared us with our document, and not with what a client of PostgreSQL expects.
+DDL is now [transactional](transactions.md).
+
+**`cargo test --workspace` failed on a fresh machine.** The Python example in the documents needs pandas, and lacked the mark `tools`. Every machine that had run the tests had pandas, installed by hand, and `.ci/run` gave that example
+the machine's Python. Now examples without the mark get a `PATH` with only `tallyfold`, `bash` and `cat`, so the same slip fails everywhere. `.ci/run` uses its own Python environment and Maven repository, at pinned versions.
+It had also taken `psql`, `cc` and `make` for granted.
+
+**The documents named a tag that a clone does not have.** The command `git checkout baseline` stood in a block that is not run. They now name the commit, `352db3a`.

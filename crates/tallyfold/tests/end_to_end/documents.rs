@@ -2,7 +2,10 @@
 //! conventions are in `docs/testing.md`.
 
 use std::{
+    env,
+    ffi::OsString,
     fs,
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -28,6 +31,8 @@ use crate::harness::BINARY;
 /// Documents use the ports from here to 7099.
 const USUAL_BASE_PORT: u16 = 7000;
 const DONE: &str = "--- the command ended with ";
+/// All that an example may run besides `tallyfold`, unless it is marked `tools`.
+const BASIC_PROGRAMS: [&str; 2] = ["bash", "cat"];
 
 #[tokio::test]
 async fn every_example_works() {
@@ -72,14 +77,32 @@ async fn follow(path: PathBuf) -> Result<()> {
     Ok(())
 }
 
+fn has_tools() -> bool {
+    env::var_os("TALLYFOLD_TOOLS").is_some()
+}
+
+/// The `PATH` for examples. Without tools it leads only to links in `folder`, so that an example
+/// cannot pass thanks to a program that happens to be installed.
+fn search_path(folder: &Path) -> Result<OsString> {
+    let installed = Vec::from_iter(env::split_paths(&env::var("PATH")?));
+    let programs = folder.join(".bin");
+    fs::create_dir(&programs)?;
+    symlink(BINARY, programs.join("tallyfold"))?;
+    for name in BASIC_PROGRAMS {
+        let found = installed.iter().map(|dir| dir.join(name)).find(|path| path.exists());
+        symlink(found.context(name)?, programs.join(name))?;
+    }
+    let tools = installed.into_iter().filter(|_| has_tools());
+    Ok(env::join_paths([programs].into_iter().chain(tools))?)
+}
+
 fn examples(document: &str) -> Vec<Example> {
-    let has_tools = std::env::var_os("TALLYFOLD_TOOLS").is_some();
     let (mut examples, mut lines) = (Vec::<Example>::new(), (1..).zip(document.lines()));
     while let Some((_, fence)) = lines.find(|(_, text)| text.starts_with("```")) {
         let block: Vec<_> = lines.by_ref().take_while(|(_, text)| *text != "```").collect();
         let (language, mark) = fence[3..].split_once(' ').unwrap_or((&fence[3..], ""));
         if !["sql", "console", "toml", "python"].contains(&language)
-            || (mark == "tools" && !has_tools)
+            || (mark == "tools" && !has_tools())
         {
             continue;
         }
@@ -134,10 +157,10 @@ struct Reader {
 
 impl Reader {
     fn new(base_port: u16) -> Result<Self> {
-        let (folder, programs) = (TempDir::new()?, Path::new(BINARY).parent().unwrap());
+        let folder = TempDir::new()?;
         let gateway = Client::new(&format!("127.0.0.1:{}", base_port + 1));
         let mut shell = Command::new("bash")
-            .env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH")?))
+            .env("PATH", search_path(folder.path())?)
             .env("HOME", folder.path())
             .env("TALLYFOLD_BASE_PORT", base_port.to_string())
             .env("TALLYFOLD_URL", gateway.url())
