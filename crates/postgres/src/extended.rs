@@ -37,6 +37,8 @@ pub type Portals = BTreeMap<Option<String>, Portal>;
 pub struct Statement {
     sql: String,
     parameter_types: Vec<u32>,
+    /// The types of its parameters as the client is told them.
+    told_types: Vec<u32>,
     /// The types of its columns, if the client has been told them.
     described: Option<Vec<u32>>,
 }
@@ -87,9 +89,10 @@ impl Connection {
             _ => return Err(Report::error("42601", "prepare one statement at a time")),
         }
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
-        let statement = Statement { sql, parameter_types, described: None };
+        let told_types = parameter_types.clone();
+        let statement = Statement { sql, parameter_types, told_types, described: None };
         let bytes = |(name, it): (_, &Statement)| {
-            shown(name).len() + it.sql.len() + size_of_val(&it.parameter_types[..])
+            shown(name).len() + it.sql.len() + 2 * size_of_val(&it.parameter_types[..])
         };
         let all_bytes: usize = prepared.iter().chain([(&name, &statement)]).map(bytes).sum();
         if prepared.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {
@@ -146,18 +149,18 @@ impl Connection {
     async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
         let mut statement = self.statement(&name)?;
         self.session.admit(&statement.sql)?;
-        let Statement { sql, parameter_types, described } = &mut statement;
+        let Statement { sql, parameter_types, told_types, described } = &mut statement;
         if parameter_types.contains(&UNTYPED) {
             let inferred = self.session.parameter_types(&mut self.link, sql).await?;
-            for (oid, inferred) in parameter_types.iter_mut().zip(inferred) {
-                if let (UNTYPED, Some(inferred)) = (*oid, inferred) {
-                    *oid = postgres_type(&inferred).oid;
+            for (at, inferred) in inferred.into_iter().enumerate() {
+                if let (UNTYPED, Some(inferred)) = (parameter_types[at], inferred) {
+                    (parameter_types[at], told_types[at]) = parameter::read_and_told(&inferred);
                 }
             }
         }
         let columns = self.columns_without_values(sql, parameter_types).await?;
         *described = Some(types_of(&columns));
-        let told = parameter_types.iter().map(|&oid| if oid == UNTYPED { TEXT } else { oid });
+        let told = told_types.iter().map(|&oid| if oid == UNTYPED { TEXT } else { oid });
         let told = Backend::ParameterDescription(ParameterDescription::new(told.collect()));
         self.session.statements.insert(name, statement);
         self.link.send(told).await.map(|()| columns)

@@ -1,16 +1,27 @@
 //! A parameter's value as an SQL constant. Every value is either quoted or checked to be a number.
 
+use arrow::datatypes::DataType;
 use bytes::Buf;
 use chrono::DateTime;
 use pgwire::api::Type;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
-use tallyfold_sql::quoted;
+use tallyfold_sql::{postgres_type, quoted};
 
 use crate::value::{EPOCH_MICROS, NEGATIVE};
 
 /// The client leaves the type to us.
 pub const UNTYPED: u32 = 0;
 pub const TEXT: u32 = 25;
+
+/// The type in which to read a parameter that the client left untyped, and the type to tell it.
+/// An instant is described as a column is, as a `TIMESTAMP`, but an offset in its value counts.
+pub fn read_and_told(inferred: &DataType) -> (u32, u32) {
+    let told = postgres_type(inferred).oid;
+    match inferred {
+        DataType::Timestamp(_, None) => (Type::TIMESTAMPTZ.oid(), told),
+        _ => (told, told),
+    }
+}
 
 /// What a value of this type is cast to. Any other is left a quoted constant, to take the type that it meets.
 fn our_type(oid: u32) -> Option<&'static str> {
@@ -22,7 +33,8 @@ fn our_type(oid: u32) -> Option<&'static str> {
         Type::NUMERIC => "NUMERIC",
         Type::DATE => "DATE",
         Type::TIME => "TIME",
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => "TIMESTAMP",
+        Type::TIMESTAMP => "TIMESTAMP",
+        Type::TIMESTAMPTZ => "TIMESTAMPTZ",
         Type::INTERVAL => "INTERVAL",
         _ => return None,
     })
@@ -56,7 +68,7 @@ pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
                 None if Type::from_oid(oid).is_some_and(|of| is_array(&of)) => None,
                 None => text,
                 Some("INT" | "BIGINT" | "FLOAT8" | "NUMERIC") => Some("1"),
-                Some("DATE" | "TIMESTAMP") => Some("2000-01-01"),
+                Some("DATE" | "TIMESTAMP" | "TIMESTAMPTZ") => Some("2000-01-01"),
                 Some("INTERVAL") => Some("1 day"),
                 Some(_) => None,
             };

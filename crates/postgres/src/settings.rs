@@ -49,6 +49,8 @@ const FIXED: &[(&str, &str)] = &[
 ];
 const REPORTED: usize = 9;
 
+const NAMES_OF_UTC: [&str; 8] = ["utc", "etc/utc", "gmt", "etc/gmt", "local", "0", "+00", "+00:00"];
+
 type Values = BTreeMap<&'static str, String>;
 
 #[derive(Clone)]
@@ -68,6 +70,8 @@ impl Settings {
         values.insert("session_authorization", parameters.remove("user").unwrap_or_default());
         values.insert("backend_pid", pid.to_string());
         parameters.remove("database");
+        // JDBC sends the zone of its machine unasked. The reply tells it that the zone is UTC.
+        parameters.retain(|name, _| !name.eq_ignore_ascii_case("TimeZone"));
         for option in parameters.remove("options").unwrap_or_default().split_whitespace() {
             let option = option.trim_start_matches("--").trim_start_matches("-c");
             parameters
@@ -111,9 +115,15 @@ impl Settings {
             _ => return Err(Report::error("42601", "write SET name = value")),
         };
         let value = if value == ["default"] { self.initial[name].clone() } else { value.concat() };
+        // A warning would not do: the client would go on to take our days for those of its zone.
+        if name == "TimeZone" && !NAMES_OF_UTC.contains(&value.to_lowercase().as_str()) {
+            let advice = "TimeZone is always UTC here; use AT TIME ZONE in the query";
+            return Err(Report::error("0A000", advice));
+        }
         if !FREE.iter().any(|free| free.0 == name) {
             let stays = &self.values[name];
-            let is_same = stays.to_lowercase().starts_with(&value.to_lowercase());
+            let is_same =
+                name == "TimeZone" || stays.to_lowercase().starts_with(&value.to_lowercase());
             return Ok(
                 (!is_same).then(|| Report::warning(format!("{name} is always {stays} here")))
             );

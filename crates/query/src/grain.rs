@@ -63,7 +63,9 @@ impl Grain {
             return Some(grain);
         }
         match call(expr)? {
-            ("date_trunc" | "date_part", [unit, time]) if is_column(time, column) => {
+            ("date_trunc" | "date_part", [unit, time]) | ("extract", [time, unit])
+                if is_column(time, column) =>
+            {
                 match &*word(unit)? {
                     "minute" => Self::new(MINUTE, 0),
                     "hour" => Self::new(HOUR, 0),
@@ -92,16 +94,18 @@ impl Grain {
     }
 
     /// `floor(extract(epoch FROM ts) / 3600)`, as Grafana writes it.
+    ///
+    /// The quotient must never round up to the next bucket. A double can, since after the year 2242
+    /// it cannot hold microseconds: so neither `date_part` nor a divisor that is a double will do.
+    /// A decimal keeps 16 places, and tells a microsecond apart for any divisor that fits an `INT`.
     fn epoch_floor(expr: &Expr, column: &str) -> Option<Self> {
-        match call(expr)? {
-            ("floor", [quotient]) => {
-                let ("/", [left, right]) = call(quotient)? else { return None };
-                let ("date_part", [unit, time]) = call(left)? else { return None };
-                let is_epoch = word(unit)? == "epoch" && is_column(time, column);
-                Self::new(whole_number(right)?.checked_mul(SECOND)?, 0).filter(|_| is_epoch)
-            }
-            _ => None,
-        }
+        let ("floor", [quotient]) = call(expr)? else { return None };
+        let ("/", [epoch, divisor]) = call(quotient)? else { return None };
+        let ("extract", [time, unit]) = call(epoch)? else { return None };
+        let seconds = i32::try_from(whole_number(divisor)?).ok()?;
+        let is_exact = !divisor.as_literal()?.data_type().is_floating();
+        let is_epoch = word(unit)? == "epoch" && is_column(time, column);
+        Self::new(i64::from(seconds) * SECOND, 0).filter(|_| is_exact && is_epoch)
     }
 
     /// Whether each of these buckets lies within one of the other's.

@@ -22,7 +22,7 @@ use crate::{
     accumulator::Summarised,
     error::{bad_sql, carry, unsupported},
     scalar,
-    types::{canonical, type_name},
+    types::{TIMESTAMP, canonical, is_wall_clock, type_name, with_timestamps},
     typing::Typer,
 };
 
@@ -65,6 +65,11 @@ fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::from(Summarise { name, statistic }))
 }
 
+/// `min(argument)`, for a plan that is typed already.
+pub(crate) fn min(argument: Expr) -> Expr {
+    function("min", Statistic::Min).call(vec![argument])
+}
+
 /// The same call with one argument and no clauses. `DISTINCT` stays only where the statistic must
 /// be taken of each value once, as in `sum(DISTINCT x)`.
 pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<AggregateFunction> {
@@ -101,7 +106,7 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
         }
     };
     let mut argument = match statistic {
-        CountDistinct | ApproxCountDistinct => counted(args)?,
+        CountDistinct | ApproxCountDistinct => counted(args, typer)?,
         _ => args[0].clone(),
     };
     let is_constant = matches!(&argument, Expr::Literal(value, _) if !value.is_null());
@@ -135,14 +140,18 @@ fn usage(name: &str) -> Option<&'static str> {
 
 /// What a distinct count counts. Several arguments count only where none is NULL, while a row
 /// `(a, b)` is a value whatever it holds.
-fn counted(mut arguments: Vec<Expr>) -> Result<Expr> {
+fn counted(mut arguments: Vec<Expr>, typer: &Typer) -> Result<Expr> {
+    let row_key = |values: Vec<Expr>| -> Result<Expr> {
+        let values = values.into_iter().map(|value| typer.by_length(value));
+        Ok(scalar::call("row_key", values.collect::<Result<_>>()?))
+    };
     if let [_, _, ..] = arguments[..] {
         let all_known = arguments.iter().cloned().map(Expr::is_not_null).reduce(Expr::and);
-        return when(all_known.unwrap_or(lit(true)), scalar::call("row_key", arguments)).end();
+        return when(all_known.unwrap_or(lit(true)), row_key(arguments)?).end();
     }
     Ok(match arguments.remove(0) {
-        Expr::ScalarFunction(row) if row.name() == "struct" => scalar::call("row_key", row.args),
-        single => single,
+        Expr::ScalarFunction(row) if row.name() == "struct" => row_key(row.args)?,
+        single => typer.by_length(single)?,
     })
 }
 
@@ -184,6 +193,9 @@ impl AggregateUDFImpl for Summarise {
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),
+            (_, Some(input)) if is_wall_clock(&input) => {
+                Ok(with_timestamps(&self.return_type(&[TIMESTAMP])?, &input))
+            }
             (_, Some(input)) => (self.statistic.result_type(&input))
                 .map_err(|error| carry(error.at(format_args!("\"{name}\"")))),
             (_, None) => Err(bad_sql(format!("\"{name}\" needs an argument"))),

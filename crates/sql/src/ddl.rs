@@ -94,7 +94,9 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
 
 fn column(definition: &ast::ColumnDef) -> Result<Column> {
     let name = checked_name(&name_of(&definition.name))?;
+    // A column holds instants, however its type is written.
     let data_type = types::named(&definition.data_type)?;
+    let data_type = types::with_timestamps(&data_type, &types::TIMESTAMP);
     let column_type = ColumnType::from_arrow(&data_type).ok_or_else(|| {
         unsupported(format!("the column \"{name}\" cannot be stored as {}", type_name(&data_type)))
     })?;

@@ -46,18 +46,17 @@ use crate::{
 const BORROWED: &str = "acos array_element array_length array_to_string ascii asin atan atan2 \
     bit_length btrim cardinality cbrt character_length chr coalesce concat concat_ws contains cos \
     cosh cot decode degrees encode ends_with gcd get_field greatest initcap isnan lcm least left \
-    lower lpad ltrim make_array make_date md5 nullif octet_length overlay pi radians regexp_count \
+    lower lpad ltrim make_array md5 nullif octet_length overlay pi radians regexp_count \
     regexp_instr regexp_like regexp_match regexp_replace repeat replace reverse right rpad rtrim \
     sha224 sha256 sha384 sha512 sin sinh split_part starts_with string_to_array strpos struct \
     substr tan tanh to_hex translate upper";
 
-const SYNONYMS: [(&str, &str); 10] = [
+const SYNONYMS: [(&str, &str); 9] = [
     ("ceiling", "ceil"),
     ("pow", "power"),
     ("mod", "%"),
     ("time_bucket", "date_bin"),
     ("current_timestamp", "now"),
-    ("localtimestamp", "now"),
     ("statement_timestamp", "now"),
     ("transaction_timestamp", "now"),
     ("ifnull", "coalesce"),
@@ -178,7 +177,7 @@ impl ContextProvider for Names<'_> {
     ) -> Result<Arc<dyn TableSource>> {
         if name == "generate_series" {
             let typer = Typer { schema: &DFSchema::empty(), now_micros: self.now_micros };
-            return in_memory(series(arguments, &typer)?);
+            return Ok(Arc::new(Expanded(series(arguments, &typer)?)));
         }
         Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))
     }
@@ -243,7 +242,7 @@ impl TableSource for Stored {
     }
 }
 
-/// A view, which DataFusion replaces by its plan.
+/// A view or a series, which DataFusion replaces by its plan.
 struct Expanded(LogicalPlan);
 
 impl TableSource for Expanded {
@@ -275,8 +274,9 @@ impl ExprPlanner for Postgres {
         })
     }
 
-    fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
-        Ok(PlannerResult::Planned(scalar::call("date_part", arguments)))
+    fn plan_extract(&self, mut arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        arguments.reverse();
+        Ok(PlannerResult::Planned(scalar::call("extract", arguments)))
     }
 }
 

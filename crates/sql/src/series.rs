@@ -7,26 +7,32 @@ use arrow::{
     compute::cast,
     datatypes::DataType,
 };
-use datafusion::{common::ScalarValue, error::Result, logical_expr::Expr};
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident},
+};
 
 use crate::{
     error::{bad_sql, unsupported},
+    names::in_memory,
     scalar,
-    types::{INTERVAL, TIMESTAMP, digits},
-    typing::Typer,
+    types::{INTERVAL, TIMESTAMP, digits, wall_clock, with_timestamps},
+    typing::{Typer, are_wall_clock},
 };
 
 /// A series is made when its query is planned. This is half a year of minutes.
 const MOST_VALUES: usize = 1 << 18;
 
 /// The rows of `generate_series(first, last [, step])`, of integers or of timestamps.
-pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch> {
+pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan> {
     use ScalarValue::{Int64, IntervalMonthDayNano, TimestampMicrosecond};
     let typed = arguments.into_iter().map(|argument| typer.typed(argument));
     let arguments = typed.collect::<Result<Vec<_>>>()?;
     let types = arguments.iter().map(|argument| typer.type_of(argument));
     let types = types.collect::<Result<Vec<_>>>()?;
     let (of, by) = match &types[..] {
+        _ if are_wall_clock(&types) => (wall_clock(), INTERVAL),
         _ if types.iter().any(DataType::is_temporal) => (TIMESTAMP, INTERVAL),
         _ if types
             .iter()
@@ -46,6 +52,16 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch>
         [Int64(Some(first)), Int64(Some(last)), Int64(Some(step))] => {
             steps(first, last, |n| n.checked_add(step))
         }
+        // Such a step may lead forward from one month and backward from the next.
+        [_, _, IntervalMonthDayNano(Some(step))]
+            if [step.days.signum(), step.nanoseconds.signum() as i32]
+                .iter()
+                .any(|sign| sign * step.months.signum() < 0) =>
+        {
+            Err(unsupported(
+                "the months in the step of \"generate_series\" must go the way of the rest",
+            ))
+        }
         [
             TimestampMicrosecond(Some(first), _),
             TimestampMicrosecond(Some(last), _),
@@ -54,7 +70,10 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<RecordBatch>
         _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
     };
     let values: ArrayRef = Arc::new(Int64Array::from(values?));
-    Ok(RecordBatch::try_from_iter([("generate_series", cast(&values, &of)?)])?)
+    let values = cast(&values, &with_timestamps(&of, &TIMESTAMP))?;
+    let rows = in_memory(RecordBatch::try_from_iter([("value", values)])?)?;
+    let column = scalar::cast(ident("value"), &of)?.alias("generate_series");
+    LogicalPlanBuilder::scan("series", rows, None)?.project([column])?.build()
 }
 
 fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec<i64>> {

@@ -3,16 +3,49 @@
 //! Arrow has many types for each of SQL's. We use one: the eight of a table's columns, and
 //! `INTERVAL`, `TIME`, `BYTEA`, arrays and records.
 
-use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use datafusion::{error::Result, sql::sqlparser::ast};
 use tallyfold_model::ColumnType;
 
 use crate::error::{bad_sql, unsupported};
 
+/// An instant, as in a column. Once a plan is typed, it stands for a [`wall_clock`] time too.
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub(crate) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub(crate) const MOST_DIGITS: u8 = 38;
+
+/// What a clock shows: PostgreSQL's `TIMESTAMP WITHOUT TIME ZONE`. Only typing knows this type. It
+/// is held as the instant at which a clock in UTC would show the same.
+pub(crate) fn wall_clock() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))
+}
+
+pub(crate) fn is_wall_clock(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(_)))
+}
+
+/// Whether a type passes a test, or is an array or a record with some part that does.
+pub(crate) fn holds(data_type: &DataType, test: fn(&DataType) -> bool) -> bool {
+    match data_type {
+        DataType::List(item) => holds(item.data_type(), test),
+        DataType::Struct(fields) => fields.iter().any(|field| holds(field.data_type(), test)),
+        other => test(other),
+    }
+}
+
+/// The type with `kind` in the place of each timestamp, also within arrays and records.
+pub(crate) fn with_timestamps(data_type: &DataType, kind: &DataType) -> DataType {
+    let within = |field: &FieldRef| {
+        Field::clone(field).with_data_type(with_timestamps(field.data_type(), kind))
+    };
+    match data_type {
+        DataType::Timestamp(..) => kind.clone(),
+        DataType::List(item) => DataType::List(within(item).into()),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(within).collect()),
+        other => other.clone(),
+    }
+}
 
 /// What SQL calls a type that a query can return.
 pub fn type_name(data_type: &DataType) -> String {
@@ -21,6 +54,7 @@ pub fn type_name(data_type: &DataType) -> String {
     }
     match data_type {
         DataType::Null => "NULL".into(),
+        DataType::Timestamp(..) => "TIMESTAMP".into(),
         DataType::Interval(_) => "INTERVAL".into(),
         DataType::Time64(_) => "TIME".into(),
         DataType::Binary => "BYTEA".into(),
@@ -76,7 +110,7 @@ pub fn postgres_type(data_type: &DataType) -> PostgresType {
 
 /// The type that a name in a `CAST` or a column definition stands for.
 pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
-    use ast::{DataType::*, ExactNumberInfo::*};
+    use ast::{DataType::*, ExactNumberInfo::*, TimezoneInfo as Zone};
     Ok(match name {
         Bool | Boolean => DataType::Boolean,
         TinyInt(_) | SmallInt(_) | Int2(_) | Int(_) | Int4(_) | Integer(_) => DataType::Int32,
@@ -85,9 +119,10 @@ pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
         Text | String(_) | Varchar(_) | CharacterVarying(_) | CharVarying(_) | Char(_)
         | Character(_) => DataType::Utf8,
         Date => DataType::Date32,
-        Timestamp(..) | Datetime(_) => TIMESTAMP,
-        Time(..) => TIME,
-        Interval { .. } => INTERVAL,
+        Timestamp(_, Zone::Tz | Zone::WithTimeZone) => TIMESTAMP,
+        Timestamp(..) | Datetime(_) => wall_clock(),
+        Time(Option::None | Some(6), Zone::None | Zone::WithoutTimeZone) => TIME,
+        Interval { fields: Option::None, precision: Option::None | Some(6) } => INTERVAL,
         Bytea => DataType::Binary,
         Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
             Precision(precision @ 1..=38) => DataType::Decimal128(precision as u8, 0),
@@ -119,7 +154,8 @@ pub(crate) fn canonical(data_type: &DataType) -> DataType {
         Utf8View | LargeUtf8 => Utf8,
         BinaryView | LargeBinary | FixedSizeBinary(_) => Binary,
         Date64 => Date32,
-        Timestamp(..) => TIMESTAMP,
+        Timestamp(_, None) => TIMESTAMP,
+        Timestamp(..) => wall_clock(),
         Time32(_) | Time64(_) => TIME,
         Duration(_) | Interval(_) => INTERVAL,
         Dictionary(_, values) => canonical(values),
@@ -156,7 +192,8 @@ pub(crate) fn common(left: &DataType, right: &DataType) -> Option<DataType> {
         (Null, other) | (other, Null) => Some(other.clone()),
         (Int32, Int64) | (Int64, Int32) => Some(Int64),
         (Float64, other) | (other, Float64) => digits(other).map(|_| Float64),
-        (Date32, Timestamp(..)) | (Timestamp(..), Date32) => Some(TIMESTAMP),
+        (Date32, time @ Timestamp(..)) | (time @ Timestamp(..), Date32) => Some(time.clone()),
+        (Timestamp(..), Timestamp(..)) => Some(TIMESTAMP),
         _ => {
             let (left, right) = (digits(left)?, digits(right)?);
             Some(decimal(left.0.max(right.0), left.1.max(right.1)))

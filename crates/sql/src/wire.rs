@@ -24,7 +24,7 @@ use crate::{
     typing,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const DEEPEST: usize = 256;
 
 const GROUPS: u8 = 0;

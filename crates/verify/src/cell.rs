@@ -65,6 +65,10 @@ impl Cell {
                 let fields = column.as_struct().columns().iter().map(|field| Self::at(field, row));
                 Self::Many(fields.collect::<Result<_>>()?)
             }
+            DataType::Interval(_) | DataType::Time64(_) => {
+                let text = tallyfold_sql::as_text(&column.slice(row, 1))?;
+                Self::Text(text.as_string::<i32>().value(0).into())
+            }
             _ => Self::Text(array_value_to_string(column, row)?),
         })
     }

@@ -75,13 +75,8 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
 
 /// The query with `now()` written out, so that both machines answer the same question.
 fn with_the_clock_stopped(sql: &str) -> Result<String> {
-    const NOW: [&str; 5] = [
-        "now",
-        "current_timestamp",
-        "localtimestamp",
-        "statement_timestamp",
-        "transaction_timestamp",
-    ];
+    const NOW: [&str; 4] =
+        ["now", "current_timestamp", "statement_timestamp", "transaction_timestamp"];
     let now = Utc::now();
     let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;
     let mut reads_clock = false;
@@ -90,8 +85,9 @@ fn with_the_clock_stopped(sql: &str) -> Result<String> {
             let name = call.name.to_string().to_lowercase();
             let data_type = match name.trim_start_matches("pg_catalog.") {
                 "current_date" => ast::DataType::Date,
+                "localtimestamp" => ast::DataType::Timestamp(None, ast::TimezoneInfo::None),
                 name if NOW.contains(&name) => {
-                    ast::DataType::Timestamp(None, ast::TimezoneInfo::None)
+                    ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz)
                 }
                 _ => return ControlFlow::Continue(()),
             };

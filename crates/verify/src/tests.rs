@@ -124,7 +124,7 @@ fn a_partial_answer_lacks_only_later_batches_of_its_missing_partitions() {
 fn the_clock_is_written_out() {
     let sql = with_the_clock_stopped("SELECT NOW(), current_date, 'now()'").unwrap();
     assert!(
-        sql.starts_with("SELECT TIMESTAMP '2")
+        sql.starts_with("SELECT TIMESTAMPTZ '2")
             && sql.contains(", DATE '2")
             && sql.ends_with("'now()'"),
         "{sql}"

@@ -71,6 +71,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             let since_1970 = cast(column, &DataType::Int64)?;
             values(&cast(&since_1970, &DataType::Timestamp(*unit, None))?)
         }
+        DataType::Interval(_) | DataType::Time64(_) => values(&tallyfold_sql::as_text(column)?),
         // Writing a time is slow, and an answer has the same few again and again.
         DataType::Timestamp(_, None) => {
             let (text, mut written) = (ArrayFormatter::try_new(column, &TEXT)?, BTreeMap::new());

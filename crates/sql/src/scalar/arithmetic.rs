@@ -8,7 +8,10 @@ use arrow::{
     error::ArrowError,
 };
 
-use super::{Builtin, Call, Evaluated, Typed, calendar, decimal, plain, power_of_ten, rescale};
+use super::{
+    Builtin, Call, Evaluated, Typed, calendar, decimal, plain, power_of_ten, rescale,
+    time::interval::scale,
+};
 use crate::{
     error::overflow,
     types::{self, INTERVAL, MOST_DIGITS, TIMESTAMP, common, digits, type_name},
@@ -182,11 +185,11 @@ fn times(op: Op, call: &Call) -> Evaluated {
             a.checked_sub(b).ok_or_else(|| overflow("INT"))
         }),
         (Float64, _) => call.zip::<Float64Type, Interval, Interval>(|factor, interval| {
-            calendar::scale(interval, |part| part * factor)
+            scale(interval, |part| part * factor)
         }),
         (_, Float64) => call.zip::<Interval, Float64Type, Interval>(|interval, by| match op {
-            Op::Divide => divisor(by).and_then(|by| calendar::scale(interval, |part| part / by)),
-            _ => calendar::scale(interval, |part| part * by),
+            Op::Divide => divisor(by).and_then(|by| scale(interval, |part| part / by)),
+            _ => scale(interval, |part| part * by),
         }),
         (DataType::Timestamp(..), DataType::Timestamp(..)) => {
             call.zip::<Timestamp, Timestamp, Interval>(calendar::difference)

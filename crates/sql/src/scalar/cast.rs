@@ -4,18 +4,22 @@ use std::{str::FromStr, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray, new_null_array},
-    compute::{CastOptions, can_cast_types, cast_with_options, kernels::cast_utils::Parser},
+    compute::{CastOptions, can_cast_types, cast_with_options},
     datatypes::{
         ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int32Type,
-        Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
+        Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit::Microsecond,
+        TimestampMicrosecondType,
     },
 };
 use tallyfold_model::TimeSpan;
 
-use super::{Builtin, Evaluated, calendar, decimal, format, plain, power_of_ten, rescale};
+use super::{
+    Builtin, Evaluated, calendar, decimal, format, plain, power_of_ten, rescale,
+    time::{interval, text},
+};
 use crate::{
     error::{bad_value, overflow},
-    types::{self, INTERVAL, TIMESTAMP, digits, type_name},
+    types::{self, INTERVAL, TIME, TIMESTAMP, digits, is_wall_clock, type_name},
 };
 
 pub(super) const BUILTINS: &[Builtin] = &[
@@ -23,6 +27,17 @@ pub(super) const BUILTINS: &[Builtin] = &[
         name: "cast",
         types: |given, _| match given {
             [from, to] if is_possible(from, to) => Some((given.to_vec(), to.clone())),
+            _ => None,
+        },
+        kernel: |call| convert(&call.array(0)?, &call.result),
+    },
+    // A cast between an instant and a wall-clock time, which typing removes when it is done.
+    Builtin {
+        name: "relabel",
+        types: |given, _| match given {
+            [DataType::Timestamp(..), to @ DataType::Timestamp(..)] => {
+                Some((given.to_vec(), to.clone()))
+            }
             _ => None,
         },
         kernel: |call| convert(&call.array(0)?, &call.result),
@@ -54,6 +69,11 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
         (Float64, Float64) => map::<Float64Type, Float64Type>(values, to, |x| Ok(plain(x))),
         (from, to) if from == to => Ok(values.clone()),
         (Null, _) => Ok(new_null_array(to, values.len())),
+        (Timestamp(Microsecond, _), Timestamp(Microsecond, _)) => {
+            let micros = values.as_primitive::<TimestampMicrosecondType>().clone();
+            Ok(Arc::new(micros.with_data_type(to.clone())))
+        }
+        (from, _) if is_wall_clock(from) => convert(&convert(values, &TIMESTAMP)?, to),
         (_, Utf8) => format::as_text(values),
         (Utf8, _) => parse(values.as_string(), to),
         (Int64, Int32) => {
@@ -144,14 +164,16 @@ fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
             };
             convert(&parse_each::<Decimal128Type>(texts, &wide, to, read)?, to)
         }
-        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
-            Date32Type::parse(text.split([' ', 'T']).next()?)
-        }),
+        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, text::parse_date),
         _ if *to == TIMESTAMP => {
-            parse_each::<TimestampMicrosecondType>(texts, to, to, calendar::parse_timestamp)
+            parse_each::<TimestampMicrosecondType>(texts, to, to, text::parse_instant)
         }
+        _ if is_wall_clock(to) => {
+            parse_each::<TimestampMicrosecondType>(texts, to, to, text::parse_wall_clock)
+        }
+        _ if *to == TIME => parse_each::<Time64MicrosecondType>(texts, to, to, text::parse_time),
         _ if *to == INTERVAL => {
-            parse_each::<IntervalMonthDayNanoType>(texts, to, to, calendar::parse_interval)
+            parse_each::<IntervalMonthDayNanoType>(texts, to, to, interval::parse)
         }
         _ => by_arrow(texts, to),
     }

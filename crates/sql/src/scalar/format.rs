@@ -7,19 +7,22 @@ use arrow::{
     datatypes::{
         ArrowPrimitiveType,
         DataType::{self, Utf8},
-        Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType,
+        Date32Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+        TimestampMicrosecondType,
     },
 };
+use chrono::Datelike;
 
 use super::{
     Builtin, Call, Evaluated,
-    calendar::{DAY, HOUR, MINUTE, SECOND, civil},
+    calendar::civil,
     cast::by_arrow,
     convert, plain, takes,
+    time::{interval, text},
 };
 use crate::{
     error::bad_value,
-    types::{INTERVAL, TIMESTAMP},
+    types::{INTERVAL, TIME, TIMESTAMP},
 };
 
 pub(super) const BUILTINS: &[Builtin] = &[
@@ -31,19 +34,21 @@ pub(super) const BUILTINS: &[Builtin] = &[
     Builtin { name: "row_key", types: |given, _| Some((given.to_vec(), Utf8)), kernel: row_key },
 ];
 
-/// The values as `CAST(… AS TEXT)` gives them.
+/// The values as `CAST(… AS TEXT)` gives them. A timestamp is written without a zone.
 pub fn as_text(values: &ArrayRef) -> Evaluated {
     match values.data_type() {
         DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(plain(x)))),
-        from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, |micros| {
-            Ok(format!("{} {}", civil(micros)?.date(), clock(micros.rem_euclid(DAY))))
-        }),
-        from if *from == INTERVAL => each::<IntervalMonthDayNanoType>(values, |x| Ok(interval(x))),
+        DataType::Date32 => each::<Date32Type>(values, text::date),
+        from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, text::wall_clock),
+        from if *from == TIME => each::<Time64MicrosecondType>(values, |x| Ok(text::clock(x))),
+        from if *from == INTERVAL => {
+            each::<IntervalMonthDayNanoType>(values, |x| Ok(interval::as_text(x)))
+        }
         _ => by_arrow(values, &Utf8),
     }
 }
 
-fn each<T: ArrowPrimitiveType>(
+pub(super) fn each<T: ArrowPrimitiveType>(
     values: &ArrayRef,
     write: impl Fn(T::Native) -> Evaluated<String>,
 ) -> Evaluated {
@@ -60,26 +65,6 @@ fn double(value: f64) -> String {
         Some((digits, Ok(exponent @ (..-4 | 15..)))) => format!("{digits}e{exponent:+03}"),
         _ => value.to_string(),
     }
-}
-
-fn clock(micros: i64) -> String {
-    let (sign, micros) = (if micros < 0 { "-" } else { "" }, micros.abs());
-    let (hours, minutes, seconds) =
-        (micros / HOUR, micros % HOUR / MINUTE, micros % MINUTE / SECOND);
-    let fraction = format!(".{:06}", micros % SECOND);
-    let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
-    format!("{sign}{hours:02}:{minutes:02}:{seconds:02}{fraction}")
-}
-
-fn interval(value: IntervalMonthDayNano) -> String {
-    let parts = [(value.months / 12, "year"), (value.months % 12, "mon"), (value.days, "day")];
-    let mut words: Vec<_> = (parts.into_iter().filter(|&(amount, _)| amount != 0))
-        .map(|(amount, unit)| format!("{amount} {unit}{}", if amount == 1 { "" } else { "s" }))
-        .collect();
-    if value.nanoseconds != 0 || words.is_empty() {
-        words.push(clock(value.nanoseconds / 1000));
-    }
-    words.join(" ")
 }
 
 /// PostgreSQL's patterns and chrono's for them, each before any that it begins with.
@@ -109,9 +94,16 @@ const PATTERNS: [(&str, &str); 23] = [
     ("%", "%%"),
 ];
 
+/// Patterns of PostgreSQL's that we lack, and that would be misread as several of those above.
+const LONGER_PATTERNS: [&str; 2] = ["SSSS", "IDDD"];
+
 fn to_char(call: &Call) -> Evaluated {
+    let template = call.setting(1)?;
+    if template.is_empty() || template.contains('\\') {
+        return Err(bad_value("the format of \"to_char\" cannot be empty or have a backslash"));
+    }
     let mut format = String::new();
-    for (at, mut rest) in call.setting(1)?.split('"').enumerate() {
+    for (at, mut rest) in template.split('"').enumerate() {
         if at % 2 == 1 {
             format.push_str(&rest.replace('%', "%%"));
             continue;
@@ -119,7 +111,7 @@ fn to_char(call: &Call) -> Evaluated {
         while let Some(next) = rest.chars().next() {
             let known = PATTERNS.iter().find(|(pattern, _)| rest.starts_with(pattern));
             let (pattern, meaning) = match known {
-                Some(&known) if !rest.starts_with("Month") => known,
+                Some(&known) if !LONGER_PATTERNS.iter().any(|it| rest.starts_with(it)) => known,
                 _ if next.is_ascii_alphabetic() => {
                     return Err(bad_value(format!("\"to_char\" knows no pattern at '{rest}'")));
                 }
@@ -130,7 +122,11 @@ fn to_char(call: &Call) -> Evaluated {
         }
     }
     each::<TimestampMicrosecondType>(&call.array(0)?, |micros| {
-        Ok(civil(micros)?.format(&format).to_string())
+        let time = civil(micros)?;
+        match time.year() {
+            1..=9999 => Ok(time.format(&format).to_string()),
+            _ => Err(bad_value("\"to_char\" takes the years 1 to 9999")),
+        }
     })
 }
 

@@ -6,7 +6,6 @@
 //! types and a kernel. No kernel yields a negative zero, or any NaN but the one that sorts last.
 
 mod arithmetic;
-mod calendar;
 mod cast;
 mod decimal;
 mod format;
@@ -23,7 +22,6 @@ use arrow::{
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
     error::ArrowError,
 };
-pub(crate) use calendar::shift;
 pub(crate) use cast::convert;
 use datafusion::{
     common::ScalarValue,
@@ -35,10 +33,14 @@ use datafusion::{
 };
 pub(crate) use decimal::{parse as parse_decimal, power_of_ten, rescale};
 pub use format::as_text;
+use time::calendar;
+pub(crate) use time::{
+    calendar::shift, interval::plain as plain_interval, unit::named as unit_named,
+};
 
 use crate::{
     error::{bad_sql, bad_value},
-    types::type_name,
+    types::{TIMESTAMP, canonical, type_name, with_timestamps},
 };
 
 type Evaluated<T = ArrayRef> = std::result::Result<T, ArrowError>;
@@ -58,7 +60,7 @@ type Typed = (Vec<DataType>, DataType);
 /// Encoded fragments name a builtin by its position here, so a change needs a new wire version.
 static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let lists = [cast::BUILTINS, arithmetic::BUILTINS, time::BUILTINS, math::BUILTINS];
-    let builtins = lists.into_iter().chain([format::BUILTINS]).flatten();
+    let builtins = lists.into_iter().chain([format::BUILTINS, time::extract::BUILTINS]).flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
 });
 
@@ -192,8 +194,8 @@ impl Hash for Function {
 impl Function {
     fn types(&self, given: &[DataType], last: Option<&ScalarValue>) -> Result<Typed> {
         let given: Vec<_> = match self.0.name {
-            "cast" => given.to_vec(),
-            _ => given.iter().map(crate::types::canonical).collect(),
+            "cast" | "relabel" => given.to_vec(),
+            _ => given.iter().map(|it| with_timestamps(&canonical(it), &TIMESTAMP)).collect(),
         };
         (self.0.types)(&given, last).ok_or_else(|| {
             let names: Vec<_> = given.iter().map(type_name).collect();

@@ -6,9 +6,10 @@ use std::ops::ControlFlow;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, BinaryOperator, CastKind, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-        FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, SetExpr, SetOperator,
-        SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+        self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, ExactNumberInfo, Expr,
+        FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause, ObjectName, Query,
+        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut,
+        VisitorMut,
     },
 };
 
@@ -128,6 +129,16 @@ fn respell(expr: Expr) -> Result<Expr> {
         return Ok(condition);
     }
     Ok(match expr {
+        // How a time is read depends on its own type, and not on the one that it meets.
+        Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. }
+            if matches!(*item, ast::DataType::Date | ast::DataType::Timestamp(..))
+                && let Expr::Value(constant) = &*expr
+                && let Value::SingleQuotedString(array) = &constant.value =>
+        {
+            let times = crate::text::elements(array).map_err(carry)?.into_iter();
+            let elem = times.map(|time| cast(time, (*item).clone())).collect();
+            Expr::Array(ast::Array { elem, named: true })
+        }
         // As in `= ANY('{1,2}'::int[])`, where the elements take the type that they meet.
         Expr::Cast { expr, data_type: ast::DataType::Array(_), .. }
             if matches!(*expr, Expr::Value(_)) =>
@@ -139,15 +150,7 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Cast { .. } => return Err(unsupported("\"TRY_CAST\" is not supported")),
         Expr::TypedString(typed) => cast(Expr::Value(typed.value), typed.data_type),
-        Expr::Interval(ast::Interval {
-            leading_field: Some(ast::DateTimeField::Minute),
-            last_field: Some(_),
-            ..
-        }) => return Err(unsupported("\"MINUTE\" TO SECOND is not supported; write '00:01:30'")),
-        // DataFusion does not read `01:30:00`.
-        Expr::Interval(interval) if interval.value.to_string().contains(':') => {
-            cast(*interval.value, ast::DataType::Interval { fields: None, precision: None })
-        }
+        Expr::Interval(interval) => super::intervals::spell_out(interval)?,
         Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => numeral(&text),
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !matches!(*expr, Expr::Value(_)) => {
@@ -248,6 +251,11 @@ fn cast(value: Expr, data_type: ast::DataType) -> Expr {
         && digits == ExactNumberInfo::None
     {
         return call("numeric", vec![value]);
+    }
+    if let ast::DataType::Timestamp(Some(places @ ..6), zone) = data_type {
+        let step_micros = number(&10_u32.pow(6 - places as u32).to_string());
+        let time = cast(value, ast::DataType::Timestamp(None, zone));
+        return call("round_timestamp", vec![time, step_micros]);
     }
     let expr = Box::new(Expr::value(Value::Null));
     let of_type = Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None };

@@ -2,6 +2,7 @@
 
 mod columns;
 mod dialect;
+mod intervals;
 mod joins;
 mod keys;
 mod limits;

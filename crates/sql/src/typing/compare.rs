@@ -21,7 +21,7 @@ use super::{Typer, check_size, fold};
 use crate::{
     error::unsupported,
     scalar,
-    types::{INTERVAL, MOST_DIGITS, digits},
+    types::{MOST_DIGITS, digits},
 };
 
 pub(super) fn compares(op: Operator) -> bool {
@@ -102,15 +102,7 @@ impl Typer<'_> {
                 shared = DataType::Decimal256(2 * MOST_DIGITS, scale);
             }
         }
-        let measure = |value| {
-            let value = self.convert(value, &shared)?;
-            Ok(if shared == INTERVAL {
-                fold(scalar::call("interval_length", vec![value]))
-            } else {
-                value
-            })
-        };
-        values.into_iter().map(measure).collect()
+        values.into_iter().map(|value| self.by_length(self.convert(value, &shared)?)).collect()
     }
 
     pub(super) fn between(&self, between: Between) -> Result<Expr> {
@@ -140,10 +132,10 @@ impl Typer<'_> {
         let sample = Expr::Literal(ScalarValue::Null, None);
         let sample = scalar::cast(sample, &crate::types::canonical(&theirs.type_of(&listed)?))?;
         let shared = self.shared_type(&[*among.expr.clone(), sample])?;
-        if theirs.type_of(&listed)? != shared {
-            let converted = vec![theirs.convert(listed, &shared)?];
+        let converted = theirs.by_length(theirs.convert(listed.clone(), &shared)?)?;
+        if converted != listed {
             among.subquery.subquery =
-                Arc::new(LogicalPlan::Projection(Projection::try_new(converted, rows)?));
+                Arc::new(LogicalPlan::Projection(Projection::try_new(vec![converted], rows)?));
         }
         among.expr = Box::new(self.comparable(self.convert(*among.expr, &shared)?)?);
         Ok(Expr::InSubquery(among))

@@ -22,8 +22,9 @@ use datafusion::{
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
 };
-use tallyfold_model::{Code, Error, TimeSpan};
+use tallyfold_model::{Code, Error};
 
+use super::{intervals::holds_interval, time};
 use crate::{
     aggregate,
     copies::weight,
@@ -31,7 +32,7 @@ use crate::{
     room::{Room, total_bytes},
     scalar,
     syntax::check_copies,
-    types::{MOST_DIGITS, canonical, common, type_name},
+    types::{MOST_DIGITS, TIMESTAMP, canonical, common, holds, type_name, wall_clock},
     weighed::{constant_bytes, weighed},
 };
 
@@ -161,8 +162,10 @@ impl<'a> Typer<'a> {
     }
 
     pub(crate) fn convert(&self, expr: Expr, to: &DataType) -> Result<Expr> {
+        let from = self.type_of(&expr)?;
         match expr {
-            _ if self.type_of(&expr)? == *to => Ok(expr),
+            _ if from == *to => Ok(expr),
+            _ if Self::depends_on_kind(&from, to) => self.convert_time(expr, &from, to),
             Expr::Literal(value, _) => {
                 let converted = scalar::convert(&value.to_array()?, to)?;
                 Ok(lit(ScalarValue::try_from_array(&converted, 0)?))
@@ -182,13 +185,14 @@ impl<'a> Typer<'a> {
         }
     }
 
-    /// The value in a form whose bits are equal whenever the values are: no negative zero.
+    /// The value in a form whose bits are equal whenever the values are: no negative zero, and an
+    /// interval as its length.
     pub(crate) fn comparable(&self, expr: Expr) -> Result<Expr> {
         match self.type_of(&expr)? {
             DataType::Float64 if !matches!(expr, Expr::ScalarFunction(_) | Expr::Literal(..)) => {
                 scalar::cast(expr, &DataType::Float64)
             }
-            _ => Ok(expr),
+            _ => self.by_length(expr),
         }
     }
 
@@ -289,6 +293,10 @@ impl<'a> Typer<'a> {
                 {
                     return Err(unsupported("the separator of \"string_agg\" is too long"));
                 }
+                let is_interval = |it: &Expr| self.type_of(it).is_ok_and(|it| holds_interval(&it));
+                if call.params.distinct && call.params.args.iter().any(is_interval) {
+                    return Err(unsupported("\"DISTINCT\" does not take intervals here"));
+                }
                 for key in &mut call.params.order_by {
                     key.expr = self.comparable(key.expr.clone())?;
                 }
@@ -364,8 +372,9 @@ impl<'a> Typer<'a> {
         let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {
-            ("now" | "current_date", _) => return self.clock(name),
+            ("now" | "localtimestamp" | "current_date", _) => return self.clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
+            ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
                 let branch =
                     |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
@@ -377,6 +386,17 @@ impl<'a> Typer<'a> {
                 let branch = (other.clone().into(), lit(ScalarValue::Null).into());
                 let value = Some(Box::new(value.clone()));
                 return self.case(Case::new(value.clone(), vec![branch], value));
+            }
+            ("greatest" | "least", _) if given.iter().any(holds_interval) => {
+                let by_length =
+                    if name == "greatest" { "longest_interval" } else { "shortest_interval" };
+                return self.call(scalar::call(by_length, args));
+            }
+            ("make_array", _) if given.iter().any(DataType::is_temporal) => {
+                args = self.unified(args)?
+            }
+            ("array_to_string", _) if given.iter().any(|it| holds(it, DataType::is_temporal)) => {
+                return Err(unsupported("\"array_to_string\" does not take times; use string_agg"));
             }
             ("greatest" | "least", _) => args = self.unified(args)?,
             ("concat" | "concat_ws", _) => {
@@ -392,38 +412,18 @@ impl<'a> Typer<'a> {
                 _ => self.canonical(fold(call)),
             };
         }
+        let are_wall_clock = time::are_wall_clock(&given);
         for ((value, given), wanted) in args.iter_mut().zip(&given).zip(&wanted) {
-            if is_quoted(value) {
+            if is_quoted(value) && are_wall_clock && *wanted == TIMESTAMP {
+                *value = self.convert(value.clone(), &wall_clock())?;
+            } else if is_quoted(value) {
                 *value = self.convert(value.clone(), wanted)?;
             } else if *given == DataType::Utf8 && given != wanted && name != "numeric" {
                 return Err(bad_sql(format!("\"{name}\" needs {}, not TEXT", type_name(wanted))));
             }
         }
-        // With NULL for what is not constant, a wrong unit or format shows before any row is read.
-        if let ("date_trunc" | "date_part" | "timezone" | "to_char", [_, _]) = (name, &args[..]) {
-            let at = usize::from(name != "to_char");
-            let mut trial = args.clone();
-            trial[at] = lit(ScalarValue::try_from(&wanted[at])?);
-            let Expr::Literal(ScalarValue::Utf8(Some(setting)), _) = &mut args[1 - at] else {
-                return Err(unsupported(format!(
-                    "the text given to \"{name}\" must be a constant"
-                )));
-            };
-            if name.starts_with("date_") {
-                *setting = setting.trim_matches('\'').trim_end_matches(['s', 'S']).to_lowercase();
-            }
-            evaluate(&func.call(trial))?;
-        }
-        Ok(Expr::ScalarFunction(ScalarFunction { func, args }))
-    }
-
-    fn clock(&self, name: &str) -> Result<Expr> {
-        let Some(micros) = self.now_micros else {
-            return Err(unsupported(format!("a view cannot use \"{name}\": it would go stale")));
-        };
-        Ok(lit(match name {
-            "now" => ScalarValue::TimestampMicrosecond(Some(micros), None),
-            _ => ScalarValue::Date32(Some(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32)),
-        }))
+        let mut call = ScalarFunction { func, args };
+        time::check_settings(&mut call, &wanted)?;
+        self.with_kind(call, &given)
     }
 }

@@ -6,6 +6,8 @@
 
 mod compare;
 mod expr;
+mod intervals;
+mod time;
 mod window;
 
 use std::sync::Arc;
@@ -18,13 +20,15 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Distinct, Expr, GroupingSet, Join, Limit, LogicalPlan, Projection, Union, Values,
+        Aggregate, Distinct, Expr, GroupingSet, Join, Limit, LogicalPlan, Projection, Union,
+        Values,
         expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
 pub(crate) use expr::{Typer, check_repeats, check_size, compile, fold};
+pub(crate) use time::are_wall_clock;
 
 use crate::{
     error::{bad_sql, unsupported},
@@ -33,7 +37,7 @@ use crate::{
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
-    typed_within(plan, &DFSchema::empty(), now_micros)
+    time::erase(typed_within(plan, &DFSchema::empty(), now_micros)?)
 }
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
@@ -125,7 +129,8 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             let typer = Typer::of(&schema);
             for (left, right) in &mut join.on {
                 let both = typer.unified(vec![left.clone(), right.clone()])?;
-                (*left, *right) = (both[0].clone(), both[1].clone());
+                *left = typer.by_length(both[0].clone())?;
+                *right = typer.by_length(both[1].clone())?;
             }
             join.filter = join.filter.map(|filter| typer.condition(filter)).transpose()?;
             LogicalPlan::Join(join).recompute_schema()
@@ -148,6 +153,17 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             }
             LogicalPlan::Distinct(Distinct::On(distinct)).recompute_schema()
         }
+        LogicalPlan::Distinct(Distinct::All(rows))
+            if rows
+                .schema()
+                .fields()
+                .iter()
+                .any(|it| intervals::holds_interval(it.data_type())) =>
+        {
+            let keys = rows.schema().columns().into_iter().map(Expr::Column).collect();
+            typer.grouped_by_length(Aggregate::try_new(rows, keys, Vec::new())?)
+        }
+        LogicalPlan::Aggregate(aggregate) => typer.grouped_by_length(aggregate),
         LogicalPlan::Unnest(unnest) => {
             let rows = LogicalPlan::Unnest(unnest.clone()).recompute_schema()?;
             let is_array =

@@ -17,6 +17,7 @@ use super::Typer;
 use crate::{
     aggregate,
     error::{bad_sql, unsupported},
+    scalar,
     types::TIMESTAMP,
 };
 
@@ -76,11 +77,11 @@ impl Typer<'_> {
     /// A `RANGE` is reckoned in the type of its key, in which `0.25` or `'12 hours'` might be rounded.
     fn make_room_for_offsets(&self, params: &mut WindowFunctionParams) -> Result<()> {
         use WindowFrameBound::{Following, Preceding};
-        let frame = &params.window_frame;
+        let frame = &mut params.window_frame;
         let (WindowFrameUnits::Range, [key]) = (frame.units, &mut params.order_by[..]) else {
             return Ok(());
         };
-        for bound in [&frame.start_bound, &frame.end_bound] {
+        for bound in [&mut frame.start_bound, &mut frame.end_bound] {
             let (Preceding(ScalarValue::Utf8(Some(offset)))
             | Following(ScalarValue::Utf8(Some(offset)))) = bound
             else {
@@ -90,11 +91,18 @@ impl Typer<'_> {
                 own if own.is_temporal() && offset.parse::<f64>().is_ok() => {
                     return Err(bad_sql("a \"RANGE\" of times is given as an interval"));
                 }
-                DataType::Date32 => self.convert(key.expr.clone(), &TIMESTAMP)?,
+                // DataFusion has no such frame, and would call that a bug of its own.
+                DataType::Time64(_) => {
+                    return Err(unsupported("a \"RANGE\" with an offset cannot go by a TIME"));
+                }
+                DataType::Date32 | DataType::Timestamp(..) => {
+                    *offset = scalar::plain_interval(offset)?;
+                    self.convert(key.expr.clone(), &TIMESTAMP)?
+                }
                 // An integer and its offset might overflow, which would reach to the NULLs.
                 DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) => {
                     let wide = lit(ScalarValue::Decimal128(None, 20, 0));
-                    self.unified(vec![key.expr.clone(), wide, lit(offset)])?.swap_remove(0)
+                    self.unified(vec![key.expr.clone(), wide, lit(&*offset)])?.swap_remove(0)
                 }
                 _ => continue,
             };

@@ -1,0 +1,187 @@
+//! Tells instants from wall-clock times, and then forgets the difference.
+//!
+//! A column, `now()` and a `TIMESTAMPTZ` are instants. A `TIMESTAMP` in an expression is what some
+//! clock shows. Both are microseconds, and since every session is in UTC, a cast from one to the other
+//! keeps the value. They differ only in which way `AT TIME ZONE` converts, and in their text.
+//!
+//! So a wall-clock time has [a type of its own](wall_clock) only while a plan is typed. Those few
+//! operations become different functions here, and [`erase`] then leaves one kind of timestamp.
+//! Pruning, rollups and caches see `ts::timestamp` as plain `ts`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::{
+        DFSchemaRef, ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    logical_expr::{Expr, LogicalPlan, expr::ScalarFunction, lit},
+};
+use tallyfold_model::TimeSpan;
+
+use super::{Typer, expr::evaluate, fold, retyped};
+use crate::{
+    error::unsupported,
+    scalar,
+    types::{INTERVAL, TIMESTAMP, holds, is_wall_clock, wall_clock, with_timestamps},
+};
+
+/// The functions whose texts and intervals are settings: a unit, a format or a zone.
+const WITH_SETTINGS: [&str; 5] = ["date_trunc", "date_part", "extract", "timezone", "to_char"];
+
+/// Whether a function of these operands works on wall-clock times. Beside an instant, a wall-clock
+/// time is taken for one.
+pub(crate) fn are_wall_clock(operands: &[DataType]) -> bool {
+    operands.iter().any(is_wall_clock) && !operands.contains(&TIMESTAMP)
+}
+
+impl Typer<'_> {
+    /// Whether [`Self::convert_time`] has to make this cast.
+    pub(super) fn depends_on_kind(from: &DataType, to: &DataType) -> bool {
+        match to {
+            DataType::Utf8 => holds(from, |inner| *inner == TIMESTAMP),
+            _ => is_wall_clock(to) || is_wall_clock(from) && *to == TIMESTAMP,
+        }
+    }
+
+    /// A cast to a wall-clock time, from one to an instant, or from an instant to text.
+    pub(super) fn convert_time(&self, value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+        let micros = match (from, to) {
+            (DataType::Timestamp(..), DataType::Utf8) => {
+                return Ok(fold(scalar::call("instant_as_text", vec![value])));
+            }
+            (_, DataType::Utf8) => {
+                return Err(unsupported("an array or record of instants cannot be cast to text"));
+            }
+            (DataType::Utf8, _) if value.as_literal().is_some() => {
+                evaluate(&scalar::call("parse_wall_clock", vec![value]))?
+            }
+            (DataType::Utf8, _) => scalar::call("parse_wall_clock", vec![value]),
+            (DataType::Timestamp(..), _) => value,
+            _ => self.convert(value, &TIMESTAMP)?,
+        };
+        Ok(match micros {
+            Expr::Literal(constant, _) => relabelled(&constant, to)?,
+            _ => scalar::call("relabel", vec![micros, lit(ScalarValue::try_from(to)?)]),
+        })
+    }
+
+    /// Gives a call of a builtin the kind of timestamp that PostgreSQL's has.
+    pub(super) fn with_kind(&self, call: ScalarFunction, given: &[DataType]) -> Result<Expr> {
+        let is_wall_clock = match (call.name(), &call.args[..]) {
+            ("timezone", _) if are_wall_clock(given) => {
+                return Ok(scalar::call("instant_in_zone", call.args));
+            }
+            ("timezone", _) => true,
+            ("date_trunc", [_, _, _zone]) => false,
+            // A date plus an interval is a wall-clock time too.
+            ("+" | "-", _) => !given.contains(&TIMESTAMP),
+            _ => are_wall_clock(given),
+        };
+        let call = Expr::ScalarFunction(call);
+        match is_wall_clock && self.type_of(&call)? == TIMESTAMP {
+            true => self.convert(fold(call), &wall_clock()),
+            false => Ok(call),
+        }
+    }
+
+    pub(super) fn clock(&self, name: &str) -> Result<Expr> {
+        let Some(micros) = self.now_micros else {
+            return Err(unsupported(format!("a view cannot use \"{name}\": it would go stale")));
+        };
+        let now = lit(ScalarValue::TimestampMicrosecond(Some(micros), None));
+        match name {
+            "now" => Ok(now),
+            "localtimestamp" => self.convert(now, &wall_clock()),
+            _ => {
+                let today = micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32;
+                Ok(lit(ScalarValue::Date32(Some(today))))
+            }
+        }
+    }
+}
+
+/// Demands that a call's settings are constants, and gives each unit its one name. The call is then
+/// tried on NULL, so that a wrong setting shows before any row is read.
+pub(super) fn check_settings(call: &mut ScalarFunction, wanted: &[DataType]) -> Result<()> {
+    let name = call.func.name();
+    if !WITH_SETTINGS.contains(&name) {
+        return Ok(());
+    }
+    let mut trial = Vec::new();
+    for (operand, wanted) in call.args.iter().zip(wanted) {
+        let is_setting = *wanted == DataType::Utf8 || name == "timezone" && *wanted == INTERVAL;
+        trial.push(match operand {
+            _ if !is_setting => lit(ScalarValue::try_from(wanted)?),
+            Expr::Literal(setting, _) if !setting.is_null() => operand.clone(),
+            _ => {
+                return Err(unsupported(format!(
+                    "the text given to \"{name}\" must be a constant"
+                )));
+            }
+        });
+    }
+    evaluate(&call.func.call(trial))?;
+    if let ("date_trunc" | "date_part", [unit, ..]) | ("extract", [_, unit]) =
+        (name, &mut call.args[..])
+        && let Expr::Literal(ScalarValue::Utf8(Some(spelling)), _) = unit
+        && let Some(own_name) = scalar::unit_named(spelling)
+    {
+        *spelling = own_name.to_owned();
+    }
+    Ok(())
+}
+
+/// The typed plan with every wall-clock time as a plain timestamp of the same microseconds.
+pub(super) fn erase(plan: LogicalPlan) -> Result<LogicalPlan> {
+    // Each wall-clock time stems from a constant of that type, if only the NULL in a `relabel`.
+    let search = plan.apply_with_subqueries(|step| {
+        step.apply_expressions(|expr| {
+            let is_found = expr.exists(|node| Ok(node.as_literal().is_some_and(has_wall_clock)))?;
+            Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        })
+    })?;
+    if search != TreeNodeRecursion::Stop {
+        return Ok(plan);
+    }
+    let erased = plan.transform_up_with_subqueries(|step| {
+        let mut step = step.map_expressions(|expr| expr.transform_up(erased_node)).data()?;
+        match &mut step {
+            LogicalPlan::Values(values) => values.schema = erased_schema(&values.schema)?,
+            LogicalPlan::Union(union) => union.schema = erased_schema(&union.schema)?,
+            _ => step = step.recompute_schema()?,
+        }
+        Ok(Transformed::yes(step))
+    });
+    erased.data()
+}
+
+fn has_wall_clock(constant: &ScalarValue) -> bool {
+    holds(&constant.data_type(), is_wall_clock)
+}
+
+fn erased_node(node: Expr) -> Result<Transformed<Expr>> {
+    Ok(Transformed::yes(match node {
+        Expr::ScalarFunction(mut call) if call.name() == "relabel" => call.args.swap_remove(0),
+        Expr::Literal(constant, _) if has_wall_clock(&constant) => {
+            relabelled(&constant, &with_timestamps(&constant.data_type(), &TIMESTAMP))?
+        }
+        Expr::OuterReferenceColumn(field, column) => {
+            let erased = with_timestamps(field.data_type(), &TIMESTAMP);
+            let field = Arc::unwrap_or_clone(field).with_data_type(erased);
+            Expr::OuterReferenceColumn(field.into(), column)
+        }
+        other => return Ok(Transformed::no(other)),
+    }))
+}
+
+fn erased_schema(schema: &DFSchemaRef) -> Result<DFSchemaRef> {
+    let types = schema.fields().iter().map(|field| with_timestamps(field.data_type(), &TIMESTAMP));
+    retyped(schema, &types.collect::<Vec<_>>())
+}
+
+fn relabelled(constant: &ScalarValue, to: &DataType) -> Result<Expr> {
+    Ok(lit(ScalarValue::try_from_array(&scalar::convert(&constant.to_array()?, to)?, 0)?))
+}
