@@ -43,6 +43,14 @@ class Psycopg(unittest.TestCase):
         self.assertIsNone(one(self.db, sql, values | {"districts": []}))
         self.db.rollback()
 
+    def test_a_parameter_is_an_instant_or_a_wall_clock_time(self):
+        sql = "SELECT {0} AT TIME ZONE 'Europe/Zurich', {0} AT TIME ZONE 'Europe/Zurich'"
+        values = datetime(2018, 11, 15), datetime(2018, 11, 15, tzinfo=timezone.utc)
+        for mark in "%t", "%b":
+            self.assertEqual(one(self.db, sql.format(mark), values), (datetime(2018, 11, 14, 23), datetime(2018, 11, 15, 1)))
+        self.db.execute("SET TIME ZONE 'Etc/UTC'")
+        self.assertRaises(errors.FeatureNotSupported, self.db.execute, "SET TIME ZONE 'Europe/Zurich'")
+
     def test_errors_have_their_states_and_places(self):
         for sql, error in [("SELEC", errors.SyntaxError), ("SELECT count(*) FROM nope", errors.UndefinedTable),
                            ("SELECT 1 / 0", errors.DivisionByZero), ("SET asof = 1", errors.UndefinedObject),

@@ -130,10 +130,11 @@ fn respell(expr: Expr) -> Result<Expr> {
     }
     Ok(match expr {
         // How a time is read depends on its own type, and not on the one that it meets.
-        Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. }
-            if matches!(*item, ast::DataType::Date | ast::DataType::Timestamp(..))
-                && let Expr::Value(constant) = &*expr
-                && let Value::SingleQuotedString(array) = &constant.value =>
+        Expr::Cast {
+            ref expr, data_type: ast::DataType::Array(SquareBracket(item, _)), ..
+        } if matches!(*item, ast::DataType::Date | ast::DataType::Timestamp(..))
+            && let Expr::Value(constant) = &**expr
+            && let Value::SingleQuotedString(array) = &constant.value =>
         {
             let times = crate::text::elements(array).map_err(carry)?.into_iter();
             let elem = times.map(|time| cast(time, (*item).clone())).collect();

@@ -15,6 +15,11 @@ async fn expressions() {
 }
 
 #[tokio::test]
+async fn time() {
+    check_answers(include_str!("cases/time.txt")).await;
+}
+
+#[tokio::test]
 async fn queries() {
     check_answers(include_str!("cases/queries.txt")).await;
 }

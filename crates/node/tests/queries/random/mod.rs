@@ -33,6 +33,7 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
     let views: Vec<_> = (0..VIEWS).map(|_| Shape::view(chance, &table)).collect();
     let mut queries: Vec<_> = (0..QUERIES).map(|_| query::draw(chance, &table, &views)).collect();
     queries.extend((0..EXPRESSIONS).map(|_| scalar::query(chance)));
+    queries.extend((0..EXPRESSIONS).map(|_| scalar::query_of_time(chance)));
     let create_view =
         |(nth, view): (_, &Shape)| format!("CREATE MATERIALIZED VIEW v{nth} AS {view}");
     let mut schema = vec![format!("CREATE TABLE t ({}) WITH ({})", table.columns(), table.options)];
@@ -55,7 +56,9 @@ async fn play(
         clusters.push(Cluster::start(setup).await);
     }
     if let Some(postgres) = &postgres {
-        postgres.run(&format!("CREATE TABLE t ({})", table.columns()))?;
+        // A column of ours holds instants.
+        let columns = table.columns().replace("TIMESTAMP", "TIMESTAMPTZ");
+        postgres.run(&format!("CREATE TABLE t ({columns})"))?;
     }
     let (mut sent, mut past) = (Vec::new(), Vec::new());
     for round in 0..ROUNDS {
@@ -111,12 +114,17 @@ async fn ask_all(
         let name = cluster.setup.name;
         let reply = cluster.ask(sql, None).await.context(name)?;
         if let Some(truth) = truth {
-            verdict::is_true(&reply, truth, sql.contains(" ORDER BY c")).context(name)?;
+            verdict::is_true(&reply, truth, is_ordered(sql)).context(name)?;
         }
         verdict::same_bits(&reply, replies.first().unwrap_or(&reply)).context(name)?;
         replies.push(reply);
     }
     Ok(replies)
+}
+
+/// Whether the query as a whole has an order: it names a column `c0`, `c1`, … among its keys.
+fn is_ordered(sql: &str) -> bool {
+    sql.contains(" ORDER BY c") || sql.ends_with(", c0")
 }
 
 async fn look_back(cluster: &Cluster, sql: &str, at: Snapshot) -> Result<Reply> {

@@ -42,6 +42,9 @@ const BUCKETS: &[&str] = &[
     "date_trunc('hour', @ + INTERVAL '20 minutes')",
     "floor(extract(epoch FROM @) / 7200) * 7200",
     "date_trunc('hour', @) + INTERVAL '1 day'",
+    "to_timestamp(floor(extract(epoch FROM @::timestamp) / 7200) * 7200)",
+    "date_trunc('day', @ AT TIME ZONE 'Europe/Zurich') AT TIME ZONE 'Europe/Zurich'",
+    "date_trunc('day', @, 'America/Havana')",
     "date_trunc('day', @)",
     "@::date",
     "extract(dow FROM @)",
@@ -233,6 +236,8 @@ fn window(chance: &mut Chance, table: &Table, column: &str) -> String {
     ends.sort();
     let [from, to] = ends.map(|end| match chance.random_range(0..6) {
         0 => format!("DATE '{}'", &end[..10]),
+        1 => format!("TIMESTAMP '{end}' AT TIME ZONE 'Europe/Zurich'"),
+        2 => format!("TIMESTAMPTZ '{end}+01'"),
         _ => format!("TIMESTAMP '{end}'"),
     });
     let rounded =

@@ -50,8 +50,11 @@ impl Table {
             oddities: pick(chance, &[0.0, 0.0, 0.001, 0.05]),
             skew: pick(chance, &[1, 2, 6]),
             ids: pick(chance, &[5, 300, 1_000_000]),
-            // The start of 1970, a leap day, and the turn of a year.
-            middle_micros: pick(chance, &[0, 19_783, 20_454]) * 24 * HOUR,
+            // The start of 1970, a leap day, the turn of a year, the days in 2018 on which Zurich
+            // and Havana changed their clocks, and one at which a double holds no microseconds.
+            middle_micros: pick(chance, &[0, 19_783, 20_454, 17_615, 17_832, 17_839, 2_900_000])
+                * 24
+                * HOUR,
         }
     }
 
