@@ -19,6 +19,23 @@ were right, and the rollup could grow as large as the table. Found by reading; s
 **A test of time inside `OR` or `CASE` passed a rollup over,** as did `ts IS NOT NULL`, though no bucket
 straddles them. Found by demanding that a query which fits reads nothing from disk.
 
+## Time
+
+**`timestamp '2018-11-15 00:00' AT TIME ZONE 'Europe/Zurich'` gave 01:00, and not 23:00 UTC of the day before.** There was one kind of timestamp, so the conversion always went from
+UTC to the zone, and a filter between local midnights summed the wrong hours. Expressions now [tell an instant from a wall-clock time](time.md). An independent check found it. The random queries
+against PostgreSQL had no `AT TIME ZONE`, and the one written case converted `now()`, the direction that worked.
+
+**The cache changed an answer.** With a row at `9999-12-31 23:59:59.999999`, `floor(extract(epoch FROM ts) / 3600)` put it in the next hour when scanned, because the epoch was a double and rounded up.
+The cache and the rollups took that expression to be constant within an hour, and computed it from the hour's start. `extract` is now an exact decimal, and only a decimal quotient is taken for a bucket:
+`date_part`, and a divisor that is a double, had the same fault and are now scanned. Every random time lay between 1969 and 2026, where a double still holds microseconds. One table in seven now lies in the year 9909.
+
+**Intervals sorted and grouped by months, then days, then time,** so `1 day` came after `25 hours`, and was another group than `24 hours`. So did joins by `USING`, set operations, `IN (SELECT …)`, windows, `greatest` and `least`.
+Some of this was documented, and the random queries left out what was documented. Their only intervals were differences of timestamps, for which the two orders agree.
+
+**Smaller differences,** from holding some 13,000 constants and zones to PostgreSQL's answers. All had come from borrowing Arrow's and chrono's parsers and printers, which follow other conventions:
+`'+02'` as a zone had the opposite sign; `'CET'` had summer time, and no zone had any after 2099; a `TIMESTAMP` constant heeded an offset; `::timestamp(0)` did not round; fractions of intervals rounded otherwise;
+a mixed interval lacked its `+`; years before 1 were off by one; `to_char` read `SSSS` as twice `SS`; and over HTTP an interval came in Arrow's spelling. `SET TIME ZONE` only warned, and then cut days in UTC.
+
 ## By mutating valid input
 
 How these tests work, and what they leave out, is in [testing](../docs/testing.md).

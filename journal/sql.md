@@ -29,7 +29,7 @@ district and a day) takes 87 bytes, and a test holds it under 100. DataFusion's 
 - **Grouping sets and `sum(DISTINCT)`** become unions and joins of plain aggregates. Each costs a pass, but workers know only one shape, and each pass can use a rollup.
 - **`count(DISTINCT a, b)`** counts one text made of both, so it needs no new state.
 - **A subquery in a table's `WHERE`** is answered first, at the same snapshot, and goes into the fragment as a constant.
-- **`extract` gives a double**, as PostgreSQL did before version 14. `NUMERIC` would reach JSON clients as a string, and make Grafana's buckets a decimal division for each row.
+- **`extract` gave a double** at first, since `NUMERIC` reaches JSON clients as a string and makes Grafana's buckets a decimal division for each row. That [gave wrong answers](time.md#extract).
 - **A sliding window is summarised anew for each row**, since an exact state cannot forget. That is slow for frames of many thousands of rows.
 
 ## What the tests found

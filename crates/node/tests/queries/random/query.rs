@@ -236,7 +236,7 @@ fn window(chance: &mut Chance, table: &Table, column: &str) -> String {
     ends.sort();
     let [from, to] = ends.map(|end| match chance.random_range(0..6) {
         0 => format!("DATE '{}'", &end[..10]),
-        1 => format!("TIMESTAMP '{end}' AT TIME ZONE 'Europe/Zurich'"),
+        1 => format!("(TIMESTAMP '{end}' AT TIME ZONE 'Europe/Zurich')"),
         2 => format!("TIMESTAMPTZ '{end}+01'"),
         _ => format!("TIMESTAMP '{end}'"),
     });
