@@ -33,7 +33,7 @@ The cache and the rollups took that expression to be constant within an hour, an
 Some of this was documented, and the random queries left out what was documented. Their only intervals were differences of timestamps, for which the two orders agree.
 
 **Smaller differences,** from holding some 13,000 constants and zones to PostgreSQL's answers. All had come from borrowing Arrow's and chrono's parsers and printers, which follow other conventions:
-`'+02'` as a zone had the opposite sign; `'CET'` had summer time, and no zone had any after 2099; a `TIMESTAMP` constant heeded an offset; `::timestamp(0)` did not round; fractions of intervals rounded otherwise;
+`'+02'` as a zone had the opposite sign; `'CET'` had summer time, in a batch too, and no zone had any after 2099; a `TIMESTAMP` constant heeded an offset; `::timestamp(0)` did not round; fractions of intervals rounded otherwise;
 a mixed interval lacked its `+`; years before 1 were off by one; `to_char` read `SSSS` as twice `SS`; and over HTTP an interval came in Arrow's spelling. `SET TIME ZONE` only warned, and then cut days in UTC.
 
 ## By mutating valid input

@@ -22,7 +22,7 @@ pub(crate) fn wall_clock() -> DataType {
 }
 
 pub(crate) fn is_wall_clock(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp(_, Some(_)))
+    matches!(data_type, DataType::Timestamp(TimeUnit::Microsecond, Some(_)))
 }
 
 /// Whether a type passes a test, or is an array or a record with some part that does.
@@ -154,8 +154,8 @@ pub(crate) fn canonical(data_type: &DataType) -> DataType {
         Utf8View | LargeUtf8 => Utf8,
         BinaryView | LargeBinary | FixedSizeBinary(_) => Binary,
         Date64 => Date32,
-        Timestamp(_, None) => TIMESTAMP,
-        Timestamp(..) => wall_clock(),
+        Timestamp(..) if is_wall_clock(data_type) => wall_clock(),
+        Timestamp(..) => TIMESTAMP,
         Time32(_) | Time64(_) => TIME,
         Duration(_) | Interval(_) => INTERVAL,
         Dictionary(_, values) => canonical(values),

@@ -45,9 +45,18 @@ pub fn canonical(value: f64) -> f64 {
 
 /// A time with no offset is in UTC.
 pub fn timestamp(text: &str) -> Option<i64> {
+    if let Some(with_offset) = with_fixed_offset(text) {
+        return timestamp(&with_offset);
+    }
     let time = string_to_datetime(&Utc, text).ok()?;
     let nanos = i128::from(time.timestamp()) * 1_000_000_000;
     micros_of(nanos + i128::from(time.timestamp_subsec_nanos()))
+}
+
+/// Arrow gives four abbreviations a summer time. To PostgreSQL they are fixed offsets.
+fn with_fixed_offset(text: &str) -> Option<String> {
+    let zones = [("WET", "+00"), ("CET", "+01"), ("MET", "+01"), ("EET", "+02")];
+    zones.iter().find_map(|(zone, offset)| Some(format!("{}{offset}", text.strip_suffix(zone)?)))
 }
 
 pub fn micros_of(nanos: i128) -> Option<i64> {

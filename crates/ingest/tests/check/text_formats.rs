@@ -42,6 +42,7 @@ fn values_are_read_exactly_or_refused() {
         (Date, "2027-01-01T10:00:00", None),
         (Timestamp, "2027-01-01", Some("2027-01-01T00:00:00")),
         (Timestamp, "2027-01-01 00:00:00+02", Some("2026-12-31T22:00:00")),
+        (Timestamp, "2027-07-01 12:00:00 CET", Some("2027-07-01T11:00:00")),
         (Timestamp, "1969-12-31T23:59:59.9999995Z", Some("1970-01-01T00:00:00")),
         (Timestamp, "2027-01-01T25:00:00", None),
         (Timestamp, "1798761600", None),
