@@ -20,7 +20,7 @@ and the tests against PostgreSQL need no exception: it is a `TIMESTAMPTZ` in UTC
 ## Zones
 
 Arrow's zones come from chrono-tz, whose tables end in 2099. jiff follows each zone's last rule for ever, tells a skipped time from a repeated one, and finds a name in any case.
-Its database is compiled in, so that all nodes of one release agree. A zone whose law changed lately may differ from an older PostgreSQL's: some of Canada's and Morocco's did, in future years.
+Its database is compiled in, so that all nodes of one release agree. A zone whose entry changed lately may differ from an older PostgreSQL's: between the releases 2025b and 2026f, some in Canada and Morocco did in future years, and Tijuana did in 1975.
 
 ## Extract
 
