@@ -92,7 +92,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
     println!("Loading {} hours of readings from {meters} meters", size.history_hours);
     let fleet = Arc::new(Fleet::new(size, Variant::Plain, 1, now_s()));
     let feed = Feed::new(Schedule::new(fleet, 1, None), gateways, "readings");
-    feed.create_table().await?;
+    feed.create_table(None).await?;
     feed.create_rollup().await?;
     let rows = HumanCount(feed.load_history().await?.iter().map(|sent| sent.rows).sum());
     println!("{rows} readings are saved, and the meters keep reporting.");

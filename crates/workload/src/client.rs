@@ -4,6 +4,9 @@
 
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
@@ -236,6 +239,14 @@ impl Format {
             Self::Parquet => "application/vnd.apache.parquet",
         }
     }
+}
+
+/// Rows as a body of [`Format::Arrow`].
+pub fn arrow_stream(rows: &RecordBatch) -> Result<Bytes, ArrowError> {
+    let body = Vec::with_capacity(rows.get_array_memory_size() + 2_048);
+    let mut writer = StreamWriter::try_new(body, &rows.schema())?;
+    writer.write(rows)?;
+    Ok(writer.into_inner()?.into())
 }
 
 /// The acknowledgement of a batch.

@@ -1,6 +1,7 @@
 //! A cluster on this machine, started the way an operator would: by running `tallyfold cluster`.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -67,10 +68,51 @@ impl Node {
 
     /// The most memory that its process has had resident, as Linux tells.
     pub fn peak_resident_bytes(&self) -> Result<u64> {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid));
-        let status = status.unwrap_or_default();
-        let kibibytes = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
-        Ok(kibibytes.with_context(|| format!("{} has died", self.id))?.parse::<u64>()? << 10)
+        Ok(self.proc_field("status", "VmHWM:")? << 10)
+    }
+
+    /// The resident memory that is its process's own, and not a cache of files.
+    pub fn anonymous_bytes(&self) -> Result<u64> {
+        Ok(self.proc_field("status", "RssAnon:")? << 10)
+    }
+
+    /// What its process has sent to a disk, in whole pages. A file system in memory counts nothing.
+    pub fn written_bytes(&self) -> Result<u64> {
+        self.proc_field("io", "write_bytes:")
+    }
+
+    /// The number that follows `name` in one of its process's files under `/proc`.
+    fn proc_field(&self, file: &str, name: &str) -> Result<u64> {
+        let text = std::fs::read_to_string(format!("/proc/{}/{file}", self.pid));
+        let text = text.unwrap_or_default();
+        let number = text.split_whitespace().skip_while(|&word| word != name).nth(1);
+        Ok(number.with_context(|| format!("{} has died", self.id))?.parse()?)
+    }
+}
+
+/// What a folder holds, as `du` counts it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUsage {
+    /// Files, in all its folders.
+    pub files: u64,
+    /// The blocks that they take.
+    pub bytes: u64,
+}
+
+impl DiskUsage {
+    /// A node may be running in `dir`, so a file may vanish; it then counts for nothing.
+    pub fn of(dir: &Path) -> Self {
+        let mut usage = Self::default();
+        for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+            let more = match entry.metadata() {
+                Ok(metadata) if metadata.is_dir() => Self::of(&entry.path()),
+                Ok(metadata) => Self { files: 1, bytes: metadata.blocks() * 512 },
+                Err(_) => continue,
+            };
+            usage.files += more.files;
+            usage.bytes += more.bytes;
+        }
+        usage
     }
 }
 

@@ -5,6 +5,7 @@
 
 pub mod bench;
 pub mod client;
+mod clock;
 pub mod cluster;
 pub mod credentials;
 pub mod faults;

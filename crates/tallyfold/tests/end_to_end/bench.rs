@@ -32,3 +32,41 @@ fn a_short_benchmark_checks_every_kind_of_answer_and_cleans_up() {
     assert_eq!(everything["timeline"].as_array().unwrap().len(), 2);
     assert_eq!(everything["latency"]["write"]["failed"], 0, "{printed}");
 }
+
+/// Runs a benchmark that has checkpoints, with no DuckDB to be found, and returns its report.
+fn deep_report(arguments: &[&str]) -> Value {
+    let folder = TempDir::new().unwrap();
+    let mut bench = Command::new(BINARY);
+    bench.args(["bench", "--seed=1", "--repeats=1", "--quiet-seconds=0", "--json=report"]);
+    let output = bench.args(arguments).arg("--dir=cluster").current_dir(&folder).output().unwrap();
+    let printed = text(&output.stdout);
+    assert!(output.status.success(), "{printed}{}", text(&output.stderr));
+    assert!(printed.contains("DuckDB was not measured"), "{printed}");
+    assert!(printed.ends_with(" answers were right.\n"), "{printed}");
+    assert!(!folder.path().join("cluster").exists());
+    serde_json::from_slice(&std::fs::read(folder.path().join("report")).unwrap()).unwrap()
+}
+
+fn figure(checkpoint: &Value, name: &str) -> f64 {
+    let figures = checkpoint["figures"].as_array().unwrap();
+    figures.iter().find(|figure| figure["name"] == name).unwrap()["value"].as_f64().unwrap()
+}
+
+#[test]
+fn the_deep_scale_checks_its_answers_at_each_checkpoint() {
+    let size = ["--collectors=2", "--meters-each=100", "--history-hours=2"];
+    let report = deep_report(&[&["--scale=deep", "--checkpoints=1"], &size[..]].concat());
+    let checkpoints = report["checkpoints"].as_array().unwrap();
+    assert_eq!(checkpoints.len(), 2);
+    for (checkpoint, hours) in checkpoints.iter().zip([1.0, 2.0]) {
+        let readings = hours * 180.0 * 200.0 * 0.98;
+        assert!((figure(checkpoint, "rows held") * 1e6 / readings - 1.0).abs() < 0.01);
+        assert!(figure(checkpoint, "refill: repair moves") > 0.0);
+    }
+}
+
+#[test]
+fn the_web_log_checks_its_answers() {
+    let report = deep_report(&["--web-log=50000"]);
+    assert_eq!(figure(&report["checkpoints"][0], "rows held"), 0.05);
+}

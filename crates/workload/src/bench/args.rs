@@ -38,8 +38,11 @@ pub struct Args {
     pub json: Option<PathBuf>,
 
     /// Instead of the scale's, with readings and feeders in proportion
-    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(100..=20_000))]
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(2..=20_000))]
     pub collectors: Option<u32>,
+    /// Meters of each collector, instead of the scale's
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(100..=2_000))]
+    pub meters_each: Option<u32>,
     /// Instead of the scale's
     #[arg(long, help_heading = LOAD)]
     pub readings_per_s: Option<NonZeroU32>,
@@ -71,6 +74,12 @@ pub struct Args {
     /// The first of its ports [default: any free range]
     #[arg(long, help_heading = CLUSTER)]
     pub base_port: Option<u16>,
+    /// The `tallyfold` binary that runs its nodes [default: this one]
+    #[arg(long, help_heading = CLUSTER, value_name = "FILE")]
+    pub binary: Option<PathBuf>,
+    /// A setting for each of its nodes
+    #[arg(long, help_heading = CLUSTER, value_name = "NAME=VALUE")]
+    pub set: Vec<String>,
     /// Start it with TLS and tokens
     #[arg(long, help_heading = CLUSTER)]
     pub secure: bool,
@@ -93,6 +102,15 @@ pub struct Args {
     #[arg(long, help_heading = CLUSTER, default_value = "readings")]
     pub table: String,
 
+    /// The options of the deep scale.
+    #[command(flatten, next_help_heading = DEEP)]
+    pub deep: super::deep::Args,
+    /// Instead of the benchmark, scan a web log of so many rows, which has no series
+    #[arg(long, help_heading = DEEP, value_name = "ROWS")]
+    #[arg(num_args = 0..=1, default_missing_value = "40000000")]
+    #[arg(conflicts_with_all = ["scale", "cluster", "gateways", "phases", "faults", "groups"])]
+    pub web_log: Option<NonZeroU32>,
+
     /// Instead of the benchmark, ask questions that have very many groups
     #[arg(long, help_heading = GROUPS, conflicts_with_all = ["cluster", "gateways", "phases", "faults"])]
     pub groups: Option<Trial>,
@@ -111,9 +129,10 @@ pub struct Args {
 
 const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
+const DEEP: &str = "The deep scale and the web log";
 const GROUPS: &str = "Many groups";
 const FAULTS: &str = "The fault run";
-const STARTING: [&str; 4] = ["nodes", "dir", "base_port", "secure"];
+const STARTING: [&str; 6] = ["nodes", "dir", "base_port", "binary", "set", "secure"];
 
 /// Something to measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -151,6 +170,7 @@ impl Args {
     pub(super) fn size(&self) -> Size {
         let size = self.scale.size();
         let size = self.collectors.map_or(size, |collectors| size.with_collectors(collectors));
+        let size = Size { meters_each: self.meters_each.unwrap_or(size.meters_each), ..size };
         let per_s = |rate: Option<NonZeroU32>| rate.map(|rate| f64::from(rate.get()));
         let batches_per_s = per_s(self.readings_per_s).map(|n| n / f64::from(size.meters_each));
         Size {
@@ -170,13 +190,14 @@ impl Args {
     /// The cluster to start, if none was named.
     pub(super) fn cluster_spec(&self, usual_nodes: usize) -> std::io::Result<Spec> {
         let name = format!("tallyfold-bench-{}", std::process::id());
+        let settings = self.set.iter().map(|setting| format!("--set={setting}"));
         Ok(Spec {
-            binary: std::env::current_exe()?,
+            binary: self.binary.clone().map_or_else(std::env::current_exe, Ok)?,
             dir: self.dir.clone().unwrap_or_else(|| std::env::temp_dir().join(name)),
             nodes: self.nodes.unwrap_or(usual_nodes),
             sites: 3,
             base_port: self.base_port,
-            options: self.secure.then(|| "--secure".into()).into_iter().collect(),
+            options: self.secure.then(|| "--secure".into()).into_iter().chain(settings).collect(),
         })
     }
 
@@ -192,7 +213,8 @@ impl Args {
     /// Whether the load is the one that the benchmark defines.
     pub(super) fn is_standard_load(&self) -> bool {
         let rates = [self.readings_per_s, self.queries_per_s, self.hot_spot_moves];
-        let counts = [self.collectors, self.ad_hoc_per_minute, self.history_hours];
-        rates == [None; 3] && counts == [None; 3]
+        let counts =
+            [self.collectors, self.meters_each, self.ad_hoc_per_minute, self.history_hours];
+        rates == [None; 3] && counts == [None; 4]
     }
 }

@@ -4,9 +4,12 @@
 //! `phases`. In each, a `load` of writes and queries (`query`) falls due on a fixed schedule, while
 //! bytes (`usage`, `sockets`) and `latency` are measured. All that the cluster says goes into a
 //! `record`, and only when the clocks have stopped is that held to the promises (`check`).
+//!
+//! The `deep` scale and the trials with many `groups` ask other questions, and run in their own way.
 
 mod args;
 mod check;
+mod deep;
 mod groups;
 mod latency;
 mod load;
@@ -35,7 +38,7 @@ use self::target::Target;
 use crate::client::Listed;
 use crate::faults;
 use crate::gateways::Gateways;
-use crate::meters::{Feed, Fleet, Schedule, Size, now_s};
+use crate::meters::{Feed, Fleet, Scale, Schedule, Size, now_s};
 
 /// Runs the benchmark or the faults, and prints the report. Fails if the cluster broke a promise.
 ///
@@ -53,6 +56,13 @@ pub async fn run(args: Args) -> Result<()> {
 
     if let Some(trial) = args.groups {
         return save(groups::run(trial, &args).await?);
+    }
+
+    if let Some(rows) = args.web_log {
+        return deep::web_log(&args, rows, save).await;
+    }
+    if args.scale == Scale::Deep {
+        return deep::meters(&args, save).await;
     }
 
     let report = benchmark(&args).await?;
@@ -80,7 +90,7 @@ async fn benchmark(args: &Args) -> Result<Report> {
     let mut run = Run::new(args, &target, driver.clone());
 
     eprintln!("history, seed {}", args.seed);
-    feed.create_table().await?;
+    feed.create_table(None).await?;
     let began = Instant::now();
     run.load_history().await?;
     let history = History::of(&driver.record.lock().batches, began.elapsed());

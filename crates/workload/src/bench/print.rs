@@ -172,7 +172,7 @@ impl Report {
 }
 
 /// Nothing if there are no rows.
-fn table(
+pub fn table(
     f: &mut Formatter<'_>,
     heads: &[&str],
     rows: impl Iterator<Item = Vec<String>>,

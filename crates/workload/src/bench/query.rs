@@ -32,13 +32,26 @@ pub enum Kind {
     Q7,
     /// Exact distinct meters by district.
     Q8,
+    /// Stats by tariff. This kind and those below are asked only at the deep scale.
+    StatsByTariff,
+    /// Count and sum by tariff.
+    SumsByTariff,
+    /// Count and sum by minute.
+    SumsByMinute,
+    /// Count and sum by hour for one meter.
+    OneMeter,
+    /// Stats by district and day.
+    StatsByDay,
 }
 
 /// What a question groups by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key {
     District,
+    Tariff,
+    Minute,
     Hour,
+    Day,
     Meter,
     Feeder,
 }
@@ -58,11 +71,14 @@ pub enum Measure {
 impl Kind {
     pub fn keys(self) -> &'static [Key] {
         match self {
-            Self::Q1 | Self::Q1h => &[Key::Hour],
+            Self::Q1 | Self::Q1h | Self::OneMeter => &[Key::Hour],
             Self::Q2 | Self::Q5 | Self::Q8 => &[Key::District],
             Self::Q3 | Self::Q4 => &[Key::District, Key::Hour],
             Self::Q6 => &[Key::Meter],
             Self::Q7 => &[Key::Feeder],
+            Self::StatsByTariff | Self::SumsByTariff => &[Key::Tariff],
+            Self::SumsByMinute => &[Key::Minute],
+            Self::StatsByDay => &[Key::District, Key::Day],
         }
     }
 
@@ -72,6 +88,7 @@ impl Kind {
             Self::Q4 => &[Count, Sum, Mean, Variance],
             Self::Q6 => &[Sum],
             Self::Q8 => &[Meters],
+            Self::SumsByTariff | Self::SumsByMinute | Self::OneMeter => &[Count, Sum],
             _ => {
                 &[Count, Sum, Mean, Variance, AboutMeters, AboutPercentile(50), AboutPercentile(99)]
             }
@@ -96,6 +113,17 @@ pub struct Query {
     pub district: Option<u8>,
     /// Only this tariff, and only readings above this many Wh.
     pub tariff_above_wh: Option<(u8, u16)>,
+    /// Only this meter.
+    pub meter: Option<Meter>,
+}
+
+/// One meter of a fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Meter {
+    /// Its number in the fleet.
+    pub number: u32,
+    /// Its id in the table.
+    pub id: u32,
 }
 
 impl Query {
@@ -110,19 +138,28 @@ impl Query {
         })
     }
 
-    fn unfiltered(kind: Kind) -> Self {
-        Self { kind, district: None, tariff_above_wh: None }
+    pub fn unfiltered(kind: Kind) -> Self {
+        Self { kind, district: None, tariff_above_wh: None, meter: None }
     }
 
     /// The question as an analyst would write it, with no thought for where the rows lie.
     pub fn sql(&self, table: &str) -> String {
+        let mut start = "date_trunc('hour', now())".to_owned();
+        if let before @ 1.. = self.kind.hours() - 1 {
+            start += &format!(" - INTERVAL '{before} hours'");
+        }
+        self.sql_since(table, &start)
+    }
+
+    /// The same question over another window, whose start is given in SQL.
+    pub fn sql_since(&self, table: &str, start: &str) -> String {
         let keys = self.kind.keys().iter().map(|key| key.sql().to_owned());
         let columns = keys.chain(self.kind.measures().iter().map(|measure| measure.sql()));
         let columns = columns.collect::<Vec<_>>().join(", ");
 
-        let mut filter = "ts >= date_trunc('hour', now())".to_owned();
-        if let before @ 1.. = self.kind.hours() - 1 {
-            filter += &format!(" - INTERVAL '{before} hours'");
+        let mut filter = format!("ts >= {start}");
+        if let Some(meter) = self.meter {
+            filter += &format!(" AND meter_id = {}", meter.id);
         }
         if let Some(district) = self.district {
             filter += &format!(" AND district = '{}'", district_name(district));
@@ -148,6 +185,9 @@ impl Key {
     fn sql(self) -> &'static str {
         match self {
             Self::District => "district",
+            Self::Tariff => "tariff",
+            Self::Minute => "date_trunc('minute', ts) AS minute",
+            Self::Day => "date_trunc('day', ts) AS day",
             Self::Hour => "date_trunc('hour', ts) AS hour",
             Self::Meter => "meter_id",
             Self::Feeder => "feeder",
@@ -183,14 +223,18 @@ impl Mix {
     /// The share of all queries that are ad hoc; the rest are the dashboards'.
     pub const AD_HOC_SHARE: f64 = 0.01;
 
+    /// How many of a hundred queries are of each dashboard's kind.
+    pub const DASHBOARD_SHARES: [(Kind, usize); 4] =
+        [(Kind::Q1, 55), (Kind::Q2, 30), (Kind::Q3, 4), (Kind::Q4, 10)];
+
     pub fn new(seed: u64) -> Self {
         Self { random: Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32)), deck: Vec::new() }
     }
 
     pub fn dashboard(&mut self, schedule: &Schedule, now_s: i64) -> Query {
         if self.deck.is_empty() {
-            let shares = [(Kind::Q1, 55), (Kind::Q2, 30), (Kind::Q3, 4), (Kind::Q4, 10)];
-            self.deck = shares.into_iter().flat_map(|(kind, cards)| vec![kind; cards]).collect();
+            let shares = Self::DASHBOARD_SHARES.into_iter();
+            self.deck = shares.flat_map(|(kind, cards)| vec![kind; cards]).collect();
             self.deck.shuffle(&mut self.random);
         }
         match self.deck.pop().expect("the deck was just filled") {

@@ -1,8 +1,6 @@
 //! The cluster under test: one started for the run, one that runs here already, or one elsewhere.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -10,7 +8,7 @@ use serde::Serialize;
 use super::Args;
 use super::usage::{Kernel, Probe, Spread};
 use crate::client::{Client, Status};
-use crate::cluster::{LocalCluster, Node, nodes_in};
+use crate::cluster::{DiskUsage, LocalCluster, Node, nodes_in};
 
 /// The ways into the cluster.
 pub struct Target {
@@ -75,7 +73,7 @@ impl Target {
             }
         }
 
-        let disks = self.local_nodes.iter().map(|node| (node, disk_bytes(&node.data_dir)));
+        let disks = self.local_nodes.iter().map(|node| (node, DiskUsage::of(&node.data_dir).bytes));
         let disks: Vec<_> = disks.collect();
         let is_only_worker = |node: &Node| node.roles == ["worker"];
         let has_only_workers = self.local_nodes.iter().any(is_only_worker);
@@ -98,15 +96,4 @@ fn watch(nodes: &[Node]) -> Result<Kernel> {
 #[cfg(not(target_os = "linux"))]
 fn watch(_: &[Node]) -> Result<Kernel> {
     anyhow::bail!("only Linux tells")
-}
-
-/// As `du` counts. The node is running, so a file may vanish; it then counts for nothing.
-fn disk_bytes(dir: &Path) -> u64 {
-    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
-    let bytes = entries.map(|entry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => disk_bytes(&entry.path()),
-        Ok(metadata) => metadata.blocks() * 512,
-        Err(_) => 0,
-    });
-    bytes.sum()
 }

@@ -22,10 +22,10 @@ const HEADER_BYTES: u64 = 20 + 20 + 12;
 /// A node that takes longer is left out, so that a dead one does not stall the measurement.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 
-const SENT: &str = "tallyfold_peer_sent_bytes_total";
+pub const SENT: &str = "tallyfold_peer_sent_bytes_total";
 const KERNEL_SENT: &str = "tallyfold_peer_kernel_sent_bytes_total";
 const KERNEL_SEGMENTS: &str = "tallyfold_peer_kernel_sent_segments_total";
-const KERNEL_RECEIVED: &str = "tallyfold_peer_kernel_received_bytes_total";
+pub const KERNEL_RECEIVED: &str = "tallyfold_peer_kernel_received_bytes_total";
 const CPU: &str = "process_cpu_seconds_total";
 const MEMORY: &str = "process_resident_memory_bytes";
 const INFO: &str = "tallyfold_node_info";

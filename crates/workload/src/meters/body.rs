@@ -1,4 +1,4 @@
-//! A batch as the body of a request: an Arrow stream, the cheapest format to write and to read.
+//! A batch's rows in Arrow's form, the cheapest to write and to read.
 
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -8,8 +8,6 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::error::ArrowError;
-use arrow::ipc::writer::StreamWriter;
-use bytes::Bytes;
 
 use super::{Batch, Fleet, TARIFFS, district_name};
 
@@ -17,8 +15,8 @@ use super::{Batch, Fleet, TARIFFS, district_name};
 pub const COLUMNS: &str = "meter_id BIGINT NOT NULL, district TEXT NOT NULL, feeder INT, \
                            tariff TEXT, ts TIMESTAMP NOT NULL, kwh DECIMAL(12,3)";
 
-/// The body, and how many rows it has.
-pub fn encode(fleet: &Fleet, batch: &Batch) -> Result<(Bytes, u64), ArrowError> {
+/// The rows of a batch.
+pub fn record_batch(fleet: &Fleet, batch: &Batch) -> Result<RecordBatch, ArrowError> {
     let capacity = usize::from(batch.rounds) * fleet.size().meters_each as usize;
     let (mut rows, mut micros) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
     for time_s in batch.times_s() {
@@ -39,10 +37,5 @@ pub fn encode(fleet: &Fleet, batch: &Batch) -> Result<(Bytes, u64), ArrowError> 
         ("ts", Arc::new(TimestampMicrosecondArray::from(micros))),
         ("kwh", Arc::new(kwh.with_precision_and_scale(12, 3)?)),
     ];
-    let table = RecordBatch::try_from_iter(columns)?;
-
-    let body = Vec::with_capacity(table.get_array_memory_size() + 2_048);
-    let mut writer = StreamWriter::try_new(body, &table.schema())?;
-    writer.write(&table)?;
-    Ok((writer.into_inner()?.into(), rows.len() as u64))
+    RecordBatch::try_from_iter(columns)
 }

@@ -10,11 +10,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::{Batch, Delivery, Fleet, Schedule, Variant, body, now_s};
-use crate::client::{Failure, Question, Receipt};
+use crate::client::{Failure, Question, Receipt, arrow_stream};
 use crate::gateways::Gateways;
 
 /// Enough batches at once to keep group commits full.
-const IN_FLIGHT: usize = 256;
+pub const IN_FLIGHT: usize = 256;
 
 /// For each attempt at a batch that nobody is timing.
 const UNHURRIED: Duration = Duration::from_secs(30);
@@ -68,10 +68,13 @@ impl Feed {
     }
 
     /// Creates the table, which must be new.
-    pub async fn create_table(&self) -> Result<()> {
+    pub async fn create_table(&self, retention_hours: Option<u32>) -> Result<()> {
         let scattered = self.fleet.variant() == Variant::Scattered;
         let placement = if scattered { ", placement = 'scattered'" } else { "" };
-        let options = format!("time_column = 'ts', cluster_by = 'district'{placement}");
+        let mut options = format!("time_column = 'ts', cluster_by = 'district'{placement}");
+        if let Some(hours) = retention_hours {
+            options += &format!(", retention = '{hours} hours'");
+        }
         self.run(format!("CREATE TABLE {} ({}) WITH ({options})", self.table, body::COLUMNS)).await
     }
 
@@ -121,7 +124,8 @@ impl Feed {
         }))
     }
 
-    fn send_all(
+    /// Sends batches as fast as the cluster takes them.
+    pub fn send_all(
         self: &Arc<Self>,
         deliveries: impl Stream<Item = Delivery>,
     ) -> impl Stream<Item = Sent> {
@@ -141,7 +145,10 @@ impl Feed {
         timeout: Duration,
         acknowledged: impl FnOnce(&Receipt),
     ) -> Sent {
-        let (body, rows) = body::encode(&self.fleet, &batch).expect("the columns are well formed");
+        let table = body::record_batch(&self.fleet, &batch).expect("the columns are well formed");
+        let body = arrow_stream(&table).expect("memory takes every write");
+        let rows = table.num_rows() as u64;
+        drop(table);
         let producer = batch.producer();
         let put = || self.gateways.put(&self.table, &producer, batch.seq.into(), &body, timeout);
 

@@ -10,7 +10,7 @@ use rand::seq::{SliceRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
 
-use super::{HISTORY_STEP_S, HOUR_S, Size, Variant};
+use super::{Districts, HISTORY_STEP_S, HOUR_S, Size, Variant};
 
 /// Districts are numbered from 0, the largest first.
 pub const DISTRICTS: u8 = 100;
@@ -107,7 +107,8 @@ impl Fleet {
         };
         let (levels_wh, noise) = (lognormal(250.0, 0.6), lognormal(1.0, 0.5));
 
-        let mut collectors: Vec<_> = districts(size.collectors)
+        let mut collectors: Vec<_> = districts(size)
+            .into_iter()
             .map(|district| Collector { district, ..Collector::default() })
             .collect();
         collectors.shuffle(&mut random);
@@ -219,8 +220,15 @@ impl Fleet {
     }
 }
 
-/// Each collector's district: 35% lie in district 0, and the rest in district k as 1/k.
-fn districts(collectors: u32) -> impl Iterator<Item = u8> {
+/// Each collector's district, in order of the districts.
+fn districts(size: Size) -> Vec<u8> {
+    match size.districts {
+        Districts::Skewed => skewed_districts(size.collectors).collect(),
+        Districts::Two => (0..size.collectors).map(|n| (2 * n / size.collectors) as u8).collect(),
+    }
+}
+
+fn skewed_districts(collectors: u32) -> impl Iterator<Item = u8> {
     let weight_through = |district: u8| (1..=district).map(|k| 1.0 / f64::from(k)).sum::<f64>();
     let share_through = |district| 0.35 + 0.65 * weight_through(district) / weight_through(99);
     let ends: Vec<_> = (0..DISTRICTS)

@@ -11,13 +11,17 @@ mod fleet;
 mod scale;
 mod schedule;
 
-pub use feed::{Feed, Sent};
+pub use body::record_batch;
+pub use feed::{Feed, IN_FLIGHT, Sent};
 pub use fleet::{Batch, DISTRICTS, Fleet, Reading, TARIFFS, district_name};
-pub use scale::{Scale, Size, Variant};
+pub use scale::{Districts, REPORT_EVERY_S, Scale, Size, Variant};
 pub use schedule::{Delivery, Schedule};
 
 /// Times here are whole seconds since 1970.
 pub const HOUR_S: i64 = 3_600;
+
+/// A day in seconds.
+pub const DAY_S: i64 = 24 * HOUR_S;
 
 /// The history has one reading of each meter this often.
 pub const HISTORY_STEP_S: i64 = HOUR_S / 2;

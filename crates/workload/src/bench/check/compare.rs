@@ -7,11 +7,11 @@ use chrono::DateTime;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::recompute::{Group, GroupKey, Recomputation};
+use super::recompute::{Group, GroupKey, Recomputation, tariff_rank};
 use crate::bench::query::{Key, Kind, Measure, TOP, kwh};
 use crate::bench::record::Kept;
 use crate::client::{Answer, Column};
-use crate::meters::HOUR_S;
+use crate::meters::{DAY_S, HOUR_S, TARIFFS};
 
 const DISTINCT_ERROR: f64 = 0.02;
 const RANK_ERROR: f64 = 0.01;
@@ -176,14 +176,20 @@ fn parse_key(keys: &[Key], values: &[Value]) -> Option<GroupKey> {
         *parsed = match key {
             Key::District => value.as_str()?.strip_prefix('d')?.parse().ok()?,
             Key::Meter | Key::Feeder => value.as_u64()?.try_into().ok()?,
-            Key::Hour => {
-                let micros = DateTime::parse_from_rfc3339(value.as_str()?).ok()?.timestamp_micros();
-                let hour = micros / (HOUR_S * 1_000_000);
-                (hour * HOUR_S * 1_000_000 == micros).then_some(hour as u32)?
-            }
+            Key::Tariff => tariff_rank(value.as_str().filter(|name| TARIFFS.contains(name))?),
+            Key::Minute => parse_bucket(value, 60)?,
+            Key::Hour => parse_bucket(value, HOUR_S)?,
+            Key::Day => parse_bucket(value, DAY_S)?,
         };
     }
     Some(parsed)
+}
+
+/// How many buckets of time lie between 1970 and a timestamp, if that is a whole number.
+fn parse_bucket(value: &Value, bucket_s: i64) -> Option<u32> {
+    let micros = DateTime::parse_from_rfc3339(value.as_str()?).ok()?.timestamp_micros();
+    let bucket_micros = bucket_s * 1_000_000;
+    (micros % bucket_micros == 0).then_some((micros / bucket_micros) as u32)
 }
 
 fn parse_wh(value: &Value) -> Option<u64> {

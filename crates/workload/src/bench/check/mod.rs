@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use self::compare::{Tally, compare};
-use self::recompute::Recomputation;
+pub use self::compare::{Tally, compare};
+pub use self::recompute::{Recomputation, rounded_once};
 use super::query::{Kind, Query};
 use super::record::{Behind, Kept, Record};
 use crate::client::{Listed, Receipt};
@@ -137,8 +137,9 @@ fn check_answers(fleet: &Fleet, log: &[(u64, Batch)], answers: &[&Kept]) -> Tall
         sweeps.extend(indices.chunks(share).map(|indices| (question, indices)));
     }
 
-    let sweep = |((query, live_hour), indices): (_, &[usize])| {
-        let mut truth = Recomputation::new(fleet, query, live_hour);
+    let sweep = |((query, live_hour), indices): ((Query, i64), &[usize])| {
+        let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
+        let mut truth = Recomputation::new(fleet, query, from_s);
         let mut log = log.iter().peekable();
         let check = |&index: &usize| {
             let answer: &Kept = answers[index];

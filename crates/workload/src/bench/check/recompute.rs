@@ -3,12 +3,14 @@
 
 use num_rational::BigRational;
 use num_traits::ToPrimitive;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::bench::query::{Key, Measure, Query};
-use crate::meters::{Batch, Fleet, HOUR_S};
+use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, TARIFFS, Variant};
 
-/// A group's values of the question's keys, padded with zero. Hours count from 1970.
+/// A group's values of the question's keys, padded with zero, in the order that SQL gives them:
+/// minutes, hours and days count from 1970, and a tariff is its [`tariff_rank`].
 pub type GroupKey = [u32; 2];
 
 /// A question's groups over the batches added so far.
@@ -20,22 +22,53 @@ pub struct Recomputation<'a> {
 }
 
 impl<'a> Recomputation<'a> {
-    pub fn new(fleet: &'a Fleet, query: Query, live_hour: i64) -> Self {
-        let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
+    /// The window begins at `from_s`.
+    pub fn new(fleet: &'a Fleet, query: Query, from_s: i64) -> Self {
         Self { fleet, query, from_s, groups: FxHashMap::default() }
     }
 
+    /// The groups over all of `batches`, worked out on every core.
+    pub fn over(fleet: &'a Fleet, query: Query, from_s: i64, batches: &[Batch]) -> Self {
+        let empty = || Self::new(fleet, query, from_s);
+        let batches: Vec<_> = batches.iter().filter(|batch| empty().may_match(batch)).collect();
+        let share = batches.len().div_ceil(rayon::current_num_threads()).max(1);
+        let parts = batches.par_chunks(share).map(|batches| {
+            let mut part = empty();
+            batches.iter().for_each(|batch| part.add(batch));
+            part
+        });
+        parts.reduce_with(Self::merge).unwrap_or_else(empty)
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        for (key, group) in other.groups {
+            self.groups.entry(key).or_default().merge(group);
+        }
+        self
+    }
+
+    /// Whether a batch may have rows that pass the filter.
+    fn may_match(&self, batch: &Batch) -> bool {
+        let meters_roam = self.fleet.variant() == Variant::Roaming;
+        let home = self.query.meter.map(|meter| meter.number / self.fleet.size().meters_each);
+        batch.times_s().any(|time_s| time_s >= self.from_s)
+            && self.query.district.is_none_or(|district| district == batch.district)
+            && home.is_none_or(|collector| collector == batch.collector || meters_roam)
+    }
+
     pub fn add(&mut self, batch: &Batch) {
-        let Query { kind, district, tariff_above_wh } = self.query;
-        if district.is_some_and(|district| district != batch.district) {
+        let Query { kind, tariff_above_wh, meter, .. } = self.query;
+        if !self.may_match(batch) {
             return;
         }
+        let tariff_ranks = TARIFFS.map(tariff_rank);
         let counts_meters = |measure| matches!(measure, &Measure::Meters | &Measure::AboutMeters);
         let wants_spread = kind.measures().iter().any(counts_meters);
 
         for time_s in batch.times_s().filter(|&time_s| time_s >= self.from_s) {
             self.fleet.read(batch, time_s, |row| {
                 if tariff_above_wh.is_some_and(|(tariff, wh)| row.tariff != tariff || row.wh <= wh)
+                    || meter.is_some_and(|meter| meter.number != row.meter)
                 {
                     return;
                 }
@@ -43,6 +76,9 @@ impl<'a> Recomputation<'a> {
                 for (value, key) in group_key.iter_mut().zip(kind.keys()) {
                     *value = match key {
                         Key::District => batch.district.into(),
+                        Key::Tariff => tariff_ranks[usize::from(row.tariff)],
+                        Key::Minute => (time_s / 60) as u32,
+                        Key::Day => (time_s / DAY_S) as u32,
                         Key::Hour => (time_s / HOUR_S) as u32,
                         Key::Meter => self.fleet.meter_id(row.meter),
                         Key::Feeder => row.feeder,
@@ -60,6 +96,11 @@ impl<'a> Recomputation<'a> {
     }
 }
 
+/// How many tariffs sort before this one.
+pub fn tariff_rank(name: &str) -> u32 {
+    TARIFFS.iter().filter(|&&other| other < name).count() as u32
+}
+
 /// The rows of one group. It is never empty.
 #[derive(Default)]
 pub struct Group {
@@ -70,6 +111,15 @@ pub struct Group {
 }
 
 impl Group {
+    fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.sum_wh += other.sum_wh;
+        self.squares += other.squares;
+        if let Some(spread) = other.spread {
+            self.spread.get_or_insert_default().merge(*spread);
+        }
+    }
+
     /// In kWh.
     pub fn mean(&self) -> Option<f64> {
         rounded_once(self.sum_wh.into(), u128::from(self.count) * 1_000)
@@ -98,7 +148,7 @@ impl Group {
 }
 
 /// The double nearest to a fraction.
-fn rounded_once(numerator: u128, denominator: u128) -> Option<f64> {
+pub fn rounded_once(numerator: u128, denominator: u128) -> Option<f64> {
     let fraction = BigRational::new_raw(numerator.into(), denominator.into());
     if denominator == 0 { None } else { fraction.to_f64() }
 }
@@ -116,13 +166,24 @@ struct Spread {
 }
 
 impl Spread {
+    fn merge(&mut self, other: Self) {
+        for (place, bits) in other.meters {
+            let word = self.meters.entry(place).or_default();
+            self.meter_count += u64::from((bits & !*word).count_ones());
+            *word |= bits;
+        }
+        self.counts.resize(self.counts.len().max(other.counts.len()), 0);
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.uncounted.extend(other.uncounted);
+    }
+
     fn add(&mut self, meter: u32, wh: u16) {
         let (word, bit) = (self.meters.entry(meter / 64).or_default(), 1 << (meter % 64));
         self.meter_count += u64::from(*word & bit == 0);
         *word |= bit;
 
         self.uncounted.push(wh);
-        if self.uncounted.len() == 1_024 {
+        if self.uncounted.len() >= 1_024 {
             for wh in self.uncounted.drain(..).map(usize::from) {
                 self.counts.resize(self.counts.len().max(wh + 1), 0);
                 self.counts[wh] += 1;

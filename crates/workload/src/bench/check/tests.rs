@@ -165,3 +165,21 @@ fn a_lost_batch_and_a_retry_counted_twice_are_caught() {
     sent.again = Some(Ok(Receipt { snapshot: 41, rows: sent.rows, duplicate: false }));
     assert!(run.broken().contains("sent again"));
 }
+
+#[test]
+fn a_recomputation_on_all_cores_equals_one_in_a_single_sweep() {
+    let fleet = Fleet::new(Scale::Tiny.size(), Variant::Plain, 1, NOW_S);
+    let batch = |seq| Batch { collector: seq % 7, seq, district: 0, first_s: NOW_S, rounds: 1 };
+    let batches: Vec<_> = (0..500).map(batch).collect();
+    let query = Query::unfiltered(Kind::StatsByTariff);
+    let mut swept = Recomputation::new(&fleet, query, 0);
+    batches.iter().for_each(|batch| swept.add(batch));
+
+    let merged = Recomputation::over(&fleet, query, 0, &batches);
+    assert_eq!(merged.groups.len(), 5);
+    for (key, group) in &swept.groups {
+        let figures = [group, &merged.groups[key]]
+            .map(|it| (it.count, it.sum_wh, it.variance(), it.meters(), it.below(200)));
+        assert_eq!(figures[0], figures[1]);
+    }
+}

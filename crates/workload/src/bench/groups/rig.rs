@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, Int32Array, RecordBatch};
-use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::bench::{Args, load::question, target::Target};
+use crate::client::arrow_stream;
 use crate::cluster::{LocalCluster, Node};
 use crate::gateways::Gateways;
 
@@ -63,9 +63,8 @@ impl Rig {
             let columns = batch(producer, seq).into_iter();
             let columns = columns.map(|it| Arc::new(Int32Array::from(it)) as ArrayRef);
             let rows = RecordBatch::try_from_iter(names.iter().zip(columns))?;
-            let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
-            writer.write(&rows)?;
-            let (producer, body) = (format!("p{producer}"), writer.into_inner()?.into());
+            let producer = format!("p{producer}");
+            let body = arrow_stream(&rows)?;
             gateways.put(table, &producer, seq, &body, UNHURRIED).await.outcome?;
             anyhow::Ok(())
         };

@@ -1,7 +1,7 @@
 //! Carries out one step of the plan: chooses its victims, harms them, undoes the harm, and waits
 //! for the cluster to be whole again. So no more than one disk is ever lost at a time.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     client::Client,
+    clock::{false_clock, libfaketime},
     cluster::Node,
     faults::{Expect, Load},
 };
@@ -199,21 +200,4 @@ impl Nemesis<'_> {
         }
         Ok(cuts)
     }
-}
-
-/// The environment in which a process reads a time of day that is off by what `offset` says.
-fn false_clock(offset: PathBuf) -> [(&'static str, PathBuf); 4] {
-    [
-        ("LD_PRELOAD", libfaketime().unwrap_or_default()),
-        ("FAKETIME_TIMESTAMP_FILE", offset),
-        ("FAKETIME_CACHE_DURATION", "1".into()),
-        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
-    ]
-}
-
-fn libfaketime() -> Option<PathBuf> {
-    let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
-    let folders = [&debian, "/usr/lib64", "/usr/lib", "/usr/local/lib"];
-    let paths = folders.map(|folder| PathBuf::from(folder).join("faketime/libfaketimeMT.so.1"));
-    paths.into_iter().find(|path| path.exists())
 }
