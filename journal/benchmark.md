@@ -42,3 +42,32 @@ The full scale has not been tried.
 The first version of the engine could not carry the small scale's queries. With 512 out at once, nearly all took the whole timeout, and only
 2.4 a second ended within the 10 measured seconds; at rest, with 64 clients, it answered 133 a second. So what a collapsed cluster "carried" understates
 what it can do, and its MB/s mean little. Use `peak-queries`, or a lower `--queries-per-s`, to compare with such a version.
+
+## The deep scale
+
+The engine had been measured for minutes, and its costs after a day were known only from a driver outside the repository. `bench --scale deep` now takes them.
+
+- **CPU comes from each process's clock**, not from `/metrics` or `/proc/PID/stat`. A scan at 0.3 ns a row over an hour takes 10 ms, which is one tick of the latter, and a scrape would count itself.
+- **Rest is more than little CPU.** Compaction runs at a low priority, and on a busy machine may get no core for a while. So a thread that stays runnable also counts as work.
+- **Going past the retention takes a false clock, but only to create the table.** Its first watermark comes from the clocks and later ones wait for the data, so the nodes are measured with their true clocks.
+- **A restarted gateway fetched only 1 KB**, which looked like a fault in the measurement. Three nodes have one partition, and a gateway then keeps no key directory. With twelve it fetches 0.32 MB for 200,000 meters.
+
+One run of `54f7501` on a busy machine, with `--history-hours 6 --checkpoints 1 --seed 1`, and one with `--web-log`:
+
+| | 1 h | 6 h | DuckDB 2.0.1 |
+| --- | --- | --- | --- |
+| saving a reading, CPU | 2.6 µs | 2.8 µs | |
+| a stored row; written to disk for it | 2.0 B; 16 B | 2.0 B; 17 B | 6.0 B |
+| a worker's files; a node's own memory | 42; 144 MiB | 239; 393 MiB | |
+| Q5, ns a row | 13 | 13 | 28 |
+| stats by tariff; by feeder | 107; 43 | 130; 56 | 191; 226 |
+| count and sum by tariff; by minute | 87; 25 | 95; 17 | 6.3; 11 |
+| the top 100 meters | 39 | 31 | 19 |
+| one meter over all history, CPU | 163 ms | 954 ms | |
+| all history by district and day | 14 ms | 12 ms | |
+| a repeated dashboard query, CPU | 3.8 ms | 3.5 ms | |
+| all killed: until Q3 is answered; CPU until quiet | 7.3 s; 10 s | 4.1 s; 72 s | |
+| refilling a worker: until healthy; bytes a row | 8 s; 5.1 | 44 s; 5.1 | |
+| the web log's eight queries, ns a row | 19 to 95 | | 2.8 to 22 |
+
+The client takes 0.15 µs of CPU for a reading, on all cores.
