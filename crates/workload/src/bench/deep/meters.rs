@@ -36,7 +36,7 @@ pub async fn run(args: &Args, save: impl Fn(Value) -> Result<()>) -> Result<()> 
 
     let title = format!("The deep scale: {collectors} collectors of {meters_each} meters");
     let mut report = Report::new(title, args);
-    let mut rig = Rig::start(args)?;
+    let mut rig = Rig::start(args).await?;
     let mut history = History::create(&rig, args).await?;
     for hours in checkpoints {
         eprintln!("{hours} h, seed {}", args.seed);

@@ -18,14 +18,16 @@ use crate::cluster::{DiskUsage, LocalCluster, Node};
 /// How long the cluster may take over anything: a query, a restart, or coming to rest.
 pub const PATIENCE: Duration = Duration::from_secs(3_600);
 
-/// A cluster that uses less than this many cores is doing nothing but upkeep.
-const QUIET_CORES: f64 = 0.1;
+/// A cluster is quiet while it uses at most this many cores more than it did when it was empty.
+const QUIET_MARGIN_CORES: f64 = 0.1;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A running cluster.
 pub struct Rig {
     pub cluster: LocalCluster,
     quiet_for: Duration,
+    /// What upkeep took before there was any data. It grows with the nodes, and in a debug build.
+    empty_cores: f64,
     /// What the cluster used when it was last seen at rest.
     idle_cores: f64,
 }
@@ -47,11 +49,18 @@ pub struct Rest {
 }
 
 impl Rig {
-    pub fn start(args: &Args) -> Result<Self> {
+    pub async fn start(args: &Args) -> Result<Self> {
         let spec = args.cluster_spec(3)?;
         let cluster = block_in_place(|| LocalCluster::start(spec))?;
         let quiet_for = Duration::from_secs(args.deep.quiet_seconds.into());
-        Ok(Self { cluster, quiet_for, idle_cores: 0.0 })
+        let mut rig = Self { cluster, quiet_for, empty_cores: 0.0, idle_cores: 0.0 };
+        let wait = async {
+            sleep(Duration::from_secs(1)).await;
+            Ok(())
+        };
+        let ((), empty) = rig.cost(wait).await?;
+        rig.empty_cores = empty.cpu_s / empty.elapsed_s;
+        Ok(rig)
     }
 
     pub fn gateways(&self) -> Result<Vec<Client>> {
@@ -101,7 +110,8 @@ impl Rig {
             let cpu_s = self.cpu_s()?;
             // On a busy machine, background work at a low priority may get no CPU for a while.
             let is_starved = !runnable_before.is_disjoint(&self.runnable_threads()?);
-            if is_starved || cpu_s - cpu_before_s > QUIET_CORES * LOOK_EVERY.as_secs_f64() {
+            let cores = (cpu_s - cpu_before_s) / LOOK_EVERY.as_secs_f64();
+            if is_starved || cores > self.empty_cores + QUIET_MARGIN_CORES {
                 rest = Rest { since: Instant::now(), cpu_s };
             } else if rest.since.elapsed() >= length {
                 return Ok(rest);

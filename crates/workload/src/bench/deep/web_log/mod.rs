@@ -28,7 +28,7 @@ const TABLE: &str = "requests";
 pub async fn run(args: &Args, rows: NonZeroU32, save: impl Fn(Value) -> Result<()>) -> Result<()> {
     let start_s = (now_s() / HOUR_S - i64::from(HOURS)) * HOUR_S;
     let log = Arc::new(WebLog::new(args.seed, start_s, rows.get()));
-    let mut rig = Rig::start(args)?;
+    let mut rig = Rig::start(args).await?;
     let gateways = rig.gateways()?;
     gateways[0].ask(&Question::new(format!("CREATE TABLE {TABLE} {DEFINITION}"))).await?;
 
