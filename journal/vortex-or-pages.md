@@ -5,7 +5,7 @@ built on the `fastlanes` kernels. We could stand on it, or pack our own pages wi
 
 ## The trial
 
-Commit TRIAL_COMMIT has it, and `trials/vortex-or-pages/run` there repeats it. Both sides were given the same integers and the same kernels, so only the format differs.
+Commit ecac2d9 has it, and `trials/vortex-or-pages/run` there repeats it. Both sides were given the same integers and the same kernels, so only the format differs.
 
 - **Meters:** one hour of the deep scale without its late batches, which is 200,000 series of 180 readings. A cell is a `u16` above its series' least value, and 0 if the reading is missing.
   Series are sorted by width and then by tariff. A second file has each series' attributes, count and sum. Stats are one histogram for each group.
