@@ -248,3 +248,22 @@ the machine's Python. Now examples without the mark get a `PATH` with only `tall
 It had also taken `psql`, `cc` and `make` for granted.
 
 **The documents named a tag that a clone does not have.** The command `git checkout baseline` stood in a block that is not run. They now name the commit, `352db3a`.
+
+## By holding every function to PostgreSQL
+
+**`ORDER BY sum(DISTINCT x) DESC LIMIT 16` gave ties to any keys.** The keys were added to a sort only when its `LIMIT` could be pushed into a fragment, so the promise rested on an optimization.
+It failed as well under grouping sets, a window function, a subquery in `HAVING`, a second filter, and an aggregate of aggregates. The tests of ties all ranked by plain aggregates, and the random queries
+sort by every column. [A pass of its own](../crates/sql/src/ties.rs) now makes each such order total, and [a script](../crates/node/tests/queries/scripts/ties.slt) tries twelve shapes on every kind of cluster.
+
+**Documented differences were wrong answers.** `-x ^ 2`, casts to `VARCHAR(n)`, `SMALLINT`, `REAL` and `BYTEA`, −0, underflow, `acos(2)`, base64, `$1` in `regexp_replace`, arrays as text, negative
+subscripts, the order of `*` under `USING` and `round(avg(x))` all gave other values than PostgreSQL's. The random tests had been written to avoid them.
+
+**So were these, which no one had noticed.** The random tests called about half of the functions, on tame values; a [grid](../crates/node/tests/queries/dialect/grid.rs) now calls all of them on edge values.
+
+- `1 / nullif(2, 0.0)` was 0, since `nullif` kept its first argument's type. `width_bucket(0.29, 0, 1, 100)` was 29, since it worked in doubles.
+- `SELECT y AS x … ORDER BY x + 0` sorted by the output column, and not the input's. `ORDER BY (x)` did the opposite.
+- `'a' ~ 'b' || 'c'` bound `||` first. Two texts parted by a newline were taken for a text and its name.
+- Regular expressions were the library's: `.` did not match a newline, `a|ab` took the shorter match, and `\d` and `[[:alpha:]]` had other members.
+- `upper('ß')` was `SS`, `concat(true)` was `true`, `to_hex(-1)` had 16 digits, `chr(0)` and `'1e400'::float8` gave values, and `substring('a12' FROM '1')` took the pattern for a position.
+- `string_agg(DISTINCT x, ',')` came in the order of a hash table, and so could differ between two runs.
+- `lpad('a', -1)` panicked.

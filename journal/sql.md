@@ -55,7 +55,7 @@ Of the first, 24 had another answer; of the second, 18, and about 600 failed for
 - Grouping sets failed in any subquery, since a union forgets its columns' tables. A subquery saw the outer row with DataFusion's types, not ours.
 - Turned into a join, a subquery changed its meaning under an outer join, `HAVING` or a lateral `DISTINCT`. Those are refused.
 - A NULL in `VALUES` made its column `BIGINT`, `INTERSECT` kept its first side's type, a `RANGE` rounded its offset to its key's type, and `DISTINCT ON (1)` was by a constant.
-- Left as they are, and [documented](../docs/sql.md#differences-from-postgresql): `avg` is a double, and −0 is written `0`.
+- Left as they were, and only documented: `avg` is a double, and −0 was written `0`. [Documenting did not cure them](dialect.md).
 
 ## The independent check
 

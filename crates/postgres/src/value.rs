@@ -10,7 +10,7 @@ use arrow::{
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::data::DataRow;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
-use tallyfold_sql::{as_text, postgres_type};
+use tallyfold_sql::{output_text, postgres_type};
 
 /// PostgreSQL counts time from the start of 2000.
 pub const EPOCH_DAYS: i32 = 10_957;
@@ -47,57 +47,7 @@ fn each(
 }
 
 fn text(column: &ArrayRef) -> Result<Cells, ArrowError> {
-    match column.data_type() {
-        DataType::Boolean => {
-            each(column, |row| Ok(vec![if column.as_boolean().value(row) { b't' } else { b'f' }]))
-        }
-        DataType::Binary => each(column, |row| {
-            let digits =
-                column.as_binary::<i32>().value(row).iter().map(|byte| format!("{byte:02x}"));
-            Ok(format!("\\x{}", digits.collect::<String>()).into())
-        }),
-        DataType::List(_) => each(column, |row| {
-            Ok(enclosed(*b"{}", text(&column.as_list::<i32>().value(row))?.iter(), b"NULL"))
-        }),
-        DataType::Struct(_) => {
-            let parts =
-                column.as_struct().columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
-            each(column, |row| Ok(enclosed(*b"()", parts.iter().map(|part| &part[row]), b"")))
-        }
-        _ => Ok(as_text(column)?.as_string::<i32>().iter().map(|it| it.map(Into::into)).collect()),
-    }
-}
-
-/// The items of an array or a record, each in quotes if it could otherwise be misread.
-fn enclosed<'a>(
-    [open, close]: [u8; 2],
-    items: impl Iterator<Item = &'a Option<Vec<u8>>>,
-    null: &[u8],
-) -> Vec<u8> {
-    let mut out = vec![open];
-    for (at, item) in items.enumerate() {
-        out.extend((at > 0).then_some(b','));
-        let is_special = |byte: &u8| {
-            [open, close, b',', b'"', b'\\'].contains(byte) || byte.is_ascii_whitespace()
-        };
-        match item {
-            None => out.extend(null),
-            Some(item)
-                if item.is_empty()
-                    || item.eq_ignore_ascii_case(null)
-                    || item.iter().any(is_special) =>
-            {
-                out.push(b'"');
-                for &byte in item {
-                    out.extend(b"\"\\".contains(&byte).then_some(b'\\').into_iter().chain([byte]));
-                }
-                out.push(b'"');
-            }
-            Some(item) => out.extend(item),
-        }
-    }
-    out.push(close);
-    out
+    Ok(output_text(column)?.iter().map(|text| text.map(Into::into)).collect())
 }
 
 fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
@@ -133,11 +83,8 @@ fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
         }),
         DataType::List(item) => each(column, |row| {
             let items = column.as_list::<i32>().value(row);
-            // An array of arrays is described as one of their texts.
-            let (oid, cells) = match item.data_type() {
-                DataType::List(_) => (crate::parameter::TEXT, text(&items)?),
-                other => (postgres_type(other).oid, binary(&items)?),
-            };
+            let oid = postgres_type(item.data_type()).oid;
+            let cells = binary(&items)?;
             // Dimensions, whether any is NULL, their type, and then how many from which index.
             let header = [
                 (!cells.is_empty()).into(),

@@ -13,7 +13,7 @@ use datafusion::{
 };
 use tallyfold_summary::Bound;
 
-use crate::statistic_of;
+use crate::{statistic_of, ties::is_tiebreaker};
 
 /// How close a column's values are to the truth.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -123,7 +123,10 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Resu
         | LogicalPlan::Subquery(_)
         | LogicalPlan::SubqueryAlias(_) => {
             match plan {
-                LogicalPlan::Sort(_) => ordered = is_inexact(&own),
+                LogicalPlan::Sort(sort) => {
+                    let asked = sort.expr.iter().filter(|key| !is_tiebreaker(key)).count();
+                    ordered = is_inexact(&own[..asked]);
+                }
                 LogicalPlan::Limit(_) => picked |= ordered,
                 LogicalPlan::Distinct(_) => picked |= any_estimate,
                 _ => picked |= is_inexact(&own),

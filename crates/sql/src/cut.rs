@@ -30,7 +30,7 @@ use crate::{
     error::{carry, unsupported},
     expand::call_of,
     session,
-    sieve::{Sieve, Trail, with_ties_settled},
+    sieve::{Sieve, Trail},
     statistic_of, table_of,
     typing::{Typer, check_size, fold, renamed},
 };
@@ -78,9 +78,7 @@ struct Rows {
 
 struct Groups {
     fragment: usize,
-    /// How many of the fragment's columns are keys.
-    key_count: usize,
-    /// The same for each column that follows from the keys alone.
+    /// Each column that follows from the keys alone, in terms of the table's columns.
     columns: Vec<Option<Expr>>,
     trail: Option<Trail>,
 }
@@ -161,7 +159,7 @@ impl Cutter {
             let step = step.map_children(|input| self.results(input, reader).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
-        let (mut input, mut groups) = match self.part(input.clone())? {
+        let (input, mut groups) = match self.part(input.clone())? {
             Part::Rows(rows) => return self.over_rows(&step, input.schema(), rows),
             Part::Results(input, groups) => (input, groups),
         };
@@ -190,10 +188,6 @@ impl Cutter {
         {
             let sieve = &mut self.fragments[from.fragment].sieve;
             from.trail = trail.follow(&step, &schema, sieve)?;
-            // Only a `LIMIT` gives it an order, and that ends the trail.
-            if !sieve.order.is_empty() {
-                input = with_ties_settled(input, from.key_count)?;
-            }
         }
         let groups = groups.filter(|_| {
             use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
@@ -301,20 +295,22 @@ impl Cutter {
     ) -> Result<Part> {
         let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
         let (mut own_keys, mut own_measures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+        let keys = keys.into_iter().map(|key| Typer::of(&stored).comparable(key));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
         for key in &keys {
-            positions.push(position(&mut own_keys, Typer::of(&stored).comparable(key.clone())?));
+            positions.push(position(&mut own_keys, key.clone()));
         }
         for measure in measures {
             positions.push(own_keys.len() + position(&mut own_measures, measure));
         }
-        let (fragment, key_count) = (self.fragments.len(), own_keys.len());
+        let fragment = self.fragments.len();
         let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
         let output = DFSchema::try_from(slot.schema().inner().clone())?;
         // With no keys there is a group even of no rows, so no filter can move below it.
         let groups = (!keys.is_empty()).then(|| {
             let mut columns: Vec<_> = keys.into_iter().map(Some).collect();
             columns.resize(positions.len(), None);
-            Groups { fragment, key_count, columns, trail: Some(Trail::new(output, &positions)) }
+            Groups { fragment, columns, trail: Some(Trail::new(output, &positions)) }
         });
         Ok(Part::Results(picked(slot, &positions, names)?, groups))
     }

@@ -150,7 +150,7 @@ fn written(expr: &Expr) -> String {
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("cast", [value, to]) => format!("{value}::{to}"),
                 ("extract", [value, unit]) => format!("extract({unit} FROM {value})"),
-                (op @ ("+" | "-" | "*" | "/" | "%"), [left, right]) => {
+                (op @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({left} {op} {right})")
                 }
                 _ => return Ok(Transformed::no(node)),

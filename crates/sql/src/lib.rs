@@ -6,7 +6,8 @@
 //! 1. `syntax` parses it, refuses what is too large, and spells PostgreSQL's habits out.
 //! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
-//! 4. `expand` turns grouping sets and `sum(DISTINCT x)` into plain aggregates.
+//! 4. `ties` makes each order under a `LIMIT` total, and `expand` turns grouping sets and
+//!    `sum(DISTINCT x)` into plain aggregates.
 //! 5. `copies` refuses a plan that would grow too large when it is cut, and `accuracy` works out what
 //!    each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
@@ -46,6 +47,7 @@ mod swell;
 mod syntax;
 mod system;
 mod text;
+mod ties;
 mod types;
 mod typing;
 mod weighed;
@@ -58,7 +60,7 @@ pub use fragment::{Fragment, Measure, Shape, as_key};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use query::{OutputColumn, Query};
-pub use scalar::{as_text, date_bin};
+pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
 pub use steps::run_whole;
 pub use syntax::sql_of;

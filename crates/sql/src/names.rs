@@ -25,7 +25,7 @@ use datafusion::{
         planner::{ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner},
     },
     sql::{
-        planner::{ParserOptions, SqlToRel},
+        planner::{ParserOptions, SqlToRel, object_name_to_table_reference},
         sqlparser::ast,
     },
 };
@@ -43,13 +43,11 @@ use crate::{
 };
 
 /// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
-const BORROWED: &str = "acos array_element array_length array_to_string ascii asin atan atan2 \
-    bit_length btrim cardinality cbrt character_length chr coalesce concat concat_ws contains cos \
-    cosh cot decode degrees encode ends_with gcd get_field greatest initcap isnan lcm least left \
-    lower lpad ltrim make_array md5 nullif octet_length overlay pi radians regexp_count \
-    regexp_instr regexp_like regexp_match regexp_replace repeat replace reverse right rpad rtrim \
-    sha224 sha256 sha384 sha512 sin sinh split_part starts_with string_to_array strpos struct \
-    substr tan tanh to_hex translate upper";
+const BORROWED: &str = "array_element array_slice ascii atan atan2 bit_length btrim cbrt \
+    character_length coalesce concat concat_ws contains cosh ends_with gcd get_field greatest \
+    isnan lcm least left lpad ltrim make_array md5 nullif overlay pi radians repeat \
+    replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sinh split_part starts_with \
+    string_to_array strpos struct substr tanh translate";
 
 const SYNONYMS: [(&str, &str); 9] = [
     ("ceiling", "ceil"),
@@ -128,12 +126,18 @@ impl Names<'_> {
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system)?;
         }
-        syntax::spell_out(&mut query)?;
+        syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
             .with_map_string_types_to_utf8view(false);
         SqlToRel::new_with_options(self, options)
             .sql_statement_to_plan(ast::Statement::Query(query))
+    }
+
+    fn columns_of(&self, table: &ast::ObjectName) -> Option<Vec<String>> {
+        let name = object_name_to_table_reference(table.clone(), true).ok()?;
+        let schema = self.get_table_source(name).ok()?.schema();
+        Some(schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
@@ -265,9 +269,9 @@ impl ExprPlanner for Postgres {
         raw: RawBinaryExpr,
         _: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+        use ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
         Ok(match raw.op {
-            Plus | Minus | Multiply | Divide | Modulo => {
+            Plus | Minus | Multiply | Divide | Modulo | StringConcat => {
                 PlannerResult::Planned(scalar::call(&raw.op.to_string(), vec![raw.left, raw.right]))
             }
             _ => PlannerResult::Original(raw),

@@ -30,6 +30,7 @@ use crate::{
     scalar,
     session::{self, Session},
     syntax::shown_name,
+    ties::break_ties,
     type_name,
     types::canonical,
     typing::fold,
@@ -87,7 +88,7 @@ impl Query {
         typed: LogicalPlan,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let plan = without_unread_columns(expand(typed)?)?;
+        let plan = without_unread_columns(expand(break_ties(typed)?)?)?;
         copies::check(&plan)?;
         let promised = promises(&plan, &[])?;
         let (prerequisites, stage) = cut(plan)?;

@@ -3,19 +3,14 @@
 //! This is a promise and not an order. Whoever holds all of a group may drop it early, and the
 //! steps that follow the fragment still filter, sort and count whatever they are given.
 
-use std::sync::Arc;
-
 use arrow::compute::SortOptions;
 use datafusion::{
-    common::{
-        DFSchema,
-        tree_node::{Transformed, TransformedResult, TreeNode},
-    },
+    common::DFSchema,
     error::Result,
-    logical_expr::{Expr, ExprSchemable, FetchType, LogicalPlan, Projection, SkipType, ident},
+    logical_expr::{Expr, ExprSchemable, FetchType, LogicalPlan, SkipType},
 };
 
-use crate::{cut::inline, typing::renamed, wire};
+use crate::{cut::inline, ties::is_tiebreaker, wire};
 
 /// Its expressions read the columns of [`crate::Fragment::output_schema`]. By default every group
 /// is needed.
@@ -69,7 +64,8 @@ impl Trail {
                 return Ok(sieve.having.is_some().then_some(self));
             }
             LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
-                let order = sort.expr.iter().map(|key| {
+                // A sieve breaks ties by the same keys without being told.
+                let order = sort.expr.iter().filter(|key| !is_tiebreaker(key)).map(|key| {
                     let value = self.portable(&key.expr, input)?;
                     let is_plain = !value.get_type(&self.output).ok()?.is_nested();
                     is_plain.then_some((value, SortOptions::new(!key.asc, key.nulls_first)))
@@ -95,38 +91,5 @@ impl Trail {
         let inlined = inline(expr, input, |at| self.columns[at].clone()).ok()??;
         (!inlined.is_volatile() && wire::can_send(&inlined, self.output.as_arrow()))
             .then_some(inlined)
-    }
-}
-
-/// The steps that a trail has followed, with their sort settling ties as the sieve does. The sort may
-/// be given any groups besides those that are needed, and must not prefer one of them.
-pub(crate) fn with_ties_settled(steps: LogicalPlan, key_count: usize) -> Result<LogicalPlan> {
-    let names = steps.schema().clone();
-    let steps = carrying_keys(steps, key_count)?;
-    let columns = steps.schema().columns().into_iter().take(names.fields().len());
-    renamed(columns.map(Expr::Column).collect(), Arc::new(steps), &names)
-}
-
-/// The same steps with the fragment's keys as their last columns, and last in any order.
-#[recursive::recursive]
-fn carrying_keys(step: LogicalPlan, key_count: usize) -> Result<LogicalPlan> {
-    let names = (0..key_count).map(|at| format!("\0key {at}"));
-    let step = step.map_children(|input| carrying_keys(input, key_count).map(Transformed::yes));
-    match step.data()? {
-        slot @ LogicalPlan::TableScan(_) => {
-            let columns = Vec::from_iter(slot.schema().columns().into_iter().map(Expr::Column));
-            let keys = columns.clone().into_iter().zip(names).map(|(key, name)| key.alias(name));
-            let columns = columns.into_iter().chain(keys).collect();
-            Projection::try_new(columns, Arc::new(slot)).map(LogicalPlan::Projection)
-        }
-        LogicalPlan::Projection(Projection { mut expr, input, .. }) => {
-            expr.extend(names.map(ident));
-            Projection::try_new(expr, input).map(LogicalPlan::Projection)
-        }
-        LogicalPlan::Sort(mut sort) => {
-            sort.expr.extend(names.map(|name| ident(name).sort(true, true)));
-            Ok(LogicalPlan::Sort(sort))
-        }
-        other => other.recompute_schema(),
     }
 }

@@ -5,10 +5,7 @@
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::{
-    ast,
-    tokenizer::{Location, Token},
-};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{error_of, syntax};
@@ -106,7 +103,7 @@ pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usi
 }
 
 /// The elements of an array that is written as PostgreSQL writes it: `{a,"b c",NULL}`.
-pub(crate) fn elements(array: &str) -> Result<Vec<ast::Expr>> {
+pub(crate) fn elements(array: &str) -> Result<Vec<Option<String>>> {
     let malformed =
         || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
     let inner = array.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
@@ -125,12 +122,13 @@ pub(crate) fn elements(array: &str) -> Result<Vec<ast::Expr>> {
                 _ => text.push(next),
             }
         }
-        elements.push(ast::Expr::value(match text.trim_end() {
+        elements.push(match text.trim_end() {
             _ if in_quotes => return Err(malformed()),
-            _ if was_quoted => ast::Value::SingleQuotedString(text),
-            bare if bare.eq_ignore_ascii_case("null") => ast::Value::Null,
-            bare => ast::Value::SingleQuotedString(bare.into()),
-        }));
+            _ if was_quoted => Some(text),
+            "" => return Err(malformed()),
+            bare if bare.eq_ignore_ascii_case("null") => None,
+            bare => Some(bare.into()),
+        });
     }
     Ok(elements)
 }

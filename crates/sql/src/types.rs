@@ -116,8 +116,20 @@ pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
         TinyInt(_) | SmallInt(_) | Int2(_) | Int(_) | Int4(_) | Integer(_) => DataType::Int32,
         BigInt(_) | Int8(_) => DataType::Int64,
         Real | Float(_) | Float4 | Float8 | Double(_) | DoublePrecision => DataType::Float64,
-        Text | String(_) | Varchar(_) | CharacterVarying(_) | CharVarying(_) | Char(_)
-        | Character(_) => DataType::Utf8,
+        Text | String(_) | Varchar(_) | CharacterVarying(_) | CharVarying(_) => DataType::Utf8,
+        Char(_) | Character(_) => {
+            return Err(unsupported(format!(
+                "there is no type {name}, which pads with spaces; use TEXT"
+            )));
+        }
+        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => match named(item)? {
+            item if item.is_nested() || item.is_temporal() => {
+                return Err(unsupported(format!(
+                    "nothing can be cast to {name}; write ARRAY[...]"
+                )));
+            }
+            item => DataType::new_list(item, true),
+        },
         Date => DataType::Date32,
         Timestamp(_, Zone::Tz | Zone::WithTimeZone) => TIMESTAMP,
         Timestamp(..) | Datetime(_) => wall_clock(),

@@ -22,21 +22,18 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, ColumnarValue, Expr, LogicalPlan, Operator, ReturnFieldArgs,
-        ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, expr_rewriter::NamePreserver, lit,
+        ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+        ScalarUDFImpl, Signature, expr_rewriter::NamePreserver,
     },
 };
 
 use crate::{
-    names::FUNCTIONS,
     room::{MODEST_BYTES, Room, is_fixed, total_bytes, widest_bytes},
     scalar,
 };
 
 /// Copied to every row, such a constant costs little more than a number.
 const NARROW_BYTES: usize = 32;
-/// What a compiled regular expression is taken to weigh. A call keeps each one that it meets.
-const PATTERN_BYTES: usize = 64 << 10;
 /// Rows are parted again and again, so that one large value does not slow all the others.
 const MOST_PARTS: usize = 16;
 
@@ -61,7 +58,6 @@ pub(crate) fn weighed(
     room: &Arc<Room>,
     passed_on: &mut BTreeSet<Column>,
 ) -> Result<Expr> {
-    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     let paid_for = |function: Option<Arc<ScalarUDF>>, arguments| {
         ScalarUDF::from(Weighed { function, room: room.clone() }).call(arguments)
     };
@@ -77,20 +73,8 @@ pub(crate) fn weighed(
     let inner = expr.transform_up(|node| {
         Ok(Transformed::yes(match node {
             Expr::ScalarFunction(call) => paid_for(Some(call.func), call.args),
-            node @ (Expr::Case(_)
-            | Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. })) => {
+            node @ Expr::Case(_) => {
                 paid_for(None, vec![node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data])
-            }
-            // As a call, if each row may have a pattern of its own.
-            Expr::BinaryExpr(BinaryExpr {
-                left,
-                op: op @ (RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
-                right,
-            }) if right.any_column_refs() => {
-                let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
-                let arguments = [*left, *right].into_iter().chain(flags).collect();
-                let found = paid_for(Some(FUNCTIONS.scalars["regexp_like"].clone()), arguments);
-                if matches!(op, RegexMatch | RegexIMatch) { found } else { !found }
             }
             node @ Expr::Alias(_) => node.map_children(|it| Ok(Transformed::yes(spread(it))))?.data,
             Expr::AggregateFunction(mut call) => {
@@ -132,14 +116,11 @@ fn most_bytes(name: &str, arguments: &[ColumnarValue], rows: usize) -> usize {
         }
         _ => 0,
     };
-    let has_patterns = name.starts_with("regexp_")
-        && arguments.iter().skip(1).any(|it| matches!(it, ColumnarValue::Array(_)));
-    let each = added_to_each.saturating_add(if has_patterns { PATTERN_BYTES } else { 0 });
     let given = arguments.iter().map(|argument| match argument {
         ColumnarValue::Array(values) => total_bytes(values),
         ColumnarValue::Scalar(constant) => constant_bytes(constant) * rows,
     });
-    each.saturating_mul(rows).saturating_add(given.sum())
+    added_to_each.saturating_mul(rows).saturating_add(given.sum())
 }
 
 /// A function whose results are paid for. With none, it passes its one argument on.

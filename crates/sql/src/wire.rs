@@ -51,7 +51,7 @@ const TYPES: [DataType; 8] = {
     [Boolean, Int32, Int64, Float64, Utf8, Date32, TIMESTAMP, INTERVAL]
 };
 
-const OPERATORS: [Operator; 24] = {
+const OPERATORS: [Operator; 15] = {
     use Operator::*;
     [
         Eq,
@@ -64,15 +64,6 @@ const OPERATORS: [Operator; 24] = {
         Or,
         IsDistinctFrom,
         IsNotDistinctFrom,
-        StringConcat,
-        RegexMatch,
-        RegexIMatch,
-        RegexNotMatch,
-        RegexNotIMatch,
-        LikeMatch,
-        ILikeMatch,
-        NotLikeMatch,
-        NotILikeMatch,
         BitwiseAnd,
         BitwiseOr,
         BitwiseXor,
@@ -189,13 +180,13 @@ impl Encoder<'_> {
                 self.node(&[IN_LIST, among.negated.into()], &[&among.expr])?;
                 self.list(&among.list)
             }
-            Expr::Like(like) => {
-                let flags = u8::from(like.case_insensitive) << 1 | u8::from(like.negated);
-                let escape = like.escape_char.map_or(Ok(0), u8::try_from).map_err(|_| refuse())?;
-                self.node(&[LIKE, flags, escape], &[&like.expr, &like.pattern])
+            Expr::Like(like @ Like { escape_char: None, case_insensitive: false, .. }) => {
+                self.node(&[LIKE, like.negated.into()], &[&like.expr, &like.pattern])
             }
             Expr::ScalarFunction(call) => {
-                match scalar::builtins().iter().position(|builtin| *builtin == call.func) {
+                // The builtins for which no first byte is left go by name.
+                let mut numbered = scalar::builtins().iter().take((COLUMN - BUILTIN).into());
+                match numbered.position(|builtin| *builtin == call.func) {
                     Some(at) => self.out.u8(BUILTIN + at as u8),
                     None if FUNCTIONS.scalars.get(call.name()) == Some(&call.func) => {
                         self.out.u8(FUNCTION);
@@ -323,12 +314,9 @@ impl<'a> Decoder<'a> {
                 self.expr(depth)?.in_list(self.list(depth)?, negated)
             }
             LIKE => {
-                let (flags @ 0..4, escape) = (self.input.u8()?, self.input.u8()?) else {
-                    return Err(malformed());
-                };
-                let (text, pattern) = (self.expr(depth)?.into(), self.expr(depth)?.into());
-                let escape = (escape != 0).then_some(escape.into());
-                Expr::Like(Like::new(flags & 1 != 0, text, pattern, escape, flags & 2 != 0))
+                let negated = self.input.u8()? != 0;
+                let text = self.expr(depth)?.into();
+                Expr::Like(Like::new(negated, text, self.expr(depth)?.into(), None, false))
             }
             FUNCTION => self.function(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {

@@ -13,14 +13,16 @@
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `shedding` gives a rollup too little memory.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
-//! - `postgres::*` holds those results to PostgreSQL's too, and random nestings of joins,
-//!   subqueries and windows. It needs the feature `postgres`.
+//! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
+//! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
+//!   values, and random nestings of joins, subqueries and windows. It needs the feature `postgres`.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
 mod cluster;
 mod crowds;
 mod darkness;
+mod dialect;
 mod frozen;
 mod medley;
 mod random;
@@ -66,6 +68,14 @@ fn main() {
     trials.push(trial("cold".into(), frozen::cold));
     trials.push(trial("busy".into(), frozen::busy));
     trials.push(trial("declined".into(), frozen::declined));
+    trials.push(trial("dialect".into(), dialect::cases::hold_here));
+    if cfg!(feature = "postgres") {
+        trials.push(trial("postgres::dialect".into(), dialect::cases::hold_in_postgres));
+        for part in 0..dialect::grid::PARTS {
+            let test = async move || dialect::grid::run(part).await;
+            trials.push(trial(format!("postgres::grid_{part}"), test));
+        }
+    }
     for seed in seeds(0..4) {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;

@@ -9,7 +9,7 @@ use arrow::{
 };
 
 use super::{
-    Builtin, Call, Evaluated, Typed, calendar, decimal, plain, power_of_ten, rescale,
+    Builtin, Call, Evaluated, Typed, calendar, canonical_nan, decimal, power_of_ten, rescale,
     time::interval::scale,
 };
 use crate::{
@@ -152,10 +152,12 @@ fn doubles(op: Op, left: f64, right: f64) -> Evaluated<f64> {
         Op::Divide => left / divisor(right)?,
         Op::Modulo => left % divisor(right)?,
     };
-    if result.is_infinite() && left.is_finite() && right.is_finite() {
+    let underflows =
+        matches!(op, Op::Multiply | Op::Divide) && result == 0.0 && left != 0.0 && right != 0.0;
+    if (result.is_infinite() || underflows) && left.is_finite() && right.is_finite() {
         return Err(overflow("DOUBLE PRECISION"));
     }
-    Ok(plain(result))
+    Ok(canonical_nan(result))
 }
 
 fn decimals(op: Op, call: &Call, [left, right, scale]: [i32; 3]) -> Evaluated {

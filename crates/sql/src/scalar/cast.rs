@@ -3,7 +3,7 @@
 use std::{str::FromStr, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray, new_null_array},
+    array::{Array, ArrayRef, AsArray, BinaryArray, PrimitiveArray, StringArray, new_null_array},
     compute::{CastOptions, can_cast_types, cast_with_options},
     datatypes::{
         ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int32Type,
@@ -14,7 +14,8 @@ use arrow::{
 use tallyfold_model::TimeSpan;
 
 use super::{
-    Builtin, Evaluated, calendar, decimal, format, plain, power_of_ten, rescale,
+    Builtin, Evaluated, bytes, calendar, canonical_nan, decimal, format, nested, power_of_ten,
+    rescale, takes,
     time::{interval, text},
 };
 use crate::{
@@ -53,20 +54,52 @@ pub(super) const BUILTINS: &[Builtin] = &[
         },
         kernel: |call| call.array(0),
     },
+    // The types SMALLINT and REAL are held as INT and DOUBLE PRECISION. These finish a cast to them.
+    Builtin {
+        name: "int2",
+        types: |given, _| takes(given, &[DataType::Int32], DataType::Int32),
+        kernel: |call| {
+            call.map::<Int32Type, Int32Type>(0, |x| {
+                i16::try_from(x).map(i32::from).map_err(|_| overflow("SMALLINT"))
+            })
+        },
+    },
+    Builtin {
+        name: "float4",
+        types: |given, _| takes(given, &[DataType::Float64], DataType::Float64),
+        kernel: |call| {
+            call.map::<Float64Type, Float64Type>(0, |x| {
+                let narrow = f64::from(x as f32);
+                let fits = narrow.is_finite() == x.is_finite() && (narrow == 0.0) == (x == 0.0);
+                fits.then_some(canonical_nan(narrow)).ok_or_else(|| overflow("REAL"))
+            })
+        },
+    },
 ];
 
 fn is_possible(from: &DataType, to: &DataType) -> bool {
     // Arrow would hand over its count of days or microseconds.
     let mixes_kinds = |time: &DataType, other: &DataType| time.is_temporal() && other.is_numeric();
-    can_cast_types(from, to) && !mixes_kinds(from, to) && !mixes_kinds(to, from)
+    match (from, to) {
+        (DataType::Null | DataType::Utf8, DataType::List(_)) | (_, DataType::Utf8) => true,
+        (DataType::List(from), DataType::List(to)) => is_possible(from.data_type(), to.data_type()),
+        (_, DataType::List(_)) => false,
+        (_, DataType::Binary) if from.is_numeric() => false,
+        _ => can_cast_types(from, to) && !mixes_kinds(from, to) && !mixes_kinds(to, from),
+    }
 }
 
-/// The values as another type. From double to double, it makes zeros and NaNs plain.
+/// The values as another type. From double to double, in arrays and records too, it makes
+/// the bits of equal values equal: −0 becomes 0, and all NaNs become one.
 pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
     use DataType::*;
     let too_large = || overflow(type_name(to));
     match (values.data_type(), to) {
-        (Float64, Float64) => map::<Float64Type, Float64Type>(values, to, |x| Ok(plain(x))),
+        (Float64, Float64) => {
+            map::<Float64Type, Float64Type>(values, to, |x| Ok(canonical_nan(x + 0.0)))
+        }
+        (List(_), List(item)) => nested::convert_arrays(values.as_list(), item),
+        (Struct(_), Struct(fields)) => nested::convert_records(values.as_struct(), fields),
         (from, to) if from == to => Ok(values.clone()),
         (Null, _) => Ok(new_null_array(to, values.len())),
         (Timestamp(Microsecond, _), Timestamp(Microsecond, _)) => {
@@ -153,9 +186,16 @@ fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
             let read = |text: &str| i128::from_str(text).ok();
             convert(&parse_each::<Decimal128Type>(texts, &wide, to, read)?, to)
         }
-        DataType::Float64 => {
-            parse_each::<Float64Type>(texts, to, to, |text| text.parse().ok().map(plain))
+        DataType::Float64 => parse_each::<Float64Type>(texts, to, to, parse_double),
+        // Arrow would skip any of Unicode's spaces.
+        DataType::Boolean if let Some(text) = texts.iter().flatten().find(|it| !it.is_ascii()) => {
+            Err(bad_value(format!("\"{text}\" is not a valid BOOLEAN")))
         }
+        DataType::Binary => {
+            let values = texts.iter().map(|text| text.map(bytes::read).transpose());
+            Ok(Arc::new(values.collect::<Evaluated<BinaryArray>>()?))
+        }
+        DataType::List(item) => nested::parse_arrays(texts, item),
         &DataType::Decimal128(_, scale) => {
             let wide = DataType::Decimal128(types::MOST_DIGITS, scale);
             let read = |text: &str| {
@@ -179,6 +219,15 @@ fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
     }
 }
 
+/// `None` also for a number that is too large or too small for a double.
+fn parse_double(text: &str) -> Option<f64> {
+    let value: f64 = text.parse().ok()?;
+    let mantissa = text.split(['e', 'E']).next()?;
+    let is_ordinary = mantissa.contains(|digit| matches!(digit, '1'..='9'));
+    let is_lost = is_ordinary && (value == 0.0 || value.is_infinite());
+    (!is_lost).then_some(canonical_nan(value))
+}
+
 /// Reads every text into `held_as`, blaming a failure on `wanted`.
 fn parse_each<R: ArrowPrimitiveType>(
     texts: &StringArray,
@@ -188,7 +237,7 @@ fn parse_each<R: ArrowPrimitiveType>(
 ) -> Evaluated {
     let read = |text: &str| {
         let refuse = || bad_value(format!("\"{text}\" is not a valid {}", type_name(wanted)));
-        read(text.trim()).ok_or_else(refuse)
+        read(text.trim_ascii()).ok_or_else(refuse)
     };
     let values = texts.iter().map(|text| text.map(read).transpose());
     let values: PrimitiveArray<R> = values.collect::<Evaluated<_>>()?;

@@ -17,7 +17,7 @@ use super::{
     Builtin, Call, Evaluated,
     calendar::civil,
     cast::by_arrow,
-    convert, plain, takes,
+    convert, output_text, takes,
     time::{interval, text},
 };
 use crate::{
@@ -37,12 +37,15 @@ pub(super) const BUILTINS: &[Builtin] = &[
 /// The values as `CAST(… AS TEXT)` gives them. A timestamp is written without a zone.
 pub fn as_text(values: &ArrayRef) -> Evaluated {
     match values.data_type() {
-        DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(plain(x)))),
+        DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(x))),
         DataType::Date32 => each::<Date32Type>(values, text::date),
         from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, text::wall_clock),
         from if *from == TIME => each::<Time64MicrosecondType>(values, |x| Ok(text::clock(x))),
         from if *from == INTERVAL => {
             each::<IntervalMonthDayNanoType>(values, |x| Ok(interval::as_text(x)))
+        }
+        DataType::Binary | DataType::List(_) | DataType::Struct(_) => {
+            Ok(Arc::new(output_text(values)?))
         }
         _ => by_arrow(values, &Utf8),
     }
@@ -134,7 +137,8 @@ fn to_char(call: &Call) -> Evaluated {
 fn row_key(call: &Call) -> Evaluated {
     let mut keys = vec![String::new(); call.rows];
     for at in 0..call.operands.len() {
-        let texts = convert(&call.array(at)?, &Utf8)?;
+        let comparable = convert(&call.array(at)?, call.operand_type(at))?;
+        let texts = convert(&comparable, &Utf8)?;
         for (key, text) in keys.iter_mut().zip(texts.as_string::<i32>()) {
             match text {
                 Some(text) => write!(key, "{}:{text}", text.len()).expect("a string has room"),

@@ -1,16 +1,22 @@
-//! Rounding, signs, powers and logarithms.
+//! Rounding, signs, powers, logarithms and trigonometry.
 
-use arrow::datatypes::{
-    DataType::{self, Decimal128, Float64, Int32, Int64},
-    Decimal128Type, Float64Type, Int32Type, Int64Type,
+use arrow::{
+    array::Int32Array,
+    datatypes::{
+        DataType::{self, Decimal128, Float64, Int32, Int64},
+        Decimal128Type, Float64Type, Int32Type, Int64Type, i256,
+    },
+    error::ArrowError,
 };
 use datafusion::common::ScalarValue;
 
-use super::{Builtin, Call, Evaluated, Typed, plain, power_of_ten, rescale, takes};
+use super::{Builtin, Call, Evaluated, Typed, canonical_nan, power_of_ten, rescale, takes};
 use crate::{
     error::{bad_value, overflow},
     types::{self, MOST_DIGITS, digits, type_name},
 };
+
+const RADIANS_PER_DEGREE: f64 = std::f64::consts::PI / 180.0;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rounding {
@@ -43,10 +49,28 @@ pub(super) const BUILTINS: &[Builtin] = &[
     rounding!("trunc", Rounding::TowardZero),
     rounding!("floor", Rounding::Down),
     rounding!("ceil", Rounding::Up),
+    Builtin {
+        name: "at_least_zero",
+        types: |given, _| takes(given, &[Int64], Int64),
+        kernel: |call| call.map::<Int64Type, Int64Type>(0, |x| Ok(x.max(0))),
+    },
     Builtin { name: "abs", types: typed_abs, kernel: abs },
     of_a_double!("sign", |x: f64| if x == 0.0 || x.is_nan() { 0.0 } else { x.signum() }),
     of_a_double!("sqrt", f64::sqrt),
-    of_a_double!("exp", f64::exp),
+    Builtin {
+        name: "exp",
+        types: |given, _| takes(given, &[Float64], Float64),
+        kernel: |call| {
+            call.map::<Float64Type, Float64Type>(0, |x| never_zero("exp", &[x], x.exp()))
+        },
+    },
+    of_a_double!("sin", f64::sin),
+    of_a_double!("cos", f64::cos),
+    of_a_double!("tan", f64::tan),
+    of_a_double!("cot", |x: f64| 1.0 / x.tan()),
+    of_a_double!("asin", f64::asin),
+    of_a_double!("acos", f64::acos),
+    of_a_double!("degrees", |x| x / RADIANS_PER_DEGREE),
     of_a_double!("ln", |x| logarithm(x, f64::ln)),
     of_a_double!("log10", |x| logarithm(x, f64::log10)),
     of_a_double!("log2", |x| logarithm(x, f64::log2)),
@@ -67,31 +91,59 @@ pub(super) const BUILTINS: &[Builtin] = &[
         types: |given, _| takes(given, &[Float64, Float64], Float64),
         kernel: |call| {
             call.zip::<Float64Type, Float64Type, Float64Type>(|base, exponent| {
-                checked("power", &[base, exponent], base.powf(exponent))
+                match base.powf(exponent) {
+                    // C has a value for these, and PostgreSQL has none.
+                    _ if base < 0.0 && exponent.fract().abs() > 0.0
+                        || base == 0.0 && exponent < 0.0 =>
+                    {
+                        Err(undefined("power", &[base, exponent]))
+                    }
+                    power => never_zero("power", &[base, exponent], power),
+                }
             })
         },
     },
-    Builtin {
-        name: "width_bucket",
-        types: |given, _| takes(given, &[Float64, Float64, Float64, Int64], Int32),
-        kernel: width_bucket,
-    },
+    Builtin { name: "width_bucket", types: typed_width_bucket, kernel: width_bucket },
 ];
+
+/// Decimals are put in buckets exactly. As doubles, 0.29 would fall short of 29 hundredths.
+fn typed_width_bucket(given: &[DataType], _: Option<&ScalarValue>) -> Option<Typed> {
+    let numbers = given.get(..3)?;
+    let decimals = numbers.iter().filter(|number| matches!(number, Decimal128(..)));
+    let scale = decimals.filter_map(|decimal| Some(digits(decimal)?.1)).max();
+    let number = match scale {
+        Some(scale) if !numbers.contains(&Float64) => types::decimal(MOST_DIGITS.into(), scale),
+        _ => Float64,
+    };
+    takes(given, &[number.clone(), number.clone(), number, Int64], Int32)
+}
 
 /// Which of some equal buckets between two ends a value is in. Before the first comes bucket 0.
 fn width_bucket(call: &Call) -> Evaluated {
-    let double = |at| call.primitive::<Float64Type>(at);
-    let (values, starts, ends, counts) =
-        (double(0)?, double(1)?, double(2)?, call.primitive::<Int64Type>(3)?);
-    let buckets = values.iter().zip(&starts).zip(&ends).zip(&counts).map(|row| {
-        let (((Some(value), Some(start)), Some(end)), Some(count)) = row else { return Ok(None) };
-        if value.is_nan() || !(end - start).is_normal() || !(1..i32::MAX.into()).contains(&count) {
-            return Err(bad_value("\"width_bucket\" needs a number, two ends and a count above 0"));
-        }
-        let before = (count as f64 * (value - start) / (end - start)).floor();
-        Ok(Some(before.clamp(-1.0, count as f64) as i32 + 1))
-    });
-    Ok(std::sync::Arc::new(buckets.collect::<Evaluated<arrow::array::Int32Array>>()?))
+    call.by_row::<Int32Array, _>(|row| {
+        let count = call.number::<Int64Type>(3, row);
+        let before = match call.operand_type(0) {
+            _ if !(1..i32::MAX.into()).contains(&count) => None,
+            Float64 => {
+                let [value, start, end] = [0, 1, 2].map(|at| call.number::<Float64Type>(at, row));
+                let before = (count as f64 * (value - start) / (end - start)).floor();
+                (!value.is_nan() && (end - start).is_normal()).then_some(before)
+            }
+            _ => {
+                let wide = |at| i256::from_i128(call.number::<Decimal128Type>(at, row));
+                let [value, start, end] = [0, 1, 2].map(wide);
+                let is_before = (value - start).signum() == -(end - start).signum();
+                let before = (i256::from(count) * (value - start)).checked_div(end - start);
+                before.map(
+                    |before| {
+                        if is_before { -1.0 } else { before.min(count.into()).as_i128() as f64 }
+                    },
+                )
+            }
+        };
+        let refuse = || bad_value("\"width_bucket\" needs a number, two ends and a count above 0");
+        Ok(Some(before.ok_or_else(refuse)?.clamp(-1.0, count as f64) as i32 + 1))
+    })
 }
 
 fn logarithm(x: f64, apply: fn(f64) -> f64) -> f64 {
@@ -101,12 +153,24 @@ fn logarithm(x: f64, apply: fn(f64) -> f64) -> f64 {
 /// A NaN or an infinity may come out only where one went in.
 fn checked(name: &str, arguments: &[f64], result: f64) -> Evaluated<f64> {
     if result.is_nan() && !arguments.iter().any(|x| x.is_nan()) {
-        return Err(bad_value(format!("\"{name}\" is not defined for {arguments:?}")));
+        return Err(undefined(name, arguments));
     }
     if result.is_infinite() && arguments.iter().all(|x| x.is_finite()) {
         return Err(overflow("DOUBLE PRECISION"));
     }
-    Ok(plain(result))
+    Ok(canonical_nan(result))
+}
+
+/// The same for a function that gives 0 only if it is given 0 or an infinity, or if it underflows.
+fn never_zero(name: &str, arguments: &[f64], result: f64) -> Evaluated<f64> {
+    if result == 0.0 && arguments.iter().all(|x| x.is_finite() && *x != 0.0) {
+        return Err(overflow("DOUBLE PRECISION"));
+    }
+    checked(name, arguments, result)
+}
+
+fn undefined(name: &str, arguments: &[f64]) -> ArrowError {
+    bad_value(format!("\"{name}\" is not defined for {arguments:?}"))
 }
 
 fn typed_abs(given: &[DataType], _: Option<&ScalarValue>) -> Option<Typed> {
@@ -158,7 +222,7 @@ fn round(rounding: Rounding, call: &Call) -> Evaluated {
             });
         }
         return call.map::<Float64Type, Float64Type>(0, |x| {
-            Ok(plain(match rounding {
+            Ok(canonical_nan(match rounding {
                 Rounding::Nearest => x.round_ties_even(),
                 Rounding::TowardZero => x.trunc(),
                 Rounding::Down => x.floor(),
@@ -195,5 +259,6 @@ fn round_double_at(rounding: Rounding, value: f64, places: i32) -> f64 {
         let dropped = Some(-exponent - places).filter(|&dropped| dropped > 0)?;
         format!("{}e{}", drop_digits(rounding, digits, dropped)?, -places).parse().ok()
     });
-    plain(rounded.unwrap_or(value))
+    // A decimal has no −0.
+    canonical_nan(rounded.unwrap_or(value) + 0.0)
 }

@@ -3,13 +3,18 @@
 //! DataFusion lets integers wrap, truncates when it casts, and turns timestamps into nanoseconds.
 //! So arithmetic, casts and time are functions of our own from the moment that SQL is read, and
 //! mean the same in a constant, on a worker and at the gateway. Each is one [`Builtin`]: a rule for
-//! types and a kernel. No kernel yields a negative zero, or any NaN but the one that sorts last.
+//! types and a kernel. No kernel yields any NaN but the one that sorts last.
 
 mod arithmetic;
+mod bytes;
 mod cast;
 mod decimal;
 mod format;
 mod math;
+mod nested;
+mod output;
+mod regex;
+mod string;
 mod time;
 
 use std::{
@@ -18,7 +23,7 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, AsArray, PrimitiveArray},
+    array::{Array, ArrayRef, AsArray, PrimitiveArray},
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
     error::ArrowError,
 };
@@ -33,6 +38,7 @@ use datafusion::{
 };
 pub(crate) use decimal::{parse as parse_decimal, power_of_ten, rescale};
 pub use format::as_text;
+pub use output::output_text;
 use time::calendar;
 pub(crate) use time::{
     calendar::shift, interval::plain as plain_interval, unit::named as unit_named,
@@ -59,8 +65,20 @@ type Typed = (Vec<DataType>, DataType);
 
 /// Encoded fragments name a builtin by its position here, so a change needs a new wire version.
 static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
-    let lists = [cast::BUILTINS, arithmetic::BUILTINS, time::BUILTINS, math::BUILTINS];
-    let builtins = lists.into_iter().chain([format::BUILTINS, time::extract::BUILTINS]).flatten();
+    let lists = [
+        cast::BUILTINS,
+        arithmetic::BUILTINS,
+        time::BUILTINS,
+        math::BUILTINS,
+        format::BUILTINS,
+        time::extract::BUILTINS,
+        string::BUILTINS,
+        regex::BUILTINS,
+        output::BUILTINS,
+        bytes::BUILTINS,
+        nested::BUILTINS,
+    ];
+    let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
 });
 
@@ -115,9 +133,9 @@ fn takes(given: &[DataType], wanted: &[DataType], result: DataType) -> Option<Ty
     all_fit.then(|| (wanted.to_vec(), result))
 }
 
-/// The one representative of a double's value.
-fn plain(value: f64) -> f64 {
-    if value.is_nan() { f64::NAN } else { value + 0.0 }
+/// The value, or the one NaN that stands for all of them.
+fn canonical_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
 }
 
 /// What a kernel is given. A constant is held as one row.
@@ -143,6 +161,46 @@ impl Call {
 
     fn primitive<T: ArrowPrimitiveType>(&self, at: usize) -> Evaluated<PrimitiveArray<T>> {
         Ok(self.array(at)?.as_primitive::<T>().clone())
+    }
+
+    /// The array that holds an operand's value for a row, and the value's position in it.
+    fn cell(&self, at: usize, row: usize) -> (&ArrayRef, usize) {
+        let operand = &self.operands[at];
+        (operand, if operand.len() == self.rows { row } else { 0 })
+    }
+
+    fn is_null(&self, at: usize, row: usize) -> bool {
+        let (values, position) = self.cell(at, row);
+        values.is_null(position)
+    }
+
+    fn has_null(&self, row: usize) -> bool {
+        (0..self.operands.len()).any(|at| self.is_null(at, row))
+    }
+
+    fn text(&self, at: usize, row: usize) -> &str {
+        let (values, position) = self.cell(at, row);
+        values.as_string::<i32>().value(position)
+    }
+
+    fn bytes(&self, at: usize, row: usize) -> &[u8] {
+        let (values, position) = self.cell(at, row);
+        values.as_binary::<i32>().value(position)
+    }
+
+    fn number<T: ArrowPrimitiveType>(&self, at: usize, row: usize) -> T::Native {
+        let (values, position) = self.cell(at, row);
+        values.as_primitive::<T>().value(position)
+    }
+
+    /// Computes each row's result, which is NULL wherever an operand is.
+    fn by_row<A: Array + FromIterator<Option<T>> + 'static, T>(
+        &self,
+        mut apply: impl FnMut(usize) -> Evaluated<Option<T>>,
+    ) -> Evaluated {
+        let results =
+            (0..self.rows).map(|row| if self.has_null(row) { Ok(None) } else { apply(row) });
+        Ok(Arc::new(results.collect::<Evaluated<A>>()?))
     }
 
     /// A text operand that says what to do, such as a unit.

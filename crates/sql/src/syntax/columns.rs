@@ -1,10 +1,20 @@
 //! The names of a query's output columns, and which column a sort key means.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{cell::LazyCell, collections::BTreeSet, ops::ControlFlow};
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr};
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::ast::{
+        self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, VisitMut, VisitorMut,
+    },
+};
 
-use super::{called, dialect::number, name_of, parts_of};
+use super::{
+    dialect::number,
+    name_of, parts_of,
+    scope::{Column, Scope},
+};
+use crate::error::bad_sql;
 
 /// DataFusion wants the columns of a result to have different names. A repeated name gets this
 /// mark and a number, which [`shown_name`] takes off.
@@ -84,6 +94,12 @@ pub(super) fn number_sort_keys(query: &mut Query) {
         return;
     };
     let OrderByKind::Expressions(keys) = &mut order.kind else { return };
+    // Parentheses do not make an expression of a name or a position.
+    for key in keys.iter_mut() {
+        while let Expr::Nested(inner) = &key.expr {
+            key.expr = (**inner).clone();
+        }
+    }
     for key in
         keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)))
     {
@@ -99,33 +115,60 @@ pub(super) fn number_sort_keys(query: &mut Query) {
 
 /// In `SELECT sum(kwh) AS kwh … ORDER BY max(kwh)`, the last `kwh` is the table's. Only a sort key
 /// that is a bare name means the output column.
-pub(super) fn qualify_sort_keys(query: &mut Query) {
+pub(super) fn qualify_sort_keys(query: &mut Query, scope: &Scope) -> Result<()> {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
-        return;
+        return Ok(());
     };
-    let (OrderByKind::Expressions(keys), [from]) = (&mut order.kind, &select.from[..]) else {
-        return;
+    let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
+    let aliases = select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(name_of(alias)),
+        _ => None,
+    });
+    let mut qualifier = Qualifier {
+        aliases: aliases.collect(),
+        inputs: LazyCell::new(|| scope.of_from(&select.from).unwrap_or_default()),
+        depth: 0,
     };
-    let Some(table) = called(&from.relation).filter(|_| from.joins.is_empty()) else { return };
-    let mut inputs = BTreeSet::new();
-    let _ = ast::visit_expressions(&select.projection, |expr| {
-        match expr {
-            Expr::Identifier(name) => drop(inputs.insert(name_of(name))),
-            Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => {
-                return ControlFlow::Break(());
+    let mut computed = keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_)));
+    computed.try_for_each(|key| key.expr.visit(&mut qualifier)).break_value().map_or(Ok(()), Err)
+}
+
+/// Puts the table before each name that is both an output column's and an input's.
+struct Qualifier<F> {
+    aliases: BTreeSet<String>,
+    inputs: LazyCell<Vec<Column>, F>,
+    /// How many subqueries lie around the visited node. They have names of their own.
+    depth: usize,
+}
+
+impl<F: FnOnce() -> Vec<Column>> VisitorMut for Qualifier<F> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        if let Expr::Identifier(name) = expr
+            && let name = name_of(name)
+            && self.depth == 0
+            && self.aliases.contains(&name)
+        {
+            match self.inputs.iter().filter(|input| input.name == name).collect::<Vec<_>>()[..] {
+                [] => {}
+                [input] if input.table.is_some() => *expr = input.reference(),
+                _ => {
+                    let message = format!("the column \"{name}\" could mean more than one thing");
+                    return ControlFlow::Break(bad_sql(message));
+                }
             }
-            _ => {}
         }
         ControlFlow::Continue(())
-    });
-    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_))) {
-        let _ = ast::visit_expressions_mut(&mut key.expr, |expr| {
-            if let Expr::Identifier(name) = expr
-                && inputs.contains(&name_of(name))
-            {
-                *expr = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
-            }
-            ControlFlow::<()>::Continue(())
-        });
     }
 }

@@ -16,6 +16,7 @@ use datafusion::{
 use super::{
     columns::{name_columns, number_sort_keys, qualify_sort_keys},
     flow, name_of, parts_of,
+    scope::{Scope, Tables},
 };
 use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
@@ -28,22 +29,26 @@ const UNMERGEABLE: &str = "corr covar_pop covar_samp regr_slope regr_intercept r
     any_value first last";
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
 
-pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
-    query.visit(&mut Dialect).break_value().map_or(Ok(()), Err)
+pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
+    query.visit(&mut Dialect { scope: Scope::new(tables) }).break_value().map_or(Ok(()), Err)
 }
 
-struct Dialect;
+struct Dialect<'a> {
+    scope: Scope<'a>,
+}
 
-impl VisitorMut for Dialect {
+impl VisitorMut for Dialect<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        self.scope.enter(query);
         flow(check_query(query).and_then(|()| fetch_as_limit(query)))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         number_sort_keys(query);
-        qualify_sort_keys(query);
+        flow(qualify_sort_keys(query, &self.scope))?;
+        self.scope.leave(query);
         flow(write_out_windows(&mut query.body, &mut query.order_by))
     }
 
@@ -52,7 +57,11 @@ impl VisitorMut for Dialect {
             return ControlFlow::Break(unsupported("SELECT \"INTO\" is not supported"));
         }
         name_columns(&mut select.projection);
-        flow(super::keys::spell_out(select).and_then(|()| super::joins::mend(select)))
+        flow(super::keys::spell_out(select))
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        flow(super::joins::mend(select, &self.scope))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
@@ -73,8 +82,27 @@ impl VisitorMut for Dialect {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        // In `= ANY('{1,2}'::int[])`, the elements take the type that they meet.
+        if let Expr::AnyOp { right: array, .. } | Expr::AllOp { right: array, .. } = expr {
+            while let Expr::Nested(inner) = &**array {
+                *array = inner.clone();
+            }
+            if let Expr::Cast {
+                expr: text,
+                data_type: ast::DataType::Array(SquareBracket(item, _)),
+                ..
+            } = &**array
+                && matches!(**text, Expr::Value(_))
+                && !is_time(item)
+            {
+                *array = text.clone();
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        super::precedence::mend(expr);
         flow(respell(std::mem::replace(expr, Expr::value(Value::Null))).map(|new| *expr = new))
     }
 }
@@ -132,38 +160,39 @@ fn respell(expr: Expr) -> Result<Expr> {
         // How a time is read depends on its own type, and not on the one that it meets.
         Expr::Cast {
             ref expr, data_type: ast::DataType::Array(SquareBracket(item, _)), ..
-        } if matches!(*item, ast::DataType::Date | ast::DataType::Timestamp(..))
+        } if is_time(&item)
             && let Expr::Value(constant) = &**expr
             && let Value::SingleQuotedString(array) = &constant.value =>
         {
-            let times = crate::text::elements(array).map_err(carry)?.into_iter();
+            let times = crate::text::elements(array).map_err(carry)?.into_iter().map(element);
             let elem = times.map(|time| cast(time, (*item).clone())).collect();
             Expr::Array(ast::Array { elem, named: true })
         }
-        // As in `= ANY('{1,2}'::int[])`, where the elements take the type that they meet.
-        Expr::Cast { expr, data_type: ast::DataType::Array(_), .. }
-            if matches!(*expr, Expr::Value(_)) =>
-        {
-            *expr
-        }
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
-            cast(*expr, data_type)
+            narrowing_cast(*expr, data_type)?
         }
         Expr::Cast { .. } => return Err(unsupported("\"TRY_CAST\" is not supported")),
-        Expr::TypedString(typed) => cast(Expr::Value(typed.value), typed.data_type),
+        Expr::TypedString(typed) => narrowing_cast(Expr::Value(typed.value), typed.data_type)?,
         Expr::Interval(interval) => super::intervals::spell_out(interval)?,
         Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => numeral(&text),
+        Expr::Value(ast::ValueWithSpan { value: Value::UnicodeStringLiteral(text), .. }) => {
+            Expr::value(Value::SingleQuotedString(text))
+        }
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !matches!(*expr, Expr::Value(_)) => {
             call("*", vec![*expr, number("-1")])
         }
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-            let text = |side: Box<Expr>| Box::new(cast(*side, ast::DataType::Text));
-            Expr::BinaryOp {
-                left: text(left),
-                op: BinaryOperator::StringConcat,
-                right: text(right),
+        Expr::Substring {
+            expr,
+            substring_from: Some(from),
+            substring_for,
+            shorthand: false,
+            ..
+        } if is_text(&from) => {
+            if substring_for.is_some() {
+                return Err(unsupported("\"substring\" takes a pattern, or two numbers"));
             }
+            call("regexp_substring", vec![*expr, *from])
         }
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
             among(left, *right, false)?
@@ -173,6 +202,11 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::AnyOp { .. } | Expr::AllOp { .. } => {
             return Err(unsupported("ANY works only with =, and ALL with <>; use min or max"));
+        }
+        Expr::CompoundFieldAccess { access_chain, .. }
+            if access_chain.windows(2).any(|pair| pair.iter().all(is_position)) =>
+        {
+            return Err(unsupported("an array has one dimension, and takes one subscript"));
         }
         Expr::CompoundFieldAccess { root, mut access_chain }
             if matches!(*root, Expr::Nested(_)) =>
@@ -197,6 +231,28 @@ fn respell(expr: Expr) -> Result<Expr> {
     })
 }
 
+/// Whether the step picks from an array. A text in brackets names a field of a record.
+fn is_position(step: &ast::AccessExpr) -> bool {
+    match step {
+        ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => !is_text(index),
+        ast::AccessExpr::Subscript(ast::Subscript::Slice { .. }) => true,
+        ast::AccessExpr::Dot(_) => false,
+    }
+}
+
+fn is_text(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(constant) if constant.clone().into_string().is_some())
+}
+
+/// An element of an array that was written as a text.
+fn element(text: Option<String>) -> Expr {
+    Expr::value(text.map_or(Value::Null, Value::SingleQuotedString))
+}
+
+fn is_time(data_type: &ast::DataType) -> bool {
+    matches!(data_type, ast::DataType::Date | ast::DataType::Timestamp(..))
+}
+
 fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
     let in_list = |expr, list: Vec<Expr>| match list.is_empty() {
         true => Expr::value(Value::Boolean(negated)),
@@ -205,12 +261,12 @@ fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
     match values {
         Expr::Array(array) => Ok(in_list(expr, array.elem)),
         Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(array), .. }) => {
-            Ok(in_list(expr, crate::text::elements(&array).map_err(carry)?))
+            let elements = crate::text::elements(&array).map_err(carry)?;
+            Ok(in_list(expr, elements.into_iter().map(element).collect()))
         }
         null @ Expr::Value(ast::ValueWithSpan { value: Value::Null, .. }) => {
             Ok(in_list(expr, vec![null]))
         }
-        Expr::Nested(values) => among(expr, *values, negated),
         Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
         _ => Err(unsupported("ANY and ALL take ARRAY[...] or a subquery")),
     }
@@ -243,6 +299,37 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     } else {
         let hint = suggestion(&name, FUNCTIONS.names());
         Err(bad_sql(format!("there is no function \"{name}\"{hint}")))
+    }
+}
+
+/// A cast that also cuts, rounds or checks the value, if the type is narrower than the one that
+/// holds it here.
+fn narrowing_cast(value: Expr, data_type: ast::DataType) -> Result<Expr> {
+    if let ast::DataType::Array(SquareBracket(item, _)) = &data_type
+        && narrowing(item).is_some()
+    {
+        return Err(unsupported(format!("there are no arrays of {item}; use a wider type")));
+    }
+    let narrowing = narrowing(&data_type);
+    let wide = cast(value, data_type);
+    Ok(match narrowing {
+        Some((name, length)) => call(name, [wide].into_iter().chain(length).collect()),
+        None => wide,
+    })
+}
+
+/// The function that narrows a value to this type, and its second argument.
+fn narrowing(data_type: &ast::DataType) -> Option<(&'static str, Option<Expr>)> {
+    use ast::{CharacterLength::IntegerLength, DataType::*};
+    match data_type {
+        SmallInt(_) | Int2(_) => Some(("int2", None)),
+        Real | Float4 | Float(ExactNumberInfo::Precision(..=24)) => Some(("float4", None)),
+        Varchar(Some(IntegerLength { length, .. }))
+        | CharacterVarying(Some(IntegerLength { length, .. }))
+        | CharVarying(Some(IntegerLength { length, .. })) => {
+            Some(("left", Some(number(&length.to_string()))))
+        }
+        _ => None,
     }
 }
 

@@ -1,66 +1,64 @@
-//! Outer joins by `USING`, whose shared column SQL takes from whichever side has a row.
+//! Joins by `USING`, whose shared columns SQL shows first, and takes from whichever side has a row.
 //!
 //! DataFusion keeps both sides' columns. A bare name means the left one, and `*` shows that of the
-//! table whose name comes first in the alphabet. Where that side has no row, the key would be NULL.
+//! table whose name comes first in the alphabet, in that table's place.
 
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Expr, Ident, Join, JoinConstraint, JoinOperator, ReplaceSelectElement, ReplaceSelectItem,
-        Select, SelectItem, TableFactor, TableWithJoins,
+        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins,
     },
 };
 
-use super::parts_of;
+use super::scope::Scope;
 use crate::error::unsupported;
 
-/// Has `*` show the left side's keys of a left join, and refuses the joins for which that is wrong.
-pub(super) fn mend(select: &mut Select) -> Result<()> {
-    let mut keys = Vec::new();
-    select.from.iter().try_for_each(|from| list_keys(from, &mut keys))?;
-    for item in &mut select.projection {
-        let SelectItem::Wildcard(star) = item else { continue };
-        for (at, key) in keys.iter().enumerate() {
-            if keys[..at].contains(key) {
-                return Err(unsupported(format!(
-                    "with {key} in two USINGs, list the columns of *"
-                )));
-            }
-            let (expr, column_name) = (Expr::Identifier(key.clone()), key.clone());
-            let replaced = star.opt_replace.get_or_insert(ReplaceSelectItem { items: Vec::new() });
-            replaced
-                .items
-                .push(ReplaceSelectElement { expr, column_name, as_keyword: true }.into());
-        }
-    }
+/// Writes `*` out if any join shares columns, and refuses the joins for which a bare name would
+/// be wrong.
+pub(super) fn mend(select: &mut Select, scope: &Scope) -> Result<()> {
+    let shares = shares_columns(&select.from)?;
+    let star = select.projection.iter().position(|item| matches!(item, SelectItem::Wildcard(_)));
+    let Some(star) = star.filter(|_| shares) else { return Ok(()) };
+    let columns = scope.of_from(&select.from).ok_or_else(|| {
+        unsupported(
+            "the columns of * are not known here: check the tables' names, or list the columns",
+        )
+    })?;
+    let columns = columns.iter().map(|column| SelectItem::UnnamedExpr(column.reference()));
+    select.projection.splice(star..=star, columns);
     Ok(())
 }
 
-fn list_keys(from: &TableWithJoins, keys: &mut Vec<Ident>) -> Result<()> {
+/// How an inner or a left join matches rows.
+pub(super) fn constraint(join: &Join) -> Option<&JoinConstraint> {
+    use JoinOperator::{Inner, Join as Plain, Left, LeftOuter};
+    match &join.join_operator {
+        Plain(by) | Inner(by) | Left(by) | LeftOuter(by) => Some(by),
+        _ => None,
+    }
+}
+
+/// Whether any join is by `USING` or `NATURAL`.
+pub(super) fn shares_columns(from: &[TableWithJoins]) -> Result<bool> {
     use JoinConstraint::{Natural, Using};
-    use JoinOperator::{FullOuter, Inner, Join as Plain, Left, LeftOuter, Right, RightOuter};
-    for table in from.joins.iter().map(|join| &join.relation).chain([&from.relation]) {
-        if let TableFactor::NestedJoin { table_with_joins, alias } = table {
-            let shares = |join: &Join| {
-                let (Plain(by) | Inner(by) | Left(by) | LeftOuter(by)) = &join.join_operator else {
-                    return false;
-                };
-                matches!(by, Using(_) | Natural)
-            };
+    use JoinOperator::{FullOuter, Left, LeftOuter, Right, RightOuter};
+    let mut shares = false;
+    let joins = || from.iter().flat_map(|item| &item.joins);
+    for table in from.iter().map(|item| &item.relation).chain(joins().map(|join| &join.relation)) {
+        if let TableFactor::NestedJoin { table_with_joins, alias } = table
+            && shares_columns(std::slice::from_ref(table_with_joins))?
+        {
             // Under one name, both sides' keys would show.
-            if alias.is_some() && table_with_joins.joins.iter().any(shares) {
+            if alias.is_some() {
                 return Err(unsupported(
                     "a join by USING or NATURAL cannot be given a name; use a subquery",
                 ));
             }
-            list_keys(table_with_joins, keys)?;
+            shares = true;
         }
     }
-    for join in &from.joins {
+    for join in joins() {
         match &join.join_operator {
-            Left(Using(names)) | LeftOuter(Using(names)) => {
-                keys.extend(names.iter().flat_map(parts_of).map(|it| Ident::with_quote('"', it)));
-            }
             Right(Using(_)) | RightOuter(Using(_)) | FullOuter(Using(_)) => {
                 let advice = "write ON a.key = b.key, and select coalesce(a.key, b.key)";
                 return Err(unsupported(format!(
@@ -71,8 +69,8 @@ fn list_keys(from: &TableWithJoins, keys: &mut Vec<Ident>) -> Result<()> {
             | FullOuter(Natural) => {
                 return Err(unsupported("an outer join cannot be \"NATURAL\": write ON"));
             }
-            _ => {}
+            _ => shares |= matches!(constraint(join), Some(Using(_) | Natural)),
         }
     }
-    Ok(())
+    Ok(shares)
 }

@@ -34,7 +34,7 @@ const DEEPEST_CASE: usize = 8;
 /// `SELECT`s and tables, counting a `WITH` query each time that it is named.
 const MOST_PARTS: usize = 200;
 /// PostgreSQL's own limit.
-const MOST_COLUMNS: usize = 1664;
+pub(super) const MOST_COLUMNS: usize = 1664;
 /// A record of records of records has a type that takes for ever to compare.
 const MOST_NESTED_FIELDS: usize = 1 << 16;
 /// Each grouping set reads the table once.

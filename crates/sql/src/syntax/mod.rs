@@ -9,6 +9,7 @@ mod limits;
 mod precedence;
 mod print;
 mod rows;
+mod scope;
 mod windows;
 
 use std::ops::ControlFlow;
@@ -37,13 +38,40 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 /// What `read` makes of the tokens, unless [`sql_of`] could not write that out again.
-fn parsed<T: ast::Visit>(sql: &str, read: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
+fn parsed<T: ast::Visit + ast::VisitMut>(
+    sql: &str,
+    read: impl FnOnce(&mut Parser) -> Result<T>,
+) -> Result<T> {
     let tokens = tokenize(sql)?;
     limits::check_tokens(&tokens)?;
+    check_constants(&tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
-    let tree = read(&mut parser)?;
+    let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
+    precedence::mend(&mut tree);
     print::check(&parser.into_tokens(), &tree).map(|()| tree)
+}
+
+/// Refuses the constants that the parser would misread: PostgreSQL joins two texts that only a
+/// newline parts, and the parser takes the second for a name. `X'1F'` is bits, and not bytes.
+fn check_constants(tokens: &[TokenWithSpan]) -> Result<()> {
+    let mut follows_text = false;
+    for token in tokens {
+        follows_text = match token.token {
+            Token::Whitespace(_) => follows_text,
+            Token::SingleQuotedString(_) if follows_text => {
+                return Err(bad_sql("two texts stand side by side; join them with ||"));
+            }
+            Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => true,
+            Token::HexStringLiteral(_) | Token::SingleQuotedByteStringLiteral(_) => {
+                return Err(unsupported(
+                    r"there are no bit strings; bytes are written '\x1f'::bytea",
+                ));
+            }
+            _ => false,
+        };
+    }
+    Ok(())
 }
 
 pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {

@@ -1,27 +1,69 @@
-//! Mends a slip of the parser, which gives `IS DISTINCT FROM` all that follows as its right side.
+//! Gives operators PostgreSQL's precedence where the parser gives them another.
 //!
-//! It reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`. Written parentheses have
-//! a node of their own in the tree, so a bare `AND` or `OR` to the right of something that binds
-//! more tightly can only be this slip, and is lifted to where it belongs.
+//! The parser reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`, `-x ^ 2` as
+//! `-(x ^ 2)`, and `a ~ b || c` as `a ~ (b || c)`. In each, an operator has taken too much as its
+//! last operand. Written parentheses have a node of their own in the tree, so a bare operator to the
+//! right of one that binds at least as tightly can only be such a slip, and is rotated upwards.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut};
+
+/// How tightly an operator binds, from the loosest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Precedence {
+    Or,
+    And,
+    Not,
+    Is,
+    Comparison,
+    Other,
+    Sum,
+    Product,
+    Power,
+    Sign,
+}
+
+fn precedence(op: &BinaryOperator) -> Precedence {
+    use BinaryOperator::*;
+    match op {
+        Or => Precedence::Or,
+        And => Precedence::And,
+        Eq | NotEq | Lt | LtEq | Gt | GtEq => Precedence::Comparison,
+        Plus | Minus => Precedence::Sum,
+        Multiply | Divide | Modulo => Precedence::Product,
+        PGExp => Precedence::Power,
+        _ => Precedence::Other,
+    }
+}
+
+pub(super) fn mend(tree: &mut impl VisitMut) {
+    let _ = ast::visit_expressions_mut(tree, |expr| {
+        rotate(expr);
+        ControlFlow::<()>::Continue(())
+    });
+}
 
 /// Lifts what `expr` should not hold. Its operands must have been mended already.
 #[recursive::recursive]
-pub(super) fn mend(expr: &mut Expr) {
-    use BinaryOperator::{And, Or};
-    let last = match expr {
-        Expr::BinaryOp { op: Or, .. } => return,
-        Expr::IsDistinctFrom(_, last)
-        | Expr::IsNotDistinctFrom(_, last)
-        | Expr::UnaryOp { op: UnaryOperator::Not, expr: last }
-        | Expr::BinaryOp { right: last, .. } => last,
+fn rotate(expr: &mut Expr) {
+    let (own, last) = match expr {
+        Expr::BinaryOp { op, right, .. } => (precedence(op), right),
+        Expr::IsDistinctFrom(_, last) | Expr::IsNotDistinctFrom(_, last) => (Precedence::Is, last),
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => (Precedence::Not, expr),
+        Expr::UnaryOp { op: UnaryOperator::Minus | UnaryOperator::Plus, expr } => {
+            (Precedence::Sign, expr)
+        }
         _ => return,
     };
-    let Expr::BinaryOp { left, op: op @ (And | Or), right } = &mut **last else { return };
-    let (op, right) = (op.clone(), Box::new(take(right)));
+    let Expr::BinaryOp { left, op, right } = &mut **last else { return };
+    if precedence(op) > own {
+        return;
+    }
+    let op = op.clone();
+    let right = Box::new(take(right));
     **last = take(left);
-    mend(expr);
+    rotate(expr);
     *expr = Expr::BinaryOp { left: Box::new(take(expr)), op, right };
 }
 

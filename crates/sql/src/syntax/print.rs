@@ -15,10 +15,7 @@ use datafusion::{
     },
 };
 
-use crate::{
-    error::{bad_sql, unsupported},
-    quoted,
-};
+use crate::{error::unsupported, quoted};
 
 /// The text that parses to this part of a syntax tree, or to one that means the same.
 pub fn sql_of(tree: &(impl VisitMut + Clone + Display)) -> String {
@@ -60,11 +57,6 @@ pub(super) fn check(tokens: &[TokenWithSpan], tree: &impl Visit) -> Result<()> {
         match &token.token {
             Token::Word(name) if misprints(&name.value, '"') => return Err(tricky_name()),
             Token::SingleQuotedString(text) if misprints(text, '\'') => tricky_texts += 1,
-            Token::HexStringLiteral(digits) | Token::SingleQuotedByteStringLiteral(digits)
-                if digits.contains(['\'', '\\']) =>
-            {
-                return Err(bad_sql("a constant of bits or bytes can hold only digits"));
-            }
             _ => {}
         }
     }

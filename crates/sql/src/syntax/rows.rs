@@ -15,13 +15,7 @@ use super::{check_copies, parts_of};
 
 /// The same condition on the fields, if it is one on rows that are written out.
 pub(super) fn by_fields(condition: &Expr) -> Result<Option<Expr>> {
-    let each = |row, test: fn(Box<Expr>) -> Expr| {
-        let tests = fields(row)?.into_iter().map(|field| test(field.clone().into()));
-        Some(joined(tests.collect(), &And))
-    };
     Ok(match condition {
-        Expr::IsNull(row) => each(row, Expr::IsNull),
-        Expr::IsNotNull(row) => each(row, Expr::IsNotNull),
         Expr::BinaryOp { left, op, right } if fields(left).is_some() => {
             check_copies(weight(condition), 2)?;
             compared(left, op, right)

@@ -108,6 +108,7 @@ impl Respeller<'_> {
                 Expr::BinaryOp { left, op, right }
             }
             Expr::Cast { expr, data_type: DataType::Array(_), .. } => *expr,
+            Expr::Cast { expr, data_type: DataType::Char(None), .. } => self.cast(*expr, "char")?,
             Expr::Cast { expr, data_type: DataType::Regclass, .. } => {
                 self.cast(*expr, "regclass")?
             }

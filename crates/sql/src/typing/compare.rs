@@ -102,7 +102,16 @@ impl Typer<'_> {
                 shared = DataType::Decimal256(2 * MOST_DIGITS, scale);
             }
         }
-        values.into_iter().map(|value| self.by_length(self.convert(value, &shared)?)).collect()
+        let measure = |value| match self.convert(value, &shared)? {
+            // DataFusion compares the two zeros of a plain column as equal, so that stays bare.
+            column @ (Expr::Column(_) | Expr::OuterReferenceColumn(..))
+                if shared == DataType::Float64 =>
+            {
+                Ok(column)
+            }
+            other => self.comparable(other),
+        };
+        values.into_iter().map(measure).collect()
     }
 
     pub(super) fn between(&self, between: Between) -> Result<Expr> {
@@ -121,8 +130,9 @@ impl Typer<'_> {
             Some((same, true)) => same,
             _ => value,
         };
-        let mut list = self.measured(values.into_iter().map(narrowed).collect())?;
-        Ok(self.comparable(list.remove(0))?.in_list(list, negated))
+        let list = self.measured(values.into_iter().map(narrowed).collect())?.into_iter();
+        let mut list = list.map(|value| self.comparable(value)).collect::<Result<Vec<_>>>()?;
+        Ok(list.remove(0).in_list(list, negated))
     }
 
     pub(super) fn in_subquery(&self, mut among: InSubquery) -> Result<Expr> {
@@ -132,7 +142,7 @@ impl Typer<'_> {
         let sample = Expr::Literal(ScalarValue::Null, None);
         let sample = scalar::cast(sample, &crate::types::canonical(&theirs.type_of(&listed)?))?;
         let shared = self.shared_type(&[*among.expr.clone(), sample])?;
-        let converted = theirs.by_length(theirs.convert(listed.clone(), &shared)?)?;
+        let converted = theirs.hashable(theirs.convert(listed.clone(), &shared)?)?;
         if converted != listed {
             among.subquery.subquery =
                 Arc::new(LogicalPlan::Projection(Projection::try_new(vec![converted], rows)?));

@@ -32,7 +32,9 @@ use crate::{
     room::{Room, total_bytes},
     scalar,
     syntax::check_copies,
-    types::{MOST_DIGITS, TIMESTAMP, canonical, common, holds, type_name, wall_clock},
+    types::{
+        MOST_DIGITS, TIMESTAMP, canonical, common, decimal, digits, holds, type_name, wall_clock,
+    },
     weighed::{constant_bytes, weighed},
 };
 
@@ -138,18 +140,27 @@ pub(crate) fn check_size(expr: &Expr) -> Result<()> {
 }
 
 /// A quoted constant has no type until it meets one.
-fn is_quoted(expr: &Expr) -> bool {
+pub(super) fn is_quoted(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(ScalarValue::Utf8(_), _))
 }
 
 /// A quoted constant as a decimal with just the digits that it has, if it is such a number.
 fn quoted_decimal(expr: &Expr) -> Option<Expr> {
     let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return None };
-    let (value, exponent) = scalar::parse_decimal(text.trim())?;
+    let (value, exponent) = scalar::parse_decimal(text.trim_ascii())?;
     let (value, after) = (scalar::rescale(value, exponent.max(0))?, (-exponent).max(0));
     let digits = value.unsigned_abs().checked_ilog10().map_or(1, |power| power as i32 + 1);
     let precision = u8::try_from(digits.max(after)).ok().filter(|&it| it <= MOST_DIGITS)?;
     Some(lit(ScalarValue::Decimal128(Some(value), precision, after as i8)))
+}
+
+/// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
+fn compared_as(own: &DataType, other: &DataType) -> DataType {
+    match (digits(own), other) {
+        (Some(_), DataType::Float64) => DataType::Float64,
+        (Some((before, after)), DataType::Decimal128(..)) => decimal(before, after),
+        _ => own.clone(),
+    }
 }
 
 impl<'a> Typer<'a> {
@@ -188,12 +199,27 @@ impl<'a> Typer<'a> {
     /// The value in a form whose bits are equal whenever the values are: no negative zero, and an
     /// interval as its length.
     pub(crate) fn comparable(&self, expr: Expr) -> Result<Expr> {
-        match self.type_of(&expr)? {
-            DataType::Float64 if !matches!(expr, Expr::ScalarFunction(_) | Expr::Literal(..)) => {
-                scalar::cast(expr, &DataType::Float64)
+        let own = self.type_of(&expr)?;
+        let is_ready = match &expr {
+            Expr::ScalarFunction(call) if call.name() == "cast" => {
+                self.type_of(&call.args[0])? == own
             }
-            _ => self.by_length(expr),
+            _ => false,
+        };
+        if is_ready || !holds(&own, DataType::is_floating) {
+            return self.by_length(expr);
         }
+        self.by_length(fold(scalar::cast(expr, &own)?))
+    }
+
+    /// The same for a key that DataFusion hashes. It sees to a plain double by itself.
+    pub(super) fn hashable(&self, key: Expr) -> Result<Expr> {
+        if self.type_of(&key)?.is_floating() { Ok(key) } else { self.comparable(key) }
+    }
+
+    /// The same for a key of groups, where [`Self::grouped_by_length`] sees to intervals.
+    pub(super) fn groupable(&self, key: Expr) -> Result<Expr> {
+        if self.type_of(&key)?.is_nested() { self.comparable(key) } else { Ok(key) }
     }
 
     pub(super) fn shared_type(&self, values: &[Expr]) -> Result<DataType> {
@@ -240,7 +266,7 @@ impl<'a> Typer<'a> {
             return self.typed(sets);
         };
         let names = NamePreserver::new_for_projection();
-        let key = |key: Expr| Ok(names.save(&key).restore(self.typed(key)?));
+        let key = |key: Expr| Ok(names.save(&key).restore(self.groupable(self.typed(key)?)?));
         let sets = sets.into_iter().map(|set| set.into_iter().map(key).collect());
         Ok(Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect::<Result<_>>()?)))
     }
@@ -277,6 +303,10 @@ impl<'a> Typer<'a> {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if super::compare::compares(op) => {
                 self.compare(*left, op, *right)
             }
+            Expr::BinaryExpr(binary) => self.operator(binary),
+            Expr::Like(like) => self.like(like),
+            Expr::IsNull(value) => self.null_test(*value, false),
+            Expr::IsNotNull(value) => self.null_test(*value, true),
             Expr::Between(between) => self.between(between),
             Expr::InList(list) => self.in_list(list),
             Expr::InSubquery(among) => self.in_subquery(among),
@@ -298,7 +328,17 @@ impl<'a> Typer<'a> {
                     return Err(unsupported("\"DISTINCT\" does not take intervals here"));
                 }
                 for key in &mut call.params.order_by {
-                    key.expr = self.comparable(key.expr.clone())?;
+                    self.sort_key(key)?;
+                }
+                if let Some(value) = call.params.args.first_mut() {
+                    super::functions::check_array_item(&self.type_of(value)?)?;
+                    if call.params.distinct {
+                        *value = self.comparable(value.clone())?;
+                        // PostgreSQL finds the distinct values by sorting them.
+                        if call.params.order_by.is_empty() {
+                            call.params.order_by.push(value.clone().sort(true, false));
+                        }
+                    }
                 }
                 self.by_datafusion(Expr::AggregateFunction(call))
             }
@@ -308,7 +348,7 @@ impl<'a> Typer<'a> {
         }
     }
 
-    fn canonical(&self, expr: Expr) -> Result<Expr> {
+    pub(super) fn canonical(&self, expr: Expr) -> Result<Expr> {
         let to = canonical(&self.type_of(&expr)?);
         self.convert(expr, &to)
     }
@@ -318,6 +358,7 @@ impl<'a> Typer<'a> {
         let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
         let ours = coerced.map_children(|child| match child {
             Expr::Cast(cast) => {
+                self.check_coercion(&cast.expr, cast.field.data_type())?;
                 self.convert(*cast.expr, cast.field.data_type()).map(Transformed::yes)
             }
             other => Ok(Transformed::no(other)),
@@ -331,7 +372,7 @@ impl<'a> Typer<'a> {
         let may_fail = |node: &Expr| {
             Ok(matches!(node, Expr::ScalarFunction(call) if match call.name() {
                 "/" | "%" => !matches!(call.args[1], Expr::Literal(..)),
-                name => ["sqrt", "ln", "log", "log2", "log10"].contains(&name),
+                name => ["sqrt", "ln", "log", "log2", "log10", "asin", "acos"].contains(&name),
             }))
         };
         if right.exists(may_fail)? {
@@ -363,7 +404,7 @@ impl<'a> Typer<'a> {
         Ok(case)
     }
 
-    fn call(&self, call: Expr) -> Result<Expr> {
+    pub(super) fn call(&self, call: Expr) -> Result<Expr> {
         let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
         let name = func.name();
         if ["+", "-", "*", "/", "%"].contains(&name) {
@@ -375,6 +416,7 @@ impl<'a> Typer<'a> {
             ("now" | "localtimestamp" | "current_date", _) => return self.clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
+            ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
             ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
                 let branch =
                     |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
@@ -384,7 +426,8 @@ impl<'a> Typer<'a> {
             ("coalesce", [only]) => return Ok(only.clone()),
             ("nullif", [value, other]) => {
                 let branch = (other.clone().into(), lit(ScalarValue::Null).into());
-                let value = Some(Box::new(value.clone()));
+                let promoted = compared_as(&given[0], &given[1]);
+                let value = Some(Box::new(self.convert(value.clone(), &promoted)?));
                 return self.case(Case::new(value.clone(), vec![branch], value));
             }
             ("greatest" | "least", _) if given.iter().any(holds_interval) => {
@@ -392,25 +435,18 @@ impl<'a> Typer<'a> {
                     if name == "greatest" { "longest_interval" } else { "shortest_interval" };
                 return self.call(scalar::call(by_length, args));
             }
-            ("make_array", _) if given.iter().any(DataType::is_temporal) => {
-                args = self.unified(args)?
-            }
             ("array_to_string", _) if given.iter().any(|it| holds(it, DataType::is_temporal)) => {
                 return Err(unsupported("\"array_to_string\" does not take times; use string_agg"));
             }
-            ("greatest" | "least", _) => args = self.unified(args)?,
-            ("concat" | "concat_ws", _) => {
+            // The text of a time depends on its kind, which only typing knows.
+            ("||", _) if given.iter().any(DataType::is_temporal) => {
                 let text = |value| self.convert(value, &DataType::Utf8);
-                args = args.into_iter().map(text).collect::<Result<_>>()?;
+                return self.call(func.call(args.into_iter().map(text).collect::<Result<_>>()?));
             }
             _ => check_repeats(name, &args)?,
         }
         if !scalar::is_builtin(&func) {
-            let call = self.by_datafusion(Expr::ScalarFunction(ScalarFunction { func, args }))?;
-            return match self.type_of(&call)? {
-                DataType::Float64 => scalar::cast(fold(call), &DataType::Float64),
-                _ => self.canonical(fold(call)),
-            };
+            return self.borrowed(ScalarFunction { func, args });
         }
         let are_wall_clock = time::are_wall_clock(&given);
         for ((value, given), wanted) in args.iter_mut().zip(&given).zip(&wanted) {

@@ -6,11 +6,13 @@
 
 mod compare;
 mod expr;
+mod functions;
 mod intervals;
+mod rounding;
 mod time;
 mod window;
 
-use std::sync::Arc;
+use std::{mem::discriminant, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::{
@@ -20,8 +22,8 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, Distinct, Expr, GroupingSet, Join, Limit, LogicalPlan, Projection, Union,
-        Values,
+        Aggregate, Distinct, Expr, GroupingSet, Join, JoinConstraint, Limit, LogicalPlan,
+        Projection, Union, Values,
         expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
@@ -37,7 +39,7 @@ use crate::{
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
-    time::erase(typed_within(plan, &DFSchema::empty(), now_micros)?)
+    time::erase(typed_within(rounding::as_numerics_round(plan)?, &DFSchema::empty(), now_micros)?)
 }
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
@@ -105,10 +107,15 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
     let typer = Typer { schema: &schema, now_micros };
     let names = NamePreserver::new(&node);
     let keeps_names = !matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
+    let keys = match &node {
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.clone(),
+        _ => Vec::new(),
+    };
     let node = node.map_expressions(|expr| {
         let name = keeps_names.then(|| names.save(&expr));
         let typed = match expr {
             Expr::GroupingSet(_) => typer.grouping_sets(expr)?,
+            _ if keys.contains(&expr) => typer.groupable(typer.typed(expr)?)?,
             _ => typer.typed(expr)?,
         };
         Ok(Transformed::yes(match name {
@@ -129,8 +136,11 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             let typer = Typer::of(&schema);
             for (left, right) in &mut join.on {
                 let both = typer.unified(vec![left.clone(), right.clone()])?;
-                *left = typer.by_length(both[0].clone())?;
-                *right = typer.by_length(both[1].clone())?;
+                if join.join_constraint == JoinConstraint::Using {
+                    check_shared_column(left, &typer.type_of(&both[0])?, &typer)?;
+                }
+                *left = typer.hashable(both[0].clone())?;
+                *right = typer.hashable(both[1].clone())?;
             }
             join.filter = join.filter.map(|filter| typer.condition(filter)).transpose()?;
             LogicalPlan::Join(join).recompute_schema()
@@ -141,9 +151,7 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
         }
         LogicalPlan::Sort(mut sort) => {
-            for key in &mut sort.expr {
-                key.expr = typer.comparable(key.expr.clone())?;
-            }
+            sort.expr.iter_mut().try_for_each(|key| typer.sort_key(key))?;
             Ok(LogicalPlan::Sort(sort))
         }
         LogicalPlan::Distinct(Distinct::On(mut distinct)) => {
@@ -153,35 +161,40 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             }
             LogicalPlan::Distinct(Distinct::On(distinct)).recompute_schema()
         }
-        LogicalPlan::Distinct(Distinct::All(rows))
-            if rows
-                .schema()
-                .fields()
-                .iter()
-                .any(|it| intervals::holds_interval(it.data_type())) =>
-        {
-            let keys = rows.schema().columns().into_iter().map(Expr::Column).collect();
-            typer.grouped_by_length(Aggregate::try_new(rows, keys, Vec::new())?)
-        }
+        LogicalPlan::Distinct(Distinct::All(rows)) => typed_distinct(rows),
         LogicalPlan::Aggregate(aggregate) => typer.grouped_by_length(aggregate),
-        LogicalPlan::Unnest(unnest) => {
-            let rows = LogicalPlan::Unnest(unnest.clone()).recompute_schema()?;
-            let is_array =
-                |at: usize| matches!(rows.schema().field(at).data_type(), DataType::List(_));
-            match unnest
-                .list_type_columns
-                .iter()
-                .any(|(_, it)| rows.schema().index_of_column(&it.output_column).is_ok_and(is_array))
-            {
-                true => Err(unsupported("\"unnest\" takes an array of one dimension")),
-                false => Ok(rows),
-            }
-        }
         LogicalPlan::Window(window) => window::by_order(window),
         LogicalPlan::Union(union) => typed_union(union),
         LogicalPlan::Values(values) => typed_values(values, &typer),
         other => other.recompute_schema(),
     }
+}
+
+fn typed_distinct(mut rows: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+    let schema = rows.schema().clone();
+    let typer = Typer::of(&schema);
+    let columns = || schema.columns().into_iter().map(Expr::Column);
+    let types = || schema.fields().iter().map(|field| field.data_type());
+    if types().any(DataType::is_nested) {
+        let keys = columns().map(|column| typer.groupable(column)).collect::<Result<_>>()?;
+        rows = Arc::new(renamed(keys, rows, &schema)?);
+    }
+    match types().any(intervals::holds_interval) {
+        true => typer.grouped_by_length(Aggregate::try_new(rows, columns().collect(), Vec::new())?),
+        false => Ok(LogicalPlan::Distinct(Distinct::All(rows))),
+    }
+}
+
+/// The column that `USING` shares is the left side's. PostgreSQL gives it the type of both sides,
+/// in which it may divide or round otherwise.
+fn check_shared_column(left: &Expr, shared: &DataType, typer: &Typer) -> Result<()> {
+    let own = crate::types::canonical(&typer.type_of(left)?);
+    if own.is_null() || shared.is_integer() || discriminant(&own) == discriminant(shared) {
+        return Ok(());
+    }
+    let own = crate::type_name(&own);
+    let shared = crate::type_name(shared);
+    Err(unsupported(format!("\"USING\" cannot make one column of {own} and {shared}; write ON")))
 }
 
 /// `INTERSECT` and `EXCEPT` are joins that give their first side's rows, in the types of both sides.

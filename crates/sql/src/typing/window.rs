@@ -49,8 +49,8 @@ impl Typer<'_> {
             let call = aggregate::resolve(call, self)?;
             (*function, params.args) = (call.func, call.params.args);
         }
-        let ordered = params.order_by.iter_mut().map(|key| &mut key.expr);
-        for key in params.partition_by.iter_mut().chain(ordered) {
+        params.order_by.iter_mut().try_for_each(|key| self.sort_key(key))?;
+        for key in &mut params.partition_by {
             *key = self.comparable(key.clone())?;
         }
         self.make_room_for_offsets(params)?;
@@ -65,6 +65,7 @@ impl Typer<'_> {
             ("nth_value", [_, Expr::Literal(ScalarValue::Int32(Some(..=0)), _)]) => {
                 return Err(bad_sql("\"nth_value\" counts from 1"));
             }
+            ("array_agg", [item]) => super::functions::check_array_item(&self.type_of(item)?)?,
             ("lag" | "lead", [value, _, default]) => {
                 let both = self.unified(vec![value.clone(), default.clone()])?;
                 (*value, *default) = (both[0].clone(), both[1].clone());

@@ -26,10 +26,10 @@ impl Postgres {
         let user = (folder.path().metadata()?.uid() == 0).then_some(NOBODY);
         chown(folder.path(), user, None)?;
         let server = Self { programs: programs()?, folder, user };
-        // The locale C sorts text by its bytes.
+        // Text sorts by its bytes, and Unicode says what a letter is and what case it has.
         server.program(
             "initdb",
-            &["-U", "postgres", "-E", "UTF8", "--locale=C", "--no-sync"],
+            &["-U", "postgres", "-E", "UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--no-sync"],
             "",
         )?;
         let settings =
@@ -61,8 +61,13 @@ impl Postgres {
         }
         let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = piped.spawn()?;
-        child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
-        let output = child.wait_with_output()?;
+        let mut stdin = child.stdin.take().expect("it is piped");
+        // The program stops reading when its output fills the pipe, so both must go on at once.
+        // A write fails only if the program has ended, and then its status says why.
+        let output = std::thread::scope(|scope| {
+            scope.spawn(move || stdin.write_all(input.as_bytes()));
+            child.wait_with_output()
+        })?;
         ensure!(output.status.success(), "{name}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }

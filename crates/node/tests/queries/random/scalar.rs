@@ -1,6 +1,6 @@
 //! Random scalar expressions, from a grammar with few parentheses, so that precedence counts too.
 //!
-//! Left out, because PostgreSQL's results differ on purpose: −0 as text, `date_part` of seconds
+//! Left out, because PostgreSQL's results differ on purpose: which of two equal zeros is kept, `date_part` of seconds
 //! (which it rounds twice), and the last digits of a quotient of decimals.
 
 use rand::RngExt;

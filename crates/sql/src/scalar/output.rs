@@ -1,0 +1,68 @@
+//! Values as PostgreSQL's output functions write them: to a client, and inside arrays and records.
+//!
+//! That is the same as a cast to text, except that a boolean is `t` or `f`.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, StringArray},
+    datatypes::DataType::{self, Utf8},
+};
+
+use super::{Builtin, Evaluated, bytes, convert};
+
+pub(super) const BUILTINS: &[Builtin] = &[Builtin {
+    name: "output_text",
+    types: |given, _| (given.len() == 1).then(|| (given.to_vec(), Utf8)),
+    kernel: |call| Ok(Arc::new(output_text(&call.array(0)?)?)),
+}];
+
+/// The values in the text format of PostgreSQL's protocol.
+pub fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
+    match values.data_type() {
+        DataType::Boolean => {
+            let letter = |truth| if truth { "t" } else { "f" };
+            Ok(values.as_boolean().iter().map(|truth| truth.map(letter)).collect())
+        }
+        DataType::Binary => {
+            Ok(values.as_binary::<i32>().iter().map(|it| it.map(bytes::written)).collect())
+        }
+        DataType::List(_) => {
+            let arrays = values.as_list::<i32>().iter();
+            arrays.map(|items| items.as_ref().map(array).transpose()).collect()
+        }
+        DataType::Struct(_) => {
+            let fields = values.as_struct().columns().iter().map(output_text);
+            let fields = fields.collect::<Evaluated<Vec<_>>>()?;
+            let rows = 0..values.len();
+            Ok(rows.map(|row| values.is_valid(row).then(|| record(&fields, row))).collect())
+        }
+        _ => Ok(convert(values, &Utf8)?.as_string().clone()),
+    }
+}
+
+fn array(items: &ArrayRef) -> Evaluated<String> {
+    let item = |item: Option<&str>| match item {
+        None => "NULL".into(),
+        Some(item) if item.eq_ignore_ascii_case("NULL") || needs_quotes(item, ['{', '}']) => {
+            format!("\"{}\"", item.replace('\\', r"\\").replace('"', "\\\""))
+        }
+        Some(item) => item.into(),
+    };
+    Ok(format!("{{{}}}", output_text(items)?.iter().map(item).collect::<Vec<_>>().join(",")))
+}
+
+fn record(fields: &[StringArray], row: usize) -> String {
+    let field = |field: &StringArray| match field.is_valid(row).then(|| field.value(row)) {
+        Some(text) if needs_quotes(text, ['(', ')']) => {
+            format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\"\""))
+        }
+        text => text.unwrap_or_default().into(),
+    };
+    format!("({})", fields.iter().map(field).collect::<Vec<_>>().join(","))
+}
+
+fn needs_quotes(text: &str, brackets: [char; 2]) -> bool {
+    let is_special = |next| matches!(next, ',' | '"' | '\\' | ' ' | '\t'..='\r');
+    text.is_empty() || text.contains(brackets) || text.contains(is_special)
+}

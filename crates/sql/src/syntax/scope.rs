@@ -1,0 +1,195 @@
+//! The columns that a `FROM` clause offers, worked out from the syntax tree.
+//!
+//! DataFusion resolves names itself. It differs from PostgreSQL in the columns of `*` and in the
+//! names inside sort keys, and those are spelled out for it from what is found here.
+
+use std::collections::VecDeque;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, JoinConstraint, ObjectName, Query, SelectItem, SelectItemQualifiedWildcardKind,
+    SetExpr, TableAlias, TableFactor, TableWithJoins,
+};
+
+use super::{
+    called,
+    columns::is_star,
+    joins::{constraint, shares_columns},
+    limits::MOST_COLUMNS,
+    name_of, parts_of,
+};
+
+/// The names of the columns of a table or a view, if there is one of that name.
+pub(crate) type Tables<'a> = &'a dyn Fn(&ObjectName) -> Option<Vec<String>>;
+
+#[derive(Clone)]
+pub(super) struct Column {
+    pub(super) table: Option<Ident>,
+    pub(super) name: String,
+}
+
+impl Column {
+    /// An expression that names it, with its table if that has a name.
+    pub(super) fn reference(&self) -> Expr {
+        let name = Ident::with_quote('"', &self.name);
+        match &self.table {
+            Some(table) => Expr::CompoundIdentifier(vec![table.clone(), name]),
+            None => Expr::Identifier(name),
+        }
+    }
+}
+
+/// The tables in sight at one place of a statement. Wherever a method gives `None`, the columns are
+/// not known, mostly because the statement has a mistake that DataFusion will report.
+#[derive(Clone)]
+pub(super) struct Scope<'a> {
+    tables: Tables<'a>,
+    /// The queries of the `WITH` clauses, the innermost last, each with its columns.
+    ctes: Vec<(String, Option<Vec<String>>)>,
+    /// For each query around this place: how many CTEs were in sight before it, and those of its
+    /// own that have not been visited yet.
+    queries: Vec<(usize, VecDeque<TableAlias>)>,
+}
+
+impl<'a> Scope<'a> {
+    pub(super) fn new(tables: Tables<'a>) -> Self {
+        Self { tables, ctes: Vec::new(), queries: Vec::new() }
+    }
+
+    pub(super) fn enter(&mut self, query: &Query) {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.queries.push((self.ctes.len(), ctes.map(|cte| cte.alias.clone()).collect()));
+    }
+
+    /// A visitor comes to a query's CTEs before any other of its subqueries. So the query that is
+    /// left is a CTE if the one around it still has any to be visited.
+    pub(super) fn leave(&mut self, query: &Query) {
+        let (outer_ctes, _) = self.queries.pop().expect("the query was entered");
+        let alias = self.queries.last_mut().and_then(|(_, waiting)| waiting.pop_front());
+        let cte = alias.map(|alias| {
+            (name_of(&alias.name), listed_names(&alias).or_else(|| self.of_body(&query.body)))
+        });
+        self.ctes.truncate(outer_ctes);
+        self.ctes.extend(cte);
+    }
+
+    /// The columns of `SELECT *`, in their order.
+    pub(super) fn of_from(&self, from: &[TableWithJoins]) -> Option<Vec<Column>> {
+        Some(from.iter().map(|item| self.of_joins(item)).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// The columns that a join's sides share come first, and once.
+    #[recursive::recursive]
+    fn of_joins(&self, from: &TableWithJoins) -> Option<Vec<Column>> {
+        let mut left = self.of_table(&from.relation)?;
+        for join in &from.joins {
+            let mut right = self.of_table(&join.relation)?;
+            let shared: Vec<_> = match constraint(join) {
+                Some(JoinConstraint::Using(names)) => names.iter().flat_map(parts_of).collect(),
+                Some(JoinConstraint::Natural) => {
+                    let names = left.iter().map(|column| column.name.clone());
+                    names.filter(|name| right.iter().any(|other| other.name == *name)).collect()
+                }
+                _ => Vec::new(),
+            };
+            let mut columns = Vec::new();
+            for name in shared {
+                columns.push(left.remove(left.iter().position(|column| column.name == name)?));
+                right.retain(|column| column.name != name);
+            }
+            left = [columns, left, right].concat();
+        }
+        Some(left)
+    }
+
+    fn of_table(&self, table: &TableFactor) -> Option<Vec<Column>> {
+        let (alias, names) = match table {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return self.of_joins(table_with_joins);
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let columns = self.of_joins(table_with_joins)?;
+                (alias, Some(columns.into_iter().map(|column| column.name).collect()))
+            }
+            TableFactor::Table { name, alias, args: None, .. } => (alias, self.of_name(name)),
+            TableFactor::Table { alias, .. } | TableFactor::UNNEST { alias, .. } => (alias, None),
+            TableFactor::Derived { subquery, alias, .. } => (alias, self.of_query(subquery)),
+            _ => return None,
+        };
+        let table = alias.as_ref().map(|alias| &alias.name).or(called(table));
+        let names = alias.as_ref().and_then(listed_names).or(names)?;
+        Some(names.into_iter().map(|name| Column { table: table.cloned(), name }).collect())
+    }
+
+    fn of_name(&self, name: &ObjectName) -> Option<Vec<String>> {
+        let parts = parts_of(name);
+        match self.ctes.iter().rev().find(|(cte, _)| parts == [cte.as_str()]) {
+            Some((_, columns)) => columns.clone(),
+            None => (self.tables)(name),
+        }
+    }
+
+    fn of_query(&self, query: &Query) -> Option<Vec<String>> {
+        let Some(with) = &query.with else { return self.of_body(&query.body) };
+        let mut inner = self.clone();
+        for cte in &with.cte_tables {
+            let columns = listed_names(&cte.alias).or_else(|| inner.of_query(&cte.query));
+            inner.ctes.push((name_of(&cte.alias.name), columns));
+        }
+        inner.of_body(&query.body)
+    }
+
+    /// The names of the output columns, which [`super::name_columns`] must have written out.
+    #[recursive::recursive]
+    fn of_body(&self, body: &SetExpr) -> Option<Vec<String>> {
+        let select = match body {
+            SetExpr::Select(select) => select,
+            SetExpr::Query(query) => return self.of_query(query),
+            SetExpr::SetOperation { left, .. } => return self.of_body(left),
+            SetExpr::Values(values) => {
+                return Some(
+                    (1..=values.rows.first()?.len()).map(|n| format!("column{n}")).collect(),
+                );
+            }
+            _ => return None,
+        };
+        let has_star = select.projection.iter().any(is_star);
+        let inputs = if has_star { self.of_from(&select.from)? } else { Vec::new() };
+        let mut names = Vec::new();
+        for item in &select.projection {
+            match item {
+                SelectItem::Wildcard(_) => names.extend(inputs.iter().map(|it| it.name.clone())),
+                SelectItem::QualifiedWildcard(
+                    SelectItemQualifiedWildcardKind::ObjectName(name),
+                    _,
+                ) => {
+                    // The inputs lack a column that the right side of a join shares.
+                    if shares_columns(&select.from).unwrap_or(true) {
+                        return None;
+                    }
+                    let table = parts_of(name).pop();
+                    let own = inputs.iter().filter(|it| it.table.as_ref().map(name_of) == table);
+                    names.extend(own.map(|column| column.name.clone()));
+                }
+                other => names.push(output_name(other)?),
+            }
+            if names.len() > MOST_COLUMNS {
+                return None;
+            }
+        }
+        Some(names)
+    }
+}
+
+fn listed_names(alias: &TableAlias) -> Option<Vec<String>> {
+    let names = alias.columns.iter().map(|column| name_of(&column.name));
+    (!alias.columns.is_empty()).then(|| names.collect())
+}
+
+fn output_name(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::ExprWithAlias { alias: name, .. }
+        | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name_of(name)),
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(name_of),
+        _ => None,
+    }
+}
