@@ -39,6 +39,11 @@ pub(crate) fn carrier(first_byte: u8) -> Result<DataType> {
     carrier.cloned().ok_or_else(|| corrupt("its type is not known"))
 }
 
+/// The inverse of [`carrier`].
+pub(crate) fn carrier_byte(carrier: &DataType) -> u8 {
+    Shape::of(carrier).tag()
+}
+
 /// How a type's values lie in memory, which is all that their coding depends on.
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {

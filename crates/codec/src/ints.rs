@@ -65,6 +65,16 @@ impl Writer {
         }
     }
 
+    /// As [`Self::ints`], but only in the codings that are fast to write and to read.
+    pub fn quick_ints(&mut self, values: &[i64]) {
+        self.plain_ints(values, DEEPEST);
+    }
+
+    /// A column of counts or positions, as [`Self::quick_ints`] writes it.
+    pub fn counts(&mut self, values: &[u32]) {
+        self.quick_ints(&Vec::from_iter(values.iter().map(|&value| i64::from(value))));
+    }
+
     fn plain_ints(&mut self, values: &[i64], depth: u8) {
         let (first, rest) = match values {
             [] => return,
@@ -184,6 +194,17 @@ impl Reader<'_> {
     /// The inverse of [`Writer::ints`].
     pub fn ints(&mut self, count: usize) -> Result<Vec<i64>> {
         self.lazy_ints(count).map(Ints::into_vec)
+    }
+
+    /// The inverse of [`Writer::counts`], for values of which none is over `most`.
+    pub fn counts(&mut self, count: usize, most: usize) -> Result<Vec<u32>> {
+        let values = self.ints(count)?;
+        let most = most.min(u32::MAX as usize) as i64;
+        // The sign bit is set by a value that is negative, and by one that is over `most`.
+        if values.iter().fold(0, |signs, &value| signs | value | most.wrapping_sub(value)) < 0 {
+            return Err(corrupt("a count is out of its range"));
+        }
+        Ok(values.iter().map(|&value| value as u32).collect())
     }
 
     pub(crate) fn lazy_ints(&mut self, count: usize) -> Result<Ints> {

@@ -44,12 +44,12 @@ impl Ints {
         }
     }
 
-    /// Whether all its values are seen to pass, without a look at each row.
-    pub fn plainly_all(&self, passes: impl Fn(i64) -> bool) -> bool {
+    /// Whether its values are seen to be all the same, without a look at each row.
+    pub fn is_constant(&self) -> bool {
         match self {
-            Self::Packed(packed) => packed.is_constant() && passes(packed.get(0)),
-            Self::Runs(runs) => runs.iter().all(|&(value, _)| passes(value)),
-            Self::Plain(_) | Self::Binned(_) => false,
+            Self::Packed(packed) => packed.is_constant(),
+            Self::Plain(values) => values.len() == 1,
+            Self::Runs(_) | Self::Binned(_) => false,
         }
     }
 

@@ -5,7 +5,7 @@
 //! number costs two bytes. A reader trusts nothing. Whatever it is given, it returns a value or a
 //! `Corrupt` error, and it never makes a column larger than its limit.
 //!
-//! A [`Block`] codes many batches of rows against each other, for keeping.
+//! A [`Block`] stores many batches as a matrix of series by ticks, and a scan reads it as [`Tile`]s.
 //!
 //! A [`Precedent`] codes a batch against those that its reader has seen, for sending.
 //!
@@ -23,14 +23,19 @@ mod packing;
 mod precedent;
 mod rows;
 mod scalars;
+mod scan;
 mod text;
 mod uniform;
 mod unpacked;
 
-pub use block::{Block, BlockReader, Condition};
+pub use block::{
+    BatchOutline, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
+    Totals, hash_of_integer, hash_of_text,
+};
 pub use digest::digest;
 pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};
+pub use scan::{Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

@@ -2,8 +2,12 @@
 //!
 //! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
 
+use std::{array, ops::Range};
+
 /// Eight values of up to 32 bits, and room to load a whole word at the last of them.
-const WINDOW_BYTES: usize = 40;
+pub const WINDOW_BYTES: usize = 40;
+/// The widest values that have code of their own.
+pub const WIDEST_FAST: u8 = 32;
 
 /// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
 /// it starts, so one load gets it; wider ones take whole words for the same reason.
@@ -126,26 +130,41 @@ impl Packed {
     }
 
     pub fn all(&self) -> Vec<i64> {
-        if self.is_constant() {
-            return vec![self.base; self.count];
+        if self.width > WIDEST_FAST.into() {
+            return (0..self.count).map(|row| self.get(row)).collect();
         }
-        by_width!(self.width, unpack_eights(&self.bits.0, self.count, self.base))
-            .unwrap_or_else(|| (0..self.count).map(|row| self.get(row)).collect())
+        let mut values = Vec::with_capacity(self.count + 8);
+        unpack(&self.bits.0, self.width as u8, self.base, 0..self.count, &mut values);
+        values
     }
 }
 
-fn unpack_eights<const WIDTH: usize>(bytes: &[u8], count: usize, base: i64) -> Vec<i64> {
-    let eights = (0..count.div_ceil(8)).map(move |at| {
+/// Appends some of the packed values. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them,
+/// and the width must be at most [`WIDEST_FAST`].
+pub fn unpack(bytes: &[u8], width: u8, base: i64, rows: Range<usize>, out: &mut Vec<i64>) {
+    let end = out.len() + rows.len();
+    if by_width!(width, unpack_eights(bytes, base, rows, out)).is_none() {
+        out.resize(end, base);
+    }
+    out.truncate(end);
+}
+
+/// It may append up to seven values too many.
+fn unpack_eights<const WIDTH: usize>(
+    bytes: &[u8],
+    base: i64,
+    rows: Range<usize>,
+    out: &mut Vec<i64>,
+) {
+    let eight = |at: usize| -> [i64; 8] {
         // Within a window of fixed size the compiler needs no bounds checks.
-        let (window, mut eight) = (&bytes[at * WIDTH..][..WINDOW_BYTES], [0; 8]);
-        for (lane, value) in eight.iter_mut().enumerate() {
-            *value = base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64);
-        }
-        eight
-    });
-    let mut values = eights.collect::<Vec<_>>().into_flattened();
-    values.truncate(count);
-    values
+        let window = &bytes[at * WIDTH..][..WINDOW_BYTES];
+        array::from_fn(|lane| base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64))
+    };
+    if !rows.start.is_multiple_of(8) {
+        out.extend_from_slice(&eight(rows.start / 8)[rows.start % 8..]);
+    }
+    out.extend((rows.start.div_ceil(8)..rows.end.div_ceil(8)).flat_map(eight));
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use arrow::{
 };
 use tallyfold_model::{Error, Result};
 
-use crate::{Reader, Writer, column::check_size, corrupt, unpacked::Unpacked};
+use crate::{Reader, Writer, column::{carrier, check_size}, corrupt, unpacked::Unpacked};
 
 const VERSION: u8 = 2;
 
@@ -20,7 +20,8 @@ impl Writer {
         self.columns(rows.num_rows(), rows.columns())
     }
 
-    pub(crate) fn columns(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
+    /// The same, from its columns.
+    pub fn columns(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
         check_size(rows.saturating_mul(size_of::<i128>()))?;
         self.u8(VERSION);
         self.varint(rows as u64);
@@ -43,6 +44,11 @@ pub(crate) struct CodedRows<'a> {
 }
 
 impl CodedRows<'_> {
+    /// For each column, a type that can carry it. There must be rows.
+    pub fn carriers(&self) -> Result<Vec<DataType>> {
+        self.columns.iter().map(|bytes| carrier(Reader::new(bytes).u8()?)).collect()
+    }
+
     pub fn decode(&self, at: usize, data_type: &DataType) -> Result<ArrayRef> {
         self.unpack(at, data_type)?.whole()
     }
@@ -78,6 +84,17 @@ impl<'a> Reader<'a> {
         batch_of(wanted, columns, coded.rows)
     }
 
+    /// The columns of some rows whose schema is not known, each in a type that can carry it.
+    pub fn untyped_columns(&mut self) -> Result<Vec<ArrayRef>> {
+        let coded = self.coded_rows()?;
+        coded.carriers()?.iter().enumerate().map(|(at, carrier)| coded.decode(at, carrier)).collect()
+    }
+
+    /// How many columns some rows have.
+    pub fn column_count(&mut self) -> Result<usize> {
+        self.coded_rows().map(|coded| coded.columns.len())
+    }
+
     pub(crate) fn coded_rows(&mut self) -> Result<CodedRows<'a>> {
         let version = self.u8()?;
         if version != VERSION {
@@ -90,7 +107,7 @@ impl<'a> Reader<'a> {
 }
 
 /// A batch that keeps its length even if it has no columns.
-pub(crate) fn batch_of(
+fn batch_of(
     schema: SchemaRef,
     columns: Vec<ArrayRef>,
     rows: usize,

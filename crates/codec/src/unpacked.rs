@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
+    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     compute::{cast, take},
     datatypes::DataType,
 };
+use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use crate::{
@@ -18,6 +19,8 @@ use crate::{
     lazy::{Ints, Rows},
     text::spell_out,
 };
+
+const SHORTEST_MEAN_RUN: usize = 8;
 
 pub(crate) struct Unpacked {
     pub data_type: DataType,
@@ -60,31 +63,108 @@ impl Unpacked {
 
     /// Some of its rows.
     pub fn pick(&self, rows: Rows) -> Result<ArrayRef> {
+        self.gather(rows)?.whole()
+    }
+
+    /// Some of its rows, still as integers or as codes of words.
+    pub fn gather(&self, rows: Rows) -> Result<Self> {
         let picked = |all: &Ints| Ints::Plain(all.pick(rows));
-        let values = match &self.values {
-            Values::Ints(ints) => Values::Ints(picked(ints)),
-            Values::Words { words, codes } => {
+        let values = match (&self.values, rows) {
+            (Values::Ints(ints), _) => Values::Ints(picked(ints)),
+            (Values::Words { words, codes }, _) => {
                 Values::Words { words: words.clone(), codes: picked(codes) }
             }
-            Values::Array(array) => {
-                let Some(rows) = rows else { return Ok(array.clone()) };
+            (Values::Array(array), None) => Values::Array(array.clone()),
+            (Values::Array(array), Some(rows)) => {
                 if let Some(text) = array.as_string_opt::<i32>() {
                     let lengths = rows.iter().map(|&row| text.value_length(row as usize) as usize);
                     if lengths.sum::<usize>() > self.limit_bytes {
                         return Err(corrupt("it is too large"));
                     }
                 }
-                return take(array, &UInt32Array::from(rows.to_vec()), None).map_err(corrupt);
+                let rows = UInt32Array::from(rows.to_vec());
+                Values::Array(take(array, &rows, None).map_err(corrupt)?)
             }
         };
-        Self { data_type: self.data_type.clone(), nulls: self.nulls_of(rows), values, ..*self }
-            .whole()
+        Ok(Self { data_type: self.data_type.clone(), nulls: self.nulls_of(rows), values, ..*self })
     }
 
-    pub fn nulls_of(&self, rows: Rows) -> Option<NullBuffer> {
+    /// Whether its rows are seen to be all the same, without a look at each.
+    pub fn is_constant(&self) -> bool {
+        match &self.values {
+            Values::Ints(ints) | Values::Words { codes: ints, .. } => {
+                self.nulls.is_none() && ints.is_constant()
+            }
+            Values::Array(array) => !array.is_empty() && array.null_count() == array.len(),
+        }
+    }
+
+    /// Its integers, if it has such and has been [gathered](Self::gather).
+    pub fn integers(&self) -> Option<(&[i64], Option<&NullBuffer>)> {
+        let Values::Ints(Ints::Plain(values)) = &self.values else { return None };
+        Some((values, self.nulls.as_ref()))
+    }
+
+    /// A few values among which each row has its own, and the position of each row's value.
+    /// It is `None` if they would not be few. The column must have been [gathered](Self::gather).
+    pub fn dictionary(&self) -> Result<Option<(ArrayRef, Vec<u32>)>> {
+        if let Values::Words { words, codes: Ints::Plain(codes) } = &self.values {
+            if words.len() > codes.len() || self.data_type != DataType::Utf8 {
+                return Ok(None);
+            }
+            let (least, greatest) = bounds(codes);
+            if least < 0 || greatest as usize >= words.len() {
+                return Err(corrupt("a code has no word"));
+            }
+            let codes = codes.iter().map(|&code| code as u32).collect();
+            return Ok(Some((Arc::new(words.clone()), codes)));
+        }
+        let Some((values, nulls)) = self.integers() else { return Ok(None) };
+        let Some((mut domain, mut codes)) = narrow_range(values).or_else(|| long_runs(values)) else {
+            return Ok(None);
+        };
+        let nulls = nulls.map(|nulls| {
+            (!nulls.inner()).set_indices().for_each(|row| codes[row] = domain.len() as u32);
+            domain.push(0);
+            NullBuffer::from_iter((1..=domain.len()).map(|end| end < domain.len()))
+        });
+        let values = Values::Ints(Ints::Plain(domain));
+        let domain = Self { data_type: self.data_type.clone(), nulls, values, ..*self };
+        Ok(Some((domain.whole()?, codes)))
+    }
+
+    fn nulls_of(&self, rows: Rows) -> Option<NullBuffer> {
         let (nulls, Some(rows)) = (self.nulls.as_ref()?, rows) else { return self.nulls.clone() };
         Some(BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)).into())
     }
+}
+
+#[multiversion(targets = "simd")]
+fn bounds(values: &[i64]) -> (i64, i64) {
+    let least = values.iter().fold(i64::MAX, |least, &value| least.min(value));
+    (least, values.iter().fold(i64::MIN, |greatest, &value| greatest.max(value)))
+}
+
+/// Every integer from the least to the greatest, if there are at most half as many as rows.
+fn narrow_range(values: &[i64]) -> Option<(Vec<i64>, Vec<u32>)> {
+    let (least, greatest) = bounds(values);
+    let codes = values.iter().map(|value| value.wrapping_sub(least) as u32);
+    let is_narrow = greatest.abs_diff(least) < values.len() as u64 / 2;
+    is_narrow.then(|| ((least..=greatest).collect(), codes.collect()))
+}
+
+/// The value of each run of equal neighbours, if the runs are long.
+fn long_runs(values: &[i64]) -> Option<(Vec<i64>, Vec<u32>)> {
+    let mut heads = Vec::new();
+    let mut codes = Vec::with_capacity(values.len());
+    for run in values.chunk_by(|a, b| a == b) {
+        codes.resize(codes.len() + run.len(), heads.len() as u32);
+        heads.push(run[0]);
+        if heads.len() > SHORTEST_MEAN_RUN + codes.len() / SHORTEST_MEAN_RUN {
+            return None;
+        }
+    }
+    Some((heads, codes))
 }
 
 fn resized(ints: Vec<i64>, bytes: Option<usize>) -> Buffer {

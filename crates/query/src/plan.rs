@@ -10,14 +10,14 @@ use arrow::{
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
+use tallyfold_codec::{Condition, Expression};
 use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape};
-use tallyfold_store::Condition;
 use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
-    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of, condition},
+    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of, condition, expression},
     region::Region,
     rounds::Method,
     sieve::Sieve,
@@ -53,6 +53,8 @@ pub struct GroupPlan {
     pub types: CellTypes,
     /// The plan's own, for rows that come in the place of states.
     pub selection: Arc<Selection>,
+    /// The same keys and arguments one by one, for tiles.
+    pub inputs: Vec<Expression>,
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
@@ -79,6 +81,8 @@ impl Plan {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
                 let selection = select(&grouping.inputs())?;
+                let inputs = grouping.inputs().into_iter().map(|it| expression(planner, &schema, &it));
+                let inputs = inputs.collect::<Result<_>>()?;
                 let types = grouping.cell_types(&selection.types);
                 let constant =
                     keys.is_empty().then(|| Field::new("", DataType::Boolean, true).into());
@@ -93,6 +97,7 @@ impl Plan {
                     grouping,
                     types,
                     selection: selection.clone(),
+                    inputs,
                     finished,
                 };
                 groups.rounds = Method::of(&fragment, &groups);

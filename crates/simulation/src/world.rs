@@ -129,6 +129,7 @@ impl World {
         if state.is_cramped {
             config.ledger.checkpoint_entries = 8;
             config.store.segment_batches = 4;
+            config.store.merge_fan_in = 4;
             config.store.quiet_segment_bytes = 256;
             config.store.log_slack_bytes = 512;
             config.query.fan_in = 2;

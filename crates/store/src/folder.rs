@@ -3,16 +3,12 @@
 //! All that is here blocks. Whoever reads damaged bytes, for whatever purpose, reports it here and
 //! so sets off the repair.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    iter,
-    sync::Arc,
-};
+use std::sync::{Arc, atomic::AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Extent, Floor, KeySet, Result, Shard, Span, TimeSpan};
+use tallyfold_model::{Error, Floor, Result, Shard, Snapshot};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -21,20 +17,24 @@ use crate::{
     batch::{Batch, CopyName},
     holdings::Holdings,
     log::{Log, Place},
-    piece::{self, Piece, Pieces},
-    segment::{OpenSegment, Segment},
+    segment::Segment,
+    selection::Selection,
+    source::Source,
 };
 
-/// The log is long only while settling is behind, as in a bulk load.
-const COPIES_A_MORSEL: usize = 64;
+/// About what a row of a narrow table takes in a copy.
+const COPY_BYTES_PER_ROW: u64 = 6;
 
 /// What all shards of a store share.
 pub struct Surroundings {
     pub host: Host,
     pub config: StoreConfig,
     pub damage_found: Notify,
-    /// One shard settles at a time, which bounds the memory and the cores that it takes.
-    pub settling: tokio::sync::Mutex<()>,
+    /// One segment is written at a time, which bounds the memory and the cores that it takes.
+    pub compacting: tokio::sync::Mutex<()>,
+    /// The sizes of the segments that were made from the log alone, and of all others.
+    pub flushed_bytes: AtomicU64,
+    pub rewritten_bytes: AtomicU64,
 }
 
 pub struct Folder {
@@ -51,27 +51,10 @@ pub struct Folder {
     pub removed: CancellationToken,
 }
 
-/// Which batches a read is about.
-#[derive(Clone)]
-pub struct Selection {
-    pub span: Span,
-    pub times: Option<TimeSpan>,
-    pub keys: KeySet,
-    /// The account's floor when the read was planned. If that has risen since, the read fails.
-    pub floor: Floor,
-}
-
-impl Selection {
-    fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
-        let in_time = |wanted: TimeSpan| times.is_some_and(|times| times.overlaps(wanted));
-        self.times.is_none_or(in_time) && self.keys.overlaps(keys)
-    }
-
-    fn takes(&self, batch: &Batch) -> bool {
-        self.span.contains(batch.id.snapshot)
-            && !self.floor.is_above(batch.times)
-            && self.touches(batch.times, &batch.keys)
-    }
+/// Where the batches of a selection lie.
+pub struct Selected {
+    pub segments: Vec<Arc<Segment>>,
+    pub logged: Vec<(Batch, Place)>,
 }
 
 impl Folder {
@@ -117,50 +100,39 @@ impl Folder {
         Ok(())
     }
 
-    /// All the batches of a selection, or an error. Which they are is settled at once; they are read
-    /// as they are asked for, in [morsels](crate::morsels).
-    pub fn select(self: &Arc<Self>, selection: Selection) -> Result<Vec<Pieces>> {
-        let (holdings, span) = (self.holdings.lock(), selection.span);
+    /// Finds all the batches of a selection, and notes in it which have been repaired.
+    pub fn select(&self, selection: &mut Selection) -> Result<Selected> {
+        let holdings = self.holdings.lock();
+        let span = selection.span;
         if holdings.cursor() < span.through {
             return Err(self.damaged());
         }
         if holdings.floor() != selection.floor {
             return Err(self.overtaken());
         }
-        let loose = holdings.loose(span).filter(|(batch, _)| selection.takes(batch));
-        let loose = loose.map(|(batch, place)| Some((batch.clone(), place?.clone())));
-        let loose = loose.collect::<Option<Vec<_>>>().ok_or_else(|| self.damaged())?;
-        let segments = holdings.segments(span).filter(|segment| {
-            let Extent { times, keys } = &segment.extent;
-            !segment.snapshots(span).is_empty() && selection.touches(*times, keys)
-        });
-        let segments: Vec<_> = segments.cloned().collect();
-        let ids = loose.iter().map(|(batch, _)| batch.id);
-        let repaired = ids.filter(|id| holdings.segment_at(id.snapshot).is_some());
-        let repaired: BTreeSet<_> = repaired.map(|id| id.position()).collect();
-        drop(holdings);
+        let mut logged = Vec::new();
+        for (batch, place) in holdings.loose(span) {
+            // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
+            if holdings.segment_at(batch.id.snapshot).is_some() {
+                selection.repaired.insert(batch.id.position());
+            }
+            if selection.takes(batch) {
+                logged.push((batch.clone(), place.ok_or_else(|| self.damaged())?.clone()));
+            }
+        }
+        let segments = holdings.segments(span).filter(|it| selection.touches_segment(&it.outline));
+        Ok(Selected { segments: segments.cloned().collect(), logged })
+    }
 
-        let wanted =
-            Arc::new(move |b: &Batch| selection.takes(b) && !repaired.contains(&b.id.position()));
-        let settled = segments.into_iter().map(|segment| -> Pieces {
-            let (folder, wanted) = (self.clone(), wanted.clone());
-            let open = move || {
-                let pieces = folder.read_segment(segment, &*wanted);
-                pieces.unwrap_or_else(|error| Box::new([Err(error)].into_iter()))
-            };
-            Box::new(iter::once_with(open).flatten())
-        });
-        let mut loose = loose.into_iter().peekable();
-        let logged = iter::from_fn(|| -> Option<Pieces> {
-            loose.peek()?;
-            let (folder, copies) =
-                (self.clone(), Vec::from_iter(loose.by_ref().take(COPIES_A_MORSEL)));
-            Some(Box::new(copies.into_iter().map(move |(batch, place)| {
-                let bytes = folder.read_copy(batch.id.copy_name(), &place);
-                Ok(Piece::Copy(batch, bytes.ok_or_else(|| folder.damaged())?))
-            })))
-        });
-        Ok(settled.chain(logged).collect())
+    /// How many batches of some segments are committed by a snapshot, and have not expired.
+    pub fn count_in(
+        self: &Arc<Self>,
+        segments: &[Arc<Segment>],
+        through: Snapshot,
+        floor: Floor,
+    ) -> Result<u64> {
+        let count = |it: &Arc<Segment>| Ok(it.count(Source::open(self, it)?.contents()?, through, floor));
+        segments.iter().map(count).sum()
     }
 
     /// Each batch if there is a good copy, until `budget_bytes` have been found.
@@ -178,18 +150,17 @@ impl Folder {
             let segment = holdings.segment_at(first.snapshot).cloned();
             // Neighbours in one segment share the reading of its index.
             let is_beside = |next: &&Wanted| {
-                segment.as_ref().is_some_and(|segment| segment.span.contains(next.snapshot))
+                segment.as_ref().is_some_and(|segment| segment.span().contains(next.snapshot))
                     && !holdings.copies().contains_key(&next.copy_name())
             };
             // Decoding is dear, so no more is read than is likely to fit.
-            let each_bytes = segment
-                .as_ref()
-                .map_or(0, |it| it.copies_bytes as usize / it.batches_written.max(1));
-            let most = (budget_bytes / each_bytes.max(1)).saturating_add(1);
+            let each_rows = segment.as_ref().map_or(0, |it| it.outline.weight / it.outline.batches.max(1));
+            let each_bytes = each_rows.saturating_mul(COPY_BYTES_PER_ROW).max(1) as usize;
+            let most = (budget_bytes / each_bytes).saturating_add(1);
             let run = wanted.iter().take_while(is_beside).take(most).count();
             drop(holdings);
             let copies = match segment.filter(|_| run > 0) {
-                Some(segment) => self.fetch_settled(segment, &wanted[..run]),
+                Some(segment) => self.fetch_stored(&segment, &wanted[..run]),
                 None => vec![place.and_then(|place| self.read_copy(first.copy_name(), &place))],
             };
             wanted = &wanted[copies.len()..];
@@ -203,17 +174,15 @@ impl Folder {
         found
     }
 
-    fn fetch_settled(
-        self: &Arc<Self>,
-        segment: Arc<Segment>,
-        run: &[Wanted],
-    ) -> Vec<Option<Bytes>> {
-        let names: BTreeSet<_> = run.iter().map(Wanted::copy_name).collect();
-        let read = self.read_segment(segment, |batch| names.contains(&batch.id.copy_name()));
-        let good = read.into_iter().flat_map(piece::copies).flatten().flatten();
-        let good = good.map(|(batch, bytes)| (batch.id.copy_name(), bytes));
-        let good: BTreeMap<_, _> = good.collect();
-        run.iter().map(|wanted| good.get(&wanted.copy_name()).cloned()).collect()
+    fn fetch_stored(self: &Arc<Self>, segment: &Arc<Segment>, run: &[Wanted]) -> Vec<Option<Bytes>> {
+        let found = Source::open(self, segment).and_then(|source| source.fetch(run));
+        let found = found.unwrap_or_default();
+        run.iter().map(|wanted| found.get(&wanted.copy_name()).cloned()).collect()
+    }
+
+    /// A committed batch's copy in the log.
+    pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
+        self.read_copy(batch.id.copy_name(), place).ok_or_else(|| self.damaged())
     }
 
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {
@@ -228,42 +197,22 @@ impl Folder {
         bytes
     }
 
-    fn read_segment(
-        self: &Arc<Self>,
-        segment: Arc<Segment>,
-        wanted: impl Fn(&Batch) -> bool,
-    ) -> Result<Pieces> {
-        let (folder, read) = (self.clone(), self.open(&segment)?.read(&wanted));
-        Ok(Box::new(read.map(move |piece| {
-            piece.map_err(|damaged| {
-                // Damage seldom comes alone, and finding it all spares a failed query for each.
-                if folder.holdings.lock().is_sound(&segment) {
-                    folder.check_segment(&segment);
-                }
-                folder.report(&segment.path, |holdings| holdings.wear(&segment, damaged));
-                folder.damaged()
-            })
-        })))
-    }
-
-    fn open(&self, segment: &Arc<Segment>) -> Result<OpenSegment> {
-        match segment.open(&self.around.host)? {
-            Some(open) if segment.is_in(&open.listing) => Ok(open),
-            _ if !self.holdings.lock().is_current(segment) => Err(self.overtaken()),
-            _ => {
-                self.report(&segment.path, |holdings| holdings.lose(segment));
-                Err(self.damaged())
-            }
+    /// Gives up a segment whose file or index is gone, and returns the error for its reader.
+    pub fn lose(&self, segment: &Arc<Segment>) -> Error {
+        if !self.holdings.lock().is_current(segment) {
+            return self.overtaken();
         }
+        self.report(&segment.path, |holdings| holdings.lose(segment));
+        self.damaged()
     }
 
     /// Reads all of a segment, and reports what is damaged.
     pub fn check_segment(&self, segment: &Arc<Segment>) {
-        let Ok(open) = self.open(segment) else { return };
-        let is_framed = open.has_its_length() && open.has_both_indexes();
-        let damaged: Vec<_> = open.read(&|_| true).filter_map(Result::err).flatten().collect();
-        if !is_framed || !damaged.is_empty() {
-            self.report(&segment.path, |holdings| holdings.wear(segment, damaged));
+        let Ok(open) = segment.open(&self.around.host) else { return };
+        match open.and_then(|open| open.check()) {
+            None => drop(self.lose(segment)),
+            Some((true, lost)) => self.report(&segment.path, |holdings| holdings.wear(segment, lost)),
+            Some((false, _)) => {}
         }
     }
 
@@ -296,7 +245,7 @@ impl Folder {
         Error::unavailable(format!("{} has changed under this read", self.shard))
     }
 
-    fn damaged(&self) -> Error {
+    pub fn damaged(&self) -> Error {
         Error::corrupt(format!("this node's copy of {} is damaged and awaits repair", self.shard))
     }
 }

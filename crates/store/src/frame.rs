@@ -14,24 +14,24 @@ use tallyfold_model::{Code, Error, Result};
 pub const HEADER_BYTES: usize = 12;
 /// What a frame adds to its payload.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 1;
-const VERSION: u8 = 2;
 
 /// The frames of one file.
 #[derive(Clone, Copy)]
 pub struct Framing {
     salt: u32,
+    version: u8,
 }
 
 impl Framing {
-    pub fn of(path: &str) -> Self {
-        Self { salt: crc32c(path.as_bytes()) }
+    pub fn new(path: &str, version: u8) -> Self {
+        Self { salt: crc32c(path.as_bytes()), version }
     }
 
     /// Appends a frame to `out`, whose first byte will lie at `base` in the file.
     pub fn append(self, out: &mut Vec<u8>, base: u64, payload: &[&[u8]]) {
         let start = out.len();
         out.extend([0; HEADER_BYTES]);
-        out.push(VERSION);
+        out.push(self.version);
         payload.iter().for_each(|part| out.extend_from_slice(part));
         let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
         let length = u32::try_from(body.len()).expect("a copy is far smaller than 4 GiB");
@@ -53,10 +53,10 @@ impl Framing {
     pub fn payload(self, bytes: &[u8], offset: u64) -> Result<Option<&[u8]>> {
         let body = self.size(bytes, offset).and_then(|size| bytes.get(HEADER_BYTES..size));
         match body.filter(|body| crc32c(body) == word(bytes, 1)) {
-            Some([VERSION, payload @ ..]) => Ok(Some(payload)),
+            Some([version, payload @ ..]) if *version == self.version => Ok(Some(payload)),
             Some([other, ..]) => Err(Error::new(
                 Code::Unsupported,
-                format!("it is in format {other}, and this version reads only format {VERSION}"),
+                format!("it is in format {other}, and this version reads only format {}", self.version),
             )),
             _ => Ok(None),
         }
@@ -75,18 +75,20 @@ fn word(bytes: &[u8], index: usize) -> u32 {
 mod tests {
     use super::*;
 
+    const VERSION: u8 = 2;
+
     #[test]
     fn a_frame_is_valid_only_where_it_was_written() {
         let mut frame = Vec::new();
-        Framing::of("a").append(&mut frame, 7, &[b"rows"]);
-        assert_eq!(Framing::of("a").payload(&frame, 7), Ok(Some(&b"rows"[..])));
-        assert_eq!(Framing::of("a").payload(&frame, 8), Ok(None));
-        assert_eq!(Framing::of("b").payload(&frame, 7), Ok(None));
+        Framing::new("a", VERSION).append(&mut frame, 7, &[b"rows"]);
+        assert_eq!(Framing::new("a", VERSION).payload(&frame, 7), Ok(Some(&b"rows"[..])));
+        assert_eq!(Framing::new("a", VERSION).payload(&frame, 8), Ok(None));
+        assert_eq!(Framing::new("b", VERSION).payload(&frame, 7), Ok(None));
     }
 
     #[test]
     fn another_version_is_refused_but_a_damaged_version_is_only_damage() {
-        let (framing, mut frame) = (Framing::of("a"), Vec::new());
+        let (framing, mut frame) = (Framing::new("a", VERSION), Vec::new());
         framing.append(&mut frame, 0, &[]);
         frame[HEADER_BYTES] = VERSION + 1;
         assert_eq!(framing.payload(&frame, 0), Ok(None));

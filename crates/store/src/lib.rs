@@ -7,29 +7,31 @@
 //! every entry up to it and holds every batch. A crash, an empty disk, an old disk and a flipped bit
 //! all come down to an entry or a copy that is missing, and are all mended alike.
 //!
-//! Each shard has a folder. Copies and entries are appended to its `log`; committed batches then
-//! settle into immutable `segment`s, where they are coded against each other. `holdings` is the
-//! account of both, kept in memory.
+//! Each shard has a folder. Copies and entries are appended to its write-ahead `log`. Committed batches
+//! are then flushed to immutable `segment`s, which `compaction` merges in tiers. `holdings` is the
+//! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
 //!
 //! This crate must not know about the network: others bring it entries and missing copies.
 
 mod batch;
+mod compaction;
 mod folder;
 mod frame;
 mod holdings;
+mod legacy;
 mod log;
 mod lull;
 mod morsels;
-mod piece;
 mod reader;
 mod recovery;
 mod segment;
+mod selection;
+mod source;
 mod store;
 mod upkeep;
 
 pub use batch::Wanted;
 pub use holdings::Status;
-pub use morsels::{Morsel, Morsels, Scanned};
+pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
 pub use store::{Scrubbed, Store, StoreConfig};
-pub use tallyfold_codec::Condition;

@@ -18,8 +18,11 @@ use crate::{
 };
 
 pub const SUFFIX: &str = ".log";
+const FORMAT: u8 = 2;
 const COPY: u8 = 1;
 const LISTING: u8 = 2;
+/// The most that a frame and a name add to a copy.
+const RECORD_OVERHEAD_BYTES: u32 = 50;
 /// A file is read whole at start-up, so it must not grow without end.
 const FULL_FILE_BYTES: u64 = 32 << 20;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
@@ -46,10 +49,15 @@ impl PartialEq for Place {
 }
 
 impl Place {
+    /// About the length of the copy, without its name and its frame.
+    pub fn copy_bytes(&self) -> u32 {
+        self.length.saturating_sub(RECORD_OVERHEAD_BYTES)
+    }
+
     /// The copy, unless it is damaged.
     pub fn read(&self) -> Option<Bytes> {
         let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
-        let payload = Framing::of(&self.file.path).payload(&frame, self.offset).ok()??;
+        let payload = Framing::new(&self.file.path, FORMAT).payload(&frame, self.offset).ok()??;
         match Record::read(payload).ok()? {
             Record::Copy(_, bytes) => Some(frame.slice_ref(bytes)),
             Record::Listing(_) => None,
@@ -97,6 +105,17 @@ impl<'a> Record<'a> {
     }
 }
 
+/// All of a file, with zeros where it cannot be read.
+pub fn read_whole(file: &dyn File) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; file.size()? as usize];
+    for (index, piece) in bytes.chunks_mut(PIECE_BYTES).enumerate() {
+        if let Ok(read) = file.read_at((index * PIECE_BYTES) as u64, piece.len()) {
+            piece.copy_from_slice(&read);
+        }
+    }
+    Ok(bytes)
+}
+
 /// All that is sound in the files of earlier lives.
 #[derive(Default)]
 pub struct Salvage {
@@ -125,13 +144,9 @@ impl Log {
         if let Err(error) = file.file.sync() {
             tracing::warn!(path = file.path, %error, "a log file cannot be synced");
         }
-        let (framing, size) = (Framing::of(&file.path), file.file.size()? as usize);
-        let mut bytes = vec![0; size];
-        for (index, piece) in bytes.chunks_mut(PIECE_BYTES).enumerate() {
-            if let Ok(read) = file.file.read_at((index * PIECE_BYTES) as u64, piece.len()) {
-                piece.copy_from_slice(&read);
-            }
-        }
+        let framing = Framing::new(&file.path, FORMAT);
+        let bytes = read_whole(&*file.file)?;
+        let size = bytes.len();
         let (mut at, mut skipped) = (0, 0);
         while at < size {
             let found = framing.payload(&bytes[at..], at as u64).map_err(|e| e.at(&file.path))?;
@@ -167,7 +182,7 @@ impl Log {
             None => self.begin_file(host).map(|()| 0)?,
         };
         let file = self.files.last().expect("a file has been begun").clone();
-        let (framing, mut out) = (Framing::of(&file.path), Vec::new());
+        let (framing, mut out) = (Framing::new(&file.path, FORMAT), Vec::new());
         for listing in listings {
             Record::Listing(listing).append(&mut out, framing, end);
         }

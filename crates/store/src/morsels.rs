@@ -1,105 +1,155 @@
-//! The rows of a scan, in parts that can be read side by side.
+//! What a scan has yet to read, in parts that several threads can read side by side.
 //!
-//! A *morsel* is a segment, or some copies in the log. They wait in one queue. A reader takes one
-//! after another, and when it pauses puts back what is left of the one in its hand. So each row is
-//! read once, whoever reads and for however long, and nobody has a share that others must wait for.
+//! The parts, or *morsels*, wait in one queue. A reader takes the first. If that is a segment or a
+//! unit, it opens it and puts what is in it at the front of the queue, until the first is a tile.
+//! So each row is read once, few files are open, and nobody has a share that others must wait for.
 
-use std::{collections::VecDeque, iter, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
-use arrow::{array::RecordBatch, compute::concat_batches};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_codec::{BlockReader, Condition, Tile};
+use tallyfold_model::{Error, Result};
 
-/// Small batches are joined until they have about this many rows, stand for this many, or take this
-/// much memory.
-const ENOUGH_ROWS: usize = 2048;
-const ENOUGH_READ_ROWS: usize = 1 << 16;
-const ENOUGH_BYTES: usize = 1 << 20;
+use crate::{
+    batch::Batch,
+    folder::{Folder, Selected},
+    log::Place,
+    segment::{Segment, UnitReader},
+    selection::Selection,
+    source::Source,
+};
 
-/// One step of a scan.
-pub struct Scanned {
-    /// Those that meet the conditions.
-    pub rows: RecordBatch,
-    /// How many rows it stands for, with those that a condition has left out.
-    pub read_rows: usize,
+enum Morsel {
+    Segment(Arc<Segment>),
+    Unit(Arc<Source>, usize),
+    Logged(Batch, Place),
+    Tile(Box<Tile>),
+    Failure(Error),
 }
 
-/// Rows that one reader at a time can read.
-pub type Morsel = Box<dyn Iterator<Item = Result<Scanned>> + Send>;
+/// Which batches a scan reads, and what it wants of their rows.
+pub(crate) struct Request {
+    pub folder: Arc<Folder>,
+    pub selection: Selection,
+    pub schema: SchemaRef,
+    /// The columns that the conditions or the reader will look at.
+    pub columns: Vec<usize>,
+    pub conditions: Vec<Condition>,
+}
 
 /// What a scan has yet to read. Clones share it.
 #[derive(Clone)]
-pub struct Morsels(Arc<Mutex<VecDeque<Morsel>>>);
+pub struct Morsels {
+    /// `None` if all the morsels are tiles.
+    request: Option<Arc<Request>>,
+    queue: Arc<Mutex<VecDeque<Morsel>>>,
+}
 
-impl FromIterator<Morsel> for Morsels {
-    fn from_iter<All: IntoIterator<Item = Morsel>>(all: All) -> Self {
-        Self(Arc::new(Mutex::new(all.into_iter().collect())))
+impl FromIterator<Result<Tile>> for Morsels {
+    fn from_iter<All: IntoIterator<Item = Result<Tile>>>(tiles: All) -> Self {
+        let morsel = |tile: Result<Tile>| tile.map_or_else(Morsel::Failure, |it| Morsel::Tile(it.into()));
+        Self { request: None, queue: Arc::new(Mutex::new(tiles.into_iter().map(morsel).collect())) }
     }
 }
 
 impl Morsels {
+    pub(crate) fn new(request: Request, selected: Result<Selected>) -> Self {
+        let queue = match selected {
+            Ok(Selected { segments, logged }) => {
+                let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
+                segments.into_iter().map(Morsel::Segment).chain(logged).collect()
+            }
+            Err(error) => [Morsel::Failure(error)].into(),
+        };
+        Self { request: Some(Arc::new(request)), queue: Arc::new(Mutex::new(queue)) }
+    }
+
     /// How many are in nobody's hand.
     pub fn waiting(&self) -> usize {
-        self.0.lock().len()
+        self.queue.lock().len()
     }
 
-    /// Reads until it is dropped, until no morsel is waiting, or until an error. After an error
-    /// the scan lacks rows for good. It blocks.
-    pub fn rows(&self) -> impl Iterator<Item = Result<Scanned>> + Send + use<> {
-        Turn { morsels: self.clone(), in_hand: None, has_failed: false }
+    /// The next tile, unless no morsel is waiting. It blocks. After an error, here or in reading a
+    /// tile, the scan lacks rows for good.
+    pub fn next_tile(&self) -> Result<Option<Tile>> {
+        loop {
+            let Some(morsel) = self.queue.lock().pop_front() else { return Ok(None) };
+            let as_morsels = |tiles: Vec<Tile>| {
+                Vec::from_iter(tiles.into_iter().map(|tile| Morsel::Tile(tile.into())))
+            };
+            let request = || self.request.as_ref().expect("only a request makes such morsels");
+            let parts = match morsel {
+                Morsel::Tile(tile) => return Ok(Some(*tile)),
+                Morsel::Failure(error) => return Err(error),
+                Morsel::Segment(segment) => request().units_of(&segment)?,
+                Morsel::Unit(source, at) => as_morsels(request().tiles_of_unit(&source, at)?),
+                Morsel::Logged(batch, place) => {
+                    let copy = request().folder.read_committed(&batch, &place)?;
+                    as_morsels(request().tiles_of_copy(&batch, copy)?)
+                }
+            };
+            let mut queue = self.queue.lock();
+            parts.into_iter().rev().for_each(|part| queue.push_front(part));
+        }
     }
 
-    /// Leaves rows that were read, and counted, to the next reader.
-    pub fn put_back(&self, rows: RecordBatch) {
-        self.0.lock().push_front(Box::new(iter::once(Ok(Scanned { rows, read_rows: 0 }))));
+    /// Leaves the rest of a tile to the next reader.
+    pub fn put_back(&self, tile: Tile) {
+        self.queue.lock().push_front(Morsel::Tile(tile.into()));
     }
 }
 
-struct Turn {
-    morsels: Morsels,
-    in_hand: Option<Morsel>,
-    has_failed: bool,
-}
-
-impl Iterator for Turn {
-    type Item = Result<Scanned>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        while !self.has_failed {
-            let mut morsel = self.in_hand.take().or_else(|| self.morsels.0.lock().pop_front())?;
-            if let Some(next) = joined(&mut morsel).transpose() {
-                (self.has_failed, self.in_hand) = (next.is_err(), next.is_ok().then_some(morsel));
-                return Some(next);
+impl Request {
+    /// The units that neither their zone maps nor the key index rule out.
+    fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<Morsel>> {
+        let source = Source::open(&self.folder, segment)?;
+        let units = source.units()?;
+        let mut wanted: Vec<usize> = (0..units.len()).collect();
+        wanted.retain(|&at| self.selection.touches_unit(&units[at].unit));
+        for Condition { test, key_hashes, .. } in &self.conditions {
+            if let (Some(hashes), &[column], [_, _, ..]) = (key_hashes, test.columns(), &wanted[..])
+                && let Some(may_have) = source.may_have(column, hashes)
+            {
+                wanted.retain(|&at| may_have[at]);
             }
         }
-        None
+        Ok(wanted.into_iter().map(|at| Morsel::Unit(source.clone(), at)).collect())
     }
-}
 
-impl Drop for Turn {
-    fn drop(&mut self) {
-        if let Some(rest) = self.in_hand.take() {
-            self.morsels.0.lock().push_front(rest);
+    fn tiles_of_unit(&self, source: &Arc<Source>, at: usize) -> Result<Vec<Tile>> {
+        let unit = &source.units()?[at];
+        let is_wanted = match unit.is_block() && self.selection.covers_unit(&unit.unit) {
+            true => None,
+            false => Some(self.wanted_batches(source, unit)?),
+        };
+        if is_wanted.as_ref().is_some_and(|is_wanted| !is_wanted.contains(&true)) {
+            return Ok(Vec::new());
         }
+        if unit.is_block() {
+            let (head, body) = source.block(unit)?;
+            let block = BlockReader::new(&head, body, &self.schema)?;
+            if block.batches() != unit.places.len() {
+                return Err(Error::corrupt("a block has other batches than its segment lists"));
+            }
+            return Tile::all_of(&block, is_wanted.as_deref(), &self.conditions);
+        }
+        let batches = source.contents()?.stored(unit.places.clone()).zip(source.copies(unit)?);
+        let mut tiles = Vec::new();
+        for ((batch, _), copy) in batches.filter(|((batch, _), _)| self.selection.takes_stored(batch)) {
+            tiles.extend(self.tiles_of_copy(batch, copy)?);
+        }
+        Ok(tiles)
     }
-}
 
-fn joined(rest: &mut Morsel) -> Result<Option<Scanned>> {
-    let (mut parts, mut rows, mut read_rows, mut bytes) = (Vec::new(), 0, 0, 0);
-    while rows < ENOUGH_ROWS
-        && read_rows < ENOUGH_READ_ROWS
-        && bytes < ENOUGH_BYTES
-        && let Some(part) = rest.next().transpose()?
-    {
-        (rows, read_rows) = (rows + part.rows.num_rows(), read_rows + part.read_rows);
-        bytes += part.rows.get_array_memory_size();
-        parts.push(part.rows);
+    fn wanted_batches(&self, source: &Source, unit: &UnitReader) -> Result<Vec<bool>> {
+        let batches = source.contents()?.stored(unit.places.clone());
+        Ok(batches.map(|(batch, _)| self.selection.takes_stored(batch)).collect())
     }
-    let rows = match &parts[..] {
-        [] => return Ok(None),
-        [only] => only.clone(),
-        [first, ..] => concat_batches(first.schema_ref(), &parts)
-            .map_err(|error| Error::new(Code::TooLarge, error.to_string()))?,
-    };
-    Ok(Some(Scanned { rows, read_rows }))
+
+    fn tiles_of_copy(&self, batch: &Batch, copy: Bytes) -> Result<Vec<Tile>> {
+        let block = BlockReader::of_copy(copy, batch.rows as usize, &self.schema, &self.columns)?;
+        Tile::all_of(&block, None, &self.conditions)
+    }
 }

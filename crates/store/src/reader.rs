@@ -2,27 +2,30 @@
 
 use std::{iter, sync::Arc};
 
-use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use tallyfold_codec::Condition;
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions},
+    datatypes::SchemaRef,
+};
+use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
-    folder::{Folder, Selection},
+    folder::Folder,
     holdings::Holdings,
-    morsels::{Morsel, Morsels},
-    piece,
+    morsels::{Morsels, Request},
+    selection::Selection,
 };
 
-/// Which rows to read. Whole batches are skipped or read, so the caller still filters the rows.
+/// Which rows to read. `times` and `keys` only allow rows to be skipped, so the caller still filters.
 #[derive(Clone, Debug)]
 pub struct Scan {
     /// The batches first held by these snapshots.
     pub span: Span,
-    /// If given, only batches with a time in here. A NULL time lies in no span.
+    /// If given, batches with no time in here may be left out. A NULL time lies in no span.
     pub times: Option<TimeSpan>,
-    /// Only batches with one of these `cluster_by` values; [`KeySet::Any`] for all.
+    /// Batches with none of these `cluster_by` values may be left out; [`KeySet::Any`] for all.
     pub keys: KeySet,
-    /// The positions of the columns to decode, in the order wanted.
+    /// The positions of the columns that will be read, in the order wanted.
     pub columns: Vec<usize>,
 }
 
@@ -46,7 +49,8 @@ impl ShardReader {
         }
     }
 
-    /// The last snapshot up to [`Self::through`] that added a batch, or the empty one.
+    /// A snapshot after which no batch was added until [`Self::through`]. It is nearly always the
+    /// last that added one, or the empty one.
     pub fn changed(&self) -> Snapshot {
         self.changed
     }
@@ -80,27 +84,44 @@ impl ShardReader {
         scan: Scan,
         schema: &SchemaRef,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send + 'static + use<> {
-        self.scan_where(scan, schema, Vec::new()).rows().map(|scanned| Ok(scanned?.rows))
+        let columns = scan.columns.clone();
+        let projected = schema.project(&columns).expect("the columns are the table's").into();
+        let mut morsels = Some(self.scan_where(scan, schema, Vec::new()));
+        iter::from_fn(move || {
+            let tile = morsels.as_ref()?.next_tile().transpose()?;
+            let rows = tile.and_then(|tile| rows_of(tile, &columns, &projected));
+            morsels.take_if(|_| rows.is_err());
+            Some(rows)
+        })
     }
 
-    /// As [`Self::scan`], but only the rows that meet all the conditions, and for many readers.
+    /// The tiles with the rows that meet all the conditions, for many readers.
     pub fn scan_where(
         &self,
         scan: Scan,
         schema: &SchemaRef,
         conditions: Vec<Condition>,
     ) -> Morsels {
-        let Scan { span, times, keys, columns } = scan;
-        let morsels = if span.through > self.through {
+        let Scan { span, times, keys, mut columns } = scan;
+        let mut selection = Selection { times, keys, ..Selection::everything(span, self.floor) };
+        let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
-            self.folder.select(Selection { span, times, keys, floor: self.floor })
+            self.folder.select(&mut selection)
         };
-        let wish = Arc::new((schema.clone(), columns, conditions));
-        let decode = |pieces| Box::new(piece::rows(pieces, wish.clone())) as Morsel;
-        match morsels {
-            Ok(morsels) => morsels.into_iter().map(decode).collect(),
-            Err(error) => Morsels::from_iter([Box::new(iter::once(Err(error))) as Morsel]),
-        }
+        columns.extend(conditions.iter().flat_map(|condition| condition.test.columns()));
+        columns.sort_unstable();
+        columns.dedup();
+        let folder = self.folder.clone();
+        let schema = schema.clone();
+        Morsels::new(Request { folder, selection, schema, columns, conditions }, selected)
     }
+}
+
+fn rows_of(mut tile: Tile, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
+    let slice = tile.next_slice(usize::MAX)?;
+    let arrays = columns.iter().map(|&column| slice.column(column, None)).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(slice.rows()));
+    RecordBatch::try_new_with_options(schema.clone(), arrays, &options)
+        .map_err(|error| Error::corrupt(format!("stored rows do not fit their table: {error}")))
 }

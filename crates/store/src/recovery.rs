@@ -2,16 +2,20 @@
 //!
 //! No manifest says what should be there, so none can be wrong. Each segment and each listing in
 //! the log vouches for its own span of snapshots, and the cursor stops at the first span for which
-//! nothing does. The ledger supplies the rest.
+//! nothing does. The ledger supplies the rest. Of a segment only the outline is read, which is a few
+//! hundred bytes however much it holds.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 use tallyfold_model::{PartitionId, Result, Shard, TableId};
 
 use crate::{
+    batch::{Batch, CopyName},
     folder::{Folder, Surroundings},
+    legacy,
     log::{self, Salvage},
-    segment::{self, OpenSegment},
+    segment::{self, OpenSegment, Segment},
+    upkeep::do_chores,
 };
 
 pub const ROOT: &str = "shards";
@@ -28,8 +32,31 @@ fn parse_folder(name: &str) -> Option<(u64, Shard)> {
     Some((numbers.next()?.parse().ok()?, Shard { table, partition }))
 }
 
+/// A shard that was found on the disk.
+pub struct Recovered {
+    folder: Arc<Folder>,
+    /// Its segments of version 0.1, in order.
+    legacy_paths: Vec<String>,
+}
+
+impl Recovered {
+    /// Moves the batches of each old segment to the log, from where they are flushed like any others.
+    /// The old file goes only once they are durable there, so a crash on the way loses nothing.
+    pub async fn upgrade(self) -> Result<Arc<Folder>> {
+        let Self { folder, legacy_paths } = self;
+        let Surroundings { host, config, .. } = &*folder.around;
+        for path in legacy_paths {
+            tracing::info!(path, "converting a segment of version 0.1");
+            let mover = folder.clone();
+            host.io(move || mover.move_to_log(&path).map_err(|error| error.at(path))).await?;
+            do_chores(&folder, &mut config.clone(), false).await?;
+        }
+        Ok(folder)
+    }
+}
+
 /// Every shard on the disk, and the last generation that was used.
-pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Folder>, u64)> {
+pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
     let mut found: Vec<_> =
         around.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
     found.sort_unstable();
@@ -41,14 +68,15 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Folder>, u64)> {
         }
     }
     let folders = newest.into_iter().map(|(shard, path)| {
-        let folder = Folder::new(around.clone(), shard, path);
-        folder.recover().map(|()| folder)
+        let folder = Arc::new(Folder::new(around.clone(), shard, path));
+        folder.recover().map(|legacy_paths| Recovered { folder, legacy_paths })
     });
     Ok((folders.collect::<Result<_>>()?, found.last().map_or(0, |(generation, _)| *generation)))
 }
 
 impl Folder {
-    fn recover(&self) -> Result<()> {
+    /// Returns the paths of the segments that must be converted.
+    fn recover(&self) -> Result<Vec<String>> {
         let host = &self.around.host;
         let paths = host.list(&self.path)?.into_iter().map(|name| format!("{}/{name}", self.path));
         let (logs, others): (Vec<_>, Vec<_>) = paths.partition(|path| path.ends_with(log::SUFFIX));
@@ -66,21 +94,24 @@ impl Folder {
         holdings.dead_bytes = salvage.bytes - holdings.live_bytes() + clutter_bytes;
 
         let mut segments = Vec::new();
-        for path in others {
-            if path.ends_with(segment::SUFFIX)
-                && let Some(open) = OpenSegment::open(host, &path)?
-            {
-                let names = open.listing.batches.iter().map(|batch| batch.id.copy_name());
-                let twins: Vec<_> = names.filter(|n| holdings.copies().contains_key(n)).collect();
-                segments.push((open.outline(), open.has_its_length(), twins));
-            } else if path.contains(segment::SUFFIX) {
+        let mut legacy_paths = Vec::new();
+        for path in others.into_iter().filter(|path| path.contains(segment::SUFFIX)) {
+            if !path.ends_with(segment::SUFFIX) {
+                holdings.trash.push(path);
+            } else if let Some(open) = OpenSegment::open(host, &path)? {
+                let twins = twins(&open, holdings.copies().keys());
+                segments.push((open.has_its_length(), Segment::new(path, open.outline), twins));
+            } else if self.is_legacy(&path)? {
+                legacy_paths.push(path);
+            } else {
                 holdings.trash.push(path);
             }
         }
-        segments.sort_by_key(|(segment, ..)| (segment.span.after, Reverse(segment.span.through)));
+        legacy_paths.sort_by_key(|path| first_snapshot(path));
+        segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
         let mut suspects = Vec::new();
-        for (segment, has_its_length, twins) in segments {
-            let span = segment.span;
+        for (has_its_length, segment, twins) in segments {
+            let span = segment.span();
             if holdings.segments(span).next().is_some() {
                 holdings.trash.push(segment.path);
                 continue;
@@ -104,6 +135,40 @@ impl Folder {
             }
         }
         self.may_need_upkeep.notify_one();
-        Ok(())
+        Ok(legacy_paths)
     }
+
+    fn is_legacy(&self, path: &str) -> Result<bool> {
+        Ok(legacy::index(path, &legacy::read_file(&self.around.host, path)?).is_some())
+    }
+
+    fn move_to_log(&self, path: &str) -> Result<()> {
+        let file = legacy::read_file(&self.around.host, path)?;
+        let index = legacy::index(path, &file).ok_or_else(|| self.damaged())?;
+        let (listing, mut copies) = legacy::read(index, &file)?;
+        // An earlier try may have flushed them already.
+        let mut holdings = self.holdings.lock();
+        let is_stored = |it: &&Batch| holdings.segment_at(it.id.snapshot).is_some();
+        let stored = listing.batches.iter().filter(is_stored).map(|batch| batch.id.copy_name());
+        let stored: BTreeSet<_> = stored.collect();
+        copies.retain(|(name, _)| !stored.contains(name));
+        holdings.learn(listing);
+        drop(holdings);
+        self.append(&copies)?;
+        self.delete(path)
+    }
+}
+
+/// Those of some copies in the log that a segment has too.
+fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> Vec<CopyName> {
+    let likely = copies.filter(|(attempt, _)| open.outline.may_hold(*attempt));
+    let likely: BTreeSet<_> = likely.collect();
+    let contents = (!likely.is_empty()).then(|| open.contents()).flatten();
+    let batches = contents.iter().flat_map(|contents| &contents.listing.batches);
+    batches.map(|batch| batch.id.copy_name()).filter(|name| likely.contains(name)).collect()
+}
+
+/// The snapshot after which a segment begins, as its name says.
+fn first_snapshot(path: &str) -> Option<u64> {
+    path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
 }

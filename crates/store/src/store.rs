@@ -1,6 +1,9 @@
 //! The store as others see it: all shards of one node.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,30 +17,50 @@ use crate::{
     folder::{Folder, Surroundings},
     holdings::Holdings,
     recovery::{folder_path, recover},
+    segment::Segment,
     upkeep::{Put, serve},
 };
 
 /// What a waiting copy takes besides its bytes.
 const PUT_OVERHEAD_BYTES: usize = 256;
+/// About the memory that a row of a narrow table takes while its block is coded.
+const CODING_BYTES_PER_ROW: usize = 128;
 
 /// The store's sizes. Tests make them tiny, to force the rare paths.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// Copies that wait for the disk may take this much memory. A larger one is taken alone.
     pub put_budget_bytes: u32,
-    /// Committed batches settle into a segment once there are this many,
+    /// Committed batches are flushed to a segment once there are this many,
     pub segment_batches: usize,
     /// or once they take this much,
     pub segment_bytes: u64,
     /// or, if they have stopped coming, once they take this much.
     pub quiet_segment_bytes: u64,
-    /// About so many rows of a segment are coded together. It is the most that one flaw can cost.
+    /// Segments of about one size are merged once there are this many.
+    pub merge_fan_in: usize,
+    /// At most so many rows are coded together. It is the most that one flaw can cost.
     pub block_rows: usize,
+    /// A block's tiles have at most so many rows, unless one time of one batch has more.
+    pub tile_rows: usize,
+    /// How many blocks are coded side by side. Each takes a core.
+    pub blocks_at_once: usize,
     /// A shard's log is not rewritten to free less than this.
     pub log_slack_bytes: u64,
 }
 
 impl StoreConfig {
+    /// The sizes for a node with this much memory, of which compaction takes about an eighth at most.
+    pub fn within(memory_bytes: usize) -> Self {
+        let usual = Self::default();
+        let rows = memory_bytes / 8 / CODING_BYTES_PER_ROW;
+        Self {
+            block_rows: rows.clamp(usual.block_rows / 16, usual.block_rows),
+            blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
+            ..usual
+        }
+    }
+
     /// What each file of a log counts as dead. Every life and every failed write begins one, so
     /// some eight of them are made to bring on a rewrite.
     pub(crate) fn clutter_bytes(&self) -> u64 {
@@ -49,10 +72,13 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             put_budget_bytes: 64 << 20,
-            segment_batches: 1024,
-            segment_bytes: 4 << 20,
+            segment_batches: 2048,
+            segment_bytes: 16 << 20,
             quiet_segment_bytes: 64 << 10,
-            block_rows: 1 << 16,
+            merge_fan_in: 16,
+            block_rows: 1 << 20,
+            tile_rows: 1 << 19,
+            blocks_at_once: 4,
             log_slack_bytes: 64 << 10,
         }
     }
@@ -90,8 +116,8 @@ struct OpenShard {
 }
 
 impl OpenShard {
-    fn start(folder: Folder) -> Self {
-        let (folder, (puts, queue)) = (Arc::new(folder), mpsc::unbounded_channel());
+    fn start(folder: Arc<Folder>) -> Self {
+        let (puts, queue) = mpsc::unbounded_channel();
         folder.around.host.spawn(serve(folder.clone(), queue));
         Self { folder, puts }
     }
@@ -102,12 +128,21 @@ impl Store {
     /// opened, or that are in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
-        let (damage_found, settling) = Default::default();
-        let around = Arc::new(Surroundings { host, config, damage_found, settling });
+        let around = Arc::new(Surroundings {
+            host,
+            config,
+            damage_found: Default::default(),
+            compacting: Default::default(),
+            flushed_bytes: Default::default(),
+            rewritten_bytes: Default::default(),
+        });
         let job = around.clone();
-        let (folders, last_generation) = around.host.io(move || recover(&job)).await?;
-        let open = folders.into_iter().map(|folder| (folder.shard, OpenShard::start(folder)));
-        let shards = Shards { open: open.collect(), last_generation, scrubbed: None };
+        let (recovered, last_generation) = around.host.io(move || recover(&job)).await?;
+        let mut shards = Shards { last_generation, ..Shards::default() };
+        for shard in recovered {
+            let folder = shard.upgrade().await?;
+            shards.open.insert(folder.shard, OpenShard::start(folder));
+        }
         Ok(Self { around, put_budget, shards: Arc::new(Mutex::new(shards)) })
     }
 
@@ -240,7 +275,7 @@ impl Store {
             let rest = Span { after, through: Snapshot(u64::MAX) };
             let segment = open.folder.holdings.lock().segments(rest).next().cloned();
             shards.scrubbed = match &segment {
-                Some(segment) => Some((shard, segment.span.through)),
+                Some(segment) => Some((shard, segment.span().through)),
                 None => ahead.next().map(|(&next, _)| (next, Snapshot::EMPTY)),
             };
             (open.folder.clone(), segment, shards.scrubbed.is_none())
@@ -248,7 +283,7 @@ impl Store {
         let check = move || match segment {
             Some(segment) => {
                 folder.check_segment(&segment);
-                segment.size_bytes
+                segment.outline.size_bytes
             }
             None => folder.check_log(),
         };
@@ -271,10 +306,13 @@ impl Store {
                 return Err(not_held(shard));
             }
             let is_ready = |holdings: &Holdings| holdings.is_fed && holdings.followed() >= through;
-            if let Some(holdings) = Some(folder.holdings.lock()).filter(|it| is_ready(it)) {
-                let held = holdings.count(through);
+            let reader = Some(folder.holdings.lock()).filter(|it| is_ready(it)).map(|holdings| {
+                (ShardReader::new(&folder, &holdings, through), holdings.count(through))
+            });
+            if let Some((reader, (counted, uncounted))) = reader {
+                let held = count_rest(&folder, counted, uncounted, through, reader.floor()).await?;
                 if held == batches {
-                    return Ok(ShardReader::new(&folder, &holdings, through));
+                    return Ok(reader);
                 }
                 // With more, the news of an expiry is on its way. With fewer, the asker's is.
                 if held < batches {
@@ -285,6 +323,22 @@ impl Store {
             }
             advanced.await;
         }
+    }
+
+    /// How many batches are committed through a snapshot that is not past the shard's cursor.
+    pub async fn count(&self, shard: Shard, through: Snapshot) -> Result<u64> {
+        let folder = self.folder(shard)?;
+        let ((counted, uncounted), floor) = {
+            let holdings = folder.holdings.lock();
+            (holdings.count(through), holdings.floor())
+        };
+        count_rest(&folder, counted, uncounted, through, floor).await
+    }
+
+    /// The bytes of the segments that were written since the start: by flushes, and by all other
+    /// compactions. Write amplification is their sum over the first.
+    pub fn written_bytes(&self) -> (u64, u64) {
+        (self.around.flushed_bytes.load(Relaxed), self.around.rewritten_bytes.load(Relaxed))
     }
 
     /// Reads a shard as far as it is [followed](Self::followed) now.
@@ -308,10 +362,26 @@ impl Store {
         let open = open.entry(shard).or_insert_with(|| {
             *last_generation += 1;
             let path = folder_path(shard, *last_generation);
-            OpenShard::start(Folder::new(self.around.clone(), shard, path))
+            OpenShard::start(Folder::new(self.around.clone(), shard, path).into())
         });
         open.clone()
     }
+}
+
+/// Adds to a count the batches of the segments whose lists must be read for it.
+async fn count_rest(
+    folder: &Arc<Folder>,
+    counted: u64,
+    uncounted: Vec<Arc<Segment>>,
+    through: Snapshot,
+    floor: Floor,
+) -> Result<u64> {
+    if uncounted.is_empty() {
+        return Ok(counted);
+    }
+    let job = folder.clone();
+    let rest = folder.around.host.io(move || job.count_in(&uncounted, through, floor)).await?;
+    Ok(counted.saturating_add(rest))
 }
 
 fn not_held(shard: Shard) -> Error {

@@ -1,22 +1,26 @@
-//! A shard's two tasks: one saves copies, in groups; the other settles them and frees the log.
+//! A shard's two tasks: one saves copies, in groups; the other compacts them and frees the log.
 //!
 //! The order of steps is what makes a crash harmless. A segment is durable, name and all, before the
 //! account forgets the copies in it, or the segments that it replaces. A log file is removed only
 //! once the account names no copy in it.
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use tallyfold_model::{KeySet, Result, Snapshot, Span};
+use tallyfold_model::{Floor, Result, Snapshot, Span};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::{
     StoreConfig,
-    batch::{CopyName, Listing},
-    folder::{Folder, Selection, Surroundings},
+    batch::CopyName,
+    compaction::write_segment,
+    folder::{Folder, Surroundings},
     lull::Lull,
-    piece,
-    segment::{Draft, Segment},
+    segment::{Segment, SegmentWriter},
 };
 
 /// A busy shard looks for chores this often, and an idle one never.
@@ -94,15 +98,16 @@ fn staggered(folder: &Folder) -> StoreConfig {
     StoreConfig { segment_bytes: config.segment_bytes - spared_bytes, ..config.clone() }
 }
 
-async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: bool) -> Result<()> {
+/// Flushes and compacts until nothing is due.
+pub async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: bool) -> Result<()> {
     let Surroundings { host, config: usual, .. } = &*folder.around;
     loop {
-        let settled =
-            settle(folder, if is_quiet { usual } else { &*config }.clone(), is_quiet).await;
-        // The log is freed even if settling failed, since that may have been for want of space.
+        let is_written =
+            compact(folder, if is_quiet { usual } else { &*config }.clone(), is_quiet).await;
+        // The log is freed even if that failed, since that may have been for want of space.
         let job = folder.clone();
         host.io(move || job.tidy_log()).await?;
-        if !settled? || folder.removed.is_cancelled() {
+        if !is_written? || folder.removed.is_cancelled() {
             return Ok(());
         }
         if !is_quiet {
@@ -112,36 +117,39 @@ async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: boo
 }
 
 /// Writes one segment, and says whether there was one to write.
-///
-/// Only the coding has a low priority. A thread that waits long for a core must not be inside the
-/// file system, where it would hold up the syncs of every process on the machine.
-async fn settle(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
-    let Surroundings { host, settling, config, .. } = &*folder.around;
-    let (_turn, reader, writer) = (settling.lock().await, folder.clone(), folder.clone());
-    let Some((listing, copies)) = host.io(move || reader.read_ripe(&sizes, is_quiet)).await? else {
+async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
+    let Surroundings { host, compacting, .. } = &*folder.around;
+    let _turn = compacting.lock().await;
+    let chooser = folder.clone();
+    let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
-    let (span, block_rows) = (listing.span, config.block_rows);
-    let draft = host.chore(move || Draft::new(listing, copies, block_rows)).await;
-    let write = move || {
-        let path = Segment::path(&writer.path, span);
-        let written = draft.write(&writer.around.host, &path);
-        writer.install(written.inspect_err(|_| writer.abandon(span, path))?);
+    let written = write_segment(folder, span, floor).await;
+    let folder = folder.clone();
+    let put_to_use = move || {
+        folder.install(written.inspect_err(|_| folder.abandon(span))?);
         Ok(true)
     };
-    host.io(write).await
+    host.io(put_to_use).await
 }
 
 impl Folder {
-    /// The batches that should be the next segment, and their copies. It empties the trash first.
-    fn read_ripe(
+    /// The span that should be the next segment, and the floor. It empties the trash first.
+    fn choose_span(
         self: &Arc<Self>,
         config: &StoreConfig,
         is_quiet: bool,
-    ) -> Result<Option<(Listing, Vec<Bytes>)>> {
-        let (trash, ripe, floor) = {
-            let holdings = self.holdings.lock();
-            (holdings.trash.clone(), holdings.ripe_span(config, is_quiet), holdings.floor())
+    ) -> Result<Option<(Span, Floor)>> {
+        let (uncounted, floor) = {
+            let mut holdings = self.holdings.lock();
+            (holdings.wear_thin_segments(), holdings.floor())
+        };
+        self.count_in(&uncounted, Snapshot(u64::MAX), floor)?;
+        let (trash, chosen) = {
+            let mut holdings = self.holdings.lock();
+            holdings.wear_thin_segments();
+            let span = holdings.compaction_candidate(config, is_quiet);
+            (holdings.trash.clone(), span.map(|span| (span, holdings.floor())))
         };
         if !trash.is_empty() {
             // What took their place may have been left by a killed process, with no durable name.
@@ -150,20 +158,15 @@ impl Folder {
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
-        let Some(span) = ripe else { return Ok(None) };
-        let all = Selection { span, times: None, keys: KeySet::Any, floor };
-        let mut batches = Vec::new();
-        for copies in self.select(all)?.into_iter().flat_map(piece::copies) {
-            batches.extend(copies?);
-        }
-        batches.sort_unstable_by_key(|(batch, _)| batch.id.position());
-        let (batches, copies): (_, Vec<_>) = batches.into_iter().unzip();
-        Ok(Some((Listing { span, batches }, copies)))
+        Ok(chosen)
     }
 
     fn install(&self, segment: Segment) {
-        let replaced: Vec<_> = self.holdings.lock().segments(segment.span).cloned().collect();
+        let replaced: Vec<_> = self.holdings.lock().segments(segment.span()).cloned().collect();
         replaced.iter().for_each(|old| old.keep_open(&self.around.host));
+        let Surroundings { flushed_bytes, rewritten_bytes, .. } = &*self.around;
+        let written_bytes = if replaced.is_empty() { flushed_bytes } else { rewritten_bytes };
+        written_bytes.fetch_add(segment.outline.size_bytes, Relaxed);
         let mut holdings = self.holdings.lock();
         holdings.trash.retain(|path| *path != segment.path);
         holdings.settle(segment);
@@ -172,9 +175,10 @@ impl Folder {
 
     /// Clears up after a segment that could not be written. The failure may have come after it got
     /// its name, and a later segment must not overlap it.
-    fn abandon(&self, span: Span, path: String) {
+    fn abandon(&self, span: Span) {
+        let path = Segment::path(&self.path, span);
         // Should this fail too, the next try or the next start removes it.
-        let _ = self.delete(&format!("{path}.draft"));
+        let _ = self.delete(&SegmentWriter::draft_path(&path));
         let mut holdings = self.holdings.lock();
         if holdings.segment_at(span.through).is_none_or(|segment| segment.path != path) {
             holdings.trash.push(path);
@@ -218,7 +222,7 @@ impl Folder {
         moved.inspect(|()| self.holdings.lock().dead_bytes = 0)
     }
 
-    fn delete(&self, path: &str) -> Result<()> {
+    pub fn delete(&self, path: &str) -> Result<()> {
         unless_gone(self.around.host.remove(path))
     }
 

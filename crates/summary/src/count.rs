@@ -33,6 +33,11 @@ impl Summary for Count {
         self.0 += values.len() as u64;
     }
 
+    #[inline]
+    fn add_totals(&mut self, count: u32, _: i64, _: u128) {
+        self.0 += u64::from(count);
+    }
+
     fn merge(&mut self, other: &Self) {
         self.0 = add_counts(self.0, other.0);
     }

@@ -76,9 +76,17 @@ impl<V: Value> Histogram<V> {
     #[inline]
     pub fn push(&mut self, values: &[Raw<'_, V>]) {
         self.expect_rows(values.len() as u64);
+        // With the window in a local, the compiler keeps its place and length in registers.
+        let mut window = mem::take(&mut self.window);
+        let base = self.base;
         for &value in values {
-            self.put(value, 1);
+            let place = V::to_integer(value).map(|integer| integer.wrapping_sub(base) as usize);
+            match place.and_then(|place| window.get_mut(place)) {
+                Some(counter) => *counter += 1,
+                None => self.put_outside(value, 1),
+            }
         }
+        self.window = window;
     }
 
     /// Counts another histogram's values, and leaves settling to the caller.
@@ -160,11 +168,14 @@ impl<V: Value> Histogram<V> {
         let place = V::to_integer(value).map(|integer| integer.wrapping_sub(self.base) as usize);
         match place.and_then(|place| self.window.get_mut(place)) {
             Some(counter) => *counter += count as u32,
-            None => {
-                self.value_bytes += V::heap_bytes(value);
-                self.outside.push((V::own(value), count));
-            }
+            None => self.put_outside(value, count),
         }
+    }
+
+    #[inline(always)]
+    fn put_outside(&mut self, value: Raw<'_, V>, count: u64) {
+        self.value_bytes += V::heap_bytes(value);
+        self.outside.push((V::own(value), count));
     }
 
     /// The entries in a stretch of the window.

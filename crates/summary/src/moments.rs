@@ -65,6 +65,12 @@ impl<T: Total> Summary for Moments<T> {
         self.squares.add_squares(values);
     }
 
+    #[inline]
+    fn add_totals(&mut self, count: u32, sum: i64, squares: u128) {
+        self.sum.add_totals(count, sum, squares);
+        self.squares.add_integer(squares as i128);
+    }
+
     fn merge(&mut self, other: &Self) {
         self.sum.merge(&other.sum);
         self.squares.merge(&other.squares);

@@ -9,7 +9,7 @@ use arrow::{
     array::{Array, ArrayRef},
     datatypes::DataType,
 };
-use tallyfold_codec::{Reader, Writer};
+use tallyfold_codec::{Reader, Totals, Writer};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
@@ -87,6 +87,22 @@ impl States {
         let one_zero =
             matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch | Kind::Frequent);
         self.column.add(groups, values, one_zero)
+    }
+
+    /// Gives the i-th run of `integers`, which has `lengths[i]` of them, to group `groups[i]`. The input
+    /// type must be one that is stored as integers: no double, boolean or text.
+    pub fn add_runs(&mut self, groups: &[usize], lengths: &[u32], integers: &[i64]) {
+        assert_eq!(groups.len(), lengths.len(), "each run has one group");
+        self.column.add_runs(groups, lengths, integers);
+    }
+
+    /// Gives the i-th set of integers that was totalled to group `groups[i]`. The kind must be
+    /// [made of totals](Kind::is_made_of_totals), and `totals` must have those that it needs.
+    pub fn add_totals(&mut self, groups: &[usize], totals: &Totals) {
+        assert_eq!(groups.len(), totals.counts.len(), "each set has one group");
+        assert!(self.kind == Kind::Count || totals.sums.len() == groups.len());
+        assert!(self.kind != Kind::Moments || totals.squares.len() == groups.len());
+        self.column.add_totals(groups, totals);
     }
 
     /// For each pair `(theirs, ours)`, merges that group of `other` into this one of ours. The
@@ -206,6 +222,8 @@ trait AnyColumn: Send + Sync {
     fn heap_bytes(&self) -> usize;
     fn bytes_of(&self, group: usize) -> usize;
     fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
+    fn add_runs(&mut self, groups: &[usize], lengths: &[u32], integers: &[i64]);
+    fn add_totals(&mut self, groups: &[usize], totals: &Totals);
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn rows(&self, group: usize) -> u64;
@@ -278,6 +296,24 @@ impl<S: Summary> AnyColumn for Column<S> {
             None => add_rows((0, groups.len())),
         }
         Ok(())
+    }
+
+    fn add_runs(&mut self, groups: &[usize], lengths: &[u32], integers: &[i64]) {
+        let values = S::Input::of_integers(integers);
+        let mut rest = &values[..];
+        for (&group, &length) in groups.iter().zip(lengths) {
+            let run;
+            (run, rest) = rest.split_at(length as usize);
+            self.change(group, |state| state.add(run));
+        }
+    }
+
+    fn add_totals(&mut self, groups: &[usize], totals: &Totals) {
+        for (at, (&group, &count)) in groups.iter().zip(&totals.counts).enumerate() {
+            let sum = totals.sums.get(at).copied().unwrap_or(0);
+            let squares = totals.squares.get(at).copied().unwrap_or(0);
+            self.states[group].add_totals(count, sum, squares);
+        }
     }
 
     fn part(&self, group: usize, kind: Kind) -> &dyn Any {

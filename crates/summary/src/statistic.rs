@@ -149,6 +149,16 @@ impl Kind {
             || matches!((self, other), (Self::Sum, Self::Count))
     }
 
+    /// Whether the count, the sum and the sum of squares of some values are all that it needs of them.
+    pub fn is_made_of_totals(self) -> bool {
+        matches!(self, Self::Count | Self::Sum | Self::Moments)
+    }
+
+    /// Whether a value that comes again leaves the state as it was.
+    pub fn ignores_repeats(self) -> bool {
+        matches!(self, Self::Min | Self::Max | Self::DistinctValues | Self::DistinctSketch)
+    }
+
     pub(crate) fn check_input(self, input: &DataType) -> Result<()> {
         use ColumnType::{BigInt, Decimal, Double, Int};
         let message = match (self, ColumnType::from_arrow(input)) {

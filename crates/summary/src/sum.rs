@@ -94,6 +94,12 @@ impl<T: Total> Summary for Sum<T> {
         self.specials.include(self.total.add(values));
     }
 
+    #[inline]
+    fn add_totals(&mut self, count: u32, sum: i64, _: u128) {
+        self.count.0 += u64::from(count);
+        self.total.add_integer(sum.into());
+    }
+
     fn merge(&mut self, other: &Self) {
         self.count.merge(&other.count);
         self.total.merge(&other.total);

@@ -22,6 +22,12 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
     /// Takes in some values, none of them NULL. There may be thousands, or just one.
     fn add(&mut self, values: &[Raw<'_, Self::Input>]);
 
+    /// Takes in integers of which only the totals are given. Only the kinds for which
+    /// [`Kind::is_made_of_totals`] holds are asked to.
+    fn add_totals(&mut self, _count: u32, _sum: i64, _squares: u128) {
+        unreachable!("this state needs the values themselves");
+    }
+
     /// Takes in all that another state has taken in.
     fn merge(&mut self, other: &Self);
 

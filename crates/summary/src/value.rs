@@ -28,6 +28,11 @@ pub trait Input: 'static {
 
     /// One for each row, with anything at all for a NULL. With `one_zero`, -0 is read as 0.
     fn read(column: &dyn Array, one_zero: bool) -> Result<Cow<'_, [Self::Raw<'_>]>>;
+
+    /// One for each of the integers that a column is stored as. Text is never asked for this.
+    fn of_integers(_integers: &[i64]) -> Cow<'_, [Self::Raw<'_>]> {
+        unreachable!("text is not stored as integers");
+    }
 }
 
 /// A value that a state can keep. It sorts as its SQL type does.
@@ -78,6 +83,10 @@ impl Input for () {
     fn read(column: &dyn Array, _: bool) -> Result<Cow<'_, [()]>> {
         Ok(vec![(); column.len()].into())
     }
+
+    fn of_integers(integers: &[i64]) -> Cow<'_, [()]> {
+        vec![(); integers.len()].into()
+    }
 }
 
 impl Input for i64 {
@@ -97,6 +106,10 @@ impl Input for i64 {
             }
             _ => narrow_decimals(column)?.into(),
         })
+    }
+
+    fn of_integers(integers: &[i64]) -> Cow<'_, [i64]> {
+        integers.into()
     }
 }
 
@@ -208,6 +221,10 @@ impl Input for i128 {
 
     fn read(column: &dyn Array, _: bool) -> Result<Cow<'_, [i128]>> {
         Ok(values::<Decimal128Type>(column).into())
+    }
+
+    fn of_integers(integers: &[i64]) -> Cow<'_, [i128]> {
+        integers.iter().map(|&integer| i128::from(integer)).collect()
     }
 }
 

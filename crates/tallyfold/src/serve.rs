@@ -16,6 +16,7 @@ use tallyfold_net::Net;
 use tallyfold_node::{Config, Front, Node};
 use tallyfold_postgres::Door;
 use tallyfold_sql::Planner;
+use tallyfold_store::StoreConfig;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -119,6 +120,7 @@ fn config(settings: &Settings, me: Member) -> Config {
     config.ingest.precedents_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
+    config.store = StoreConfig::within(settings.memory_bytes);
     config.query = settings.query();
     config.planner =
         Planner::new(settings.memory_bytes / 8, Some(settings.data_dir.join(SORTS_FOLDER)));

@@ -9,7 +9,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
-use super::{Keys, Members, Tail};
+use super::{Keys, Members, Tail, tail::pick_from};
 use crate::error::OrModelError;
 
 /// The types of a table of groups. Both ends of the wire derive it from the question.
@@ -27,6 +27,15 @@ pub enum StateColumn {
 }
 
 impl StateColumn {
+    /// Gives row i to group `groups[i]`, unless it is NULL.
+    pub fn add(&mut self, groups: &[usize], values: &ArrayRef) -> Result<()> {
+        match self {
+            Self::Summaries(states) => states.add(groups, values)?,
+            Self::Members(members) => members.add(groups, values),
+        }
+        Ok(())
+    }
+
     /// # Panics
     /// On a worker's members, which only that worker's export may turn into summaries.
     pub fn summaries(&self) -> &States {
@@ -166,12 +175,27 @@ impl Cells {
         let (keys, arguments) = columns.split_at(columns.len() - self.states.len());
         let groups = self.number(keys)?;
         for (column, values) in self.states.iter_mut().zip(arguments) {
-            match column {
-                StateColumn::Summaries(states) => states.add(&groups, values)?,
-                StateColumn::Members(members) => members.add(&groups, values),
-            }
+            column.add(&groups, values)?;
         }
-        self.tail.as_mut().map_or(Ok(()), |tail| tail.add(&groups, sources)).map(|()| groups)
+        if self.count_in_tail(&groups, &vec![1; groups.len()]) {
+            self.keep_in_tail(&groups, pick_from(sources))?;
+        }
+        Ok(groups)
+    }
+
+    /// Notes that each of some groups has had so many more rows. If any of them is still small it
+    /// says so, and the rows must then be offered to [`Self::keep_in_tail`].
+    pub fn count_in_tail(&mut self, groups: &[usize], rows: &[u32]) -> bool {
+        self.tail.as_mut().is_some_and(|tail| tail.count(groups, rows))
+    }
+
+    /// Keeps the rows of small groups. Row i belongs to `groups[i]`, and `pick` gives some rows.
+    pub fn keep_in_tail(
+        &mut self,
+        groups: &[usize],
+        pick: impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>>,
+    ) -> Result<()> {
+        self.tail.as_mut().map_or(Ok(()), |tail| tail.add(groups, pick))
     }
 
     /// Merges in some groups of other states, each under the key in the matching row of `keys`.

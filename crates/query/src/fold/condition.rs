@@ -1,46 +1,72 @@
-//! A conjunct of a `WHERE`, in the form in which the store applies it.
+//! Expressions and the conjuncts of a `WHERE`, in the form in which a scan applies them.
 
-use std::{ops::RangeInclusive, slice, sync::Arc};
+use std::{ops::RangeInclusive, slice};
 
 use arrow::{
-    array::AsArray,
     compute::cast,
     datatypes::{DataType, Schema},
 };
 use datafusion::{
-    logical_expr::{Expr, Operator},
+    logical_expr::{BinaryExpr, Expr, Operator},
     scalar::ScalarValue,
 };
+use tallyfold_codec::{Condition, Expression, hash_of_integer, hash_of_text};
 use tallyfold_model::Result;
 use tallyfold_sql::Planner;
-use tallyfold_store::Condition;
 
 use super::Selection;
 use crate::{error::OrModelError, region::comparison};
 
 /// `table` is the schema of all the columns.
+pub fn expression(planner: &Planner, table: &Schema, expr: &Expr) -> Result<Expression> {
+    match expr.try_as_col() {
+        Some(column) => table.index_of(&column.name).map(Expression::column).or_model(),
+        None => computed(planner, table, expr, None),
+    }
+}
+
+/// `table` is the schema of all the columns.
 pub fn condition(planner: &Planner, table: &Schema, conjunct: &Expr) -> Result<Condition> {
-    let truth = Selection::compile(planner, table, &[], slice::from_ref(conjunct))?;
-    let (columns, range) = (truth.reads.clone(), range(table, conjunct));
-    let test = move |columns, rows| {
-        let truths = truth.apply(&truth.input(columns, rows)?)?.columns.remove(0);
-        // A bare NULL has a type of its own.
-        Ok(cast(&truths, &DataType::Boolean).or_model()?.as_boolean().clone())
-    };
-    Ok(Condition { columns, test: Arc::new(test), range })
+    // A bare NULL has a type of its own.
+    let test = computed(planner, table, conjunct, Some(DataType::Boolean))?;
+    let key_hashes = key_hashes(table, conjunct).filter(|_| test.columns().len() == 1);
+    Ok(Condition { test, range: range(table, conjunct), key_hashes })
+}
+
+fn computed(
+    planner: &Planner,
+    table: &Schema,
+    expr: &Expr,
+    cast_to: Option<DataType>,
+) -> Result<Expression> {
+    let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
+    let expression = Expression::new(selection.reads.clone(), move |columns, rows| {
+        let values = selection.apply(&selection.input(columns, rows)?)?.columns.remove(0);
+        cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())
+    });
+    Ok(if expr.is_volatile() { expression.volatile() } else { expression })
+}
+
+/// The position of the column that `expr` is, if a literal has that column's type.
+fn column_like(table: &Schema, expr: &Expr, literal: &ScalarValue) -> Option<usize> {
+    let (at, field) = table.column_with_name(&expr.try_as_col()?.name)?;
+    (literal.data_type() == *field.data_type()).then_some(at)
+}
+
+/// The integer that a value is stored as.
+fn integer(literal: &ScalarValue) -> Option<i64> {
+    match *literal {
+        ScalarValue::Int32(value) | ScalarValue::Date32(value) => value.map(i64::from),
+        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value,
+        ScalarValue::Decimal128(value, ..) => value?.try_into().ok(),
+        _ => None,
+    }
 }
 
 /// The integers that pass, if it compares a column that is kept as such with a constant of its type.
 fn range(table: &Schema, conjunct: &Expr) -> Option<RangeInclusive<i64>> {
     let (column, operator, literal) = comparison(conjunct)?;
-    let column = table.field_with_name(&column.try_as_col()?.name).ok()?;
-    let value = match *literal {
-        _ if literal.data_type() != *column.data_type() => return None,
-        ScalarValue::Int32(value) | ScalarValue::Date32(value) => value?.into(),
-        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value?,
-        ScalarValue::Decimal128(value, ..) => value?.try_into().ok()?,
-        _ => return None,
-    };
+    let value = column_like(table, column, literal).and(integer(literal))?;
     Some(match operator {
         Operator::Eq => value..=value,
         Operator::GtEq => value..=i64::MAX,
@@ -51,9 +77,32 @@ fn range(table: &Schema, conjunct: &Expr) -> Option<RangeInclusive<i64>> {
     })
 }
 
+/// The hashes of the values that pass, if it asks whether a column has one of some constants.
+fn key_hashes(table: &Schema, conjunct: &Expr) -> Option<Vec<u64>> {
+    let hash = |column: &Expr, literal: &ScalarValue| {
+        let column = column_like(table, column, literal)?;
+        match literal {
+            ScalarValue::Utf8(text) => Some(hash_of_text(column, text.as_ref()?.as_bytes())),
+            _ => Some(hash_of_integer(column, integer(literal)?)),
+        }
+    };
+    match conjunct {
+        Expr::InList(list) if !list.negated => {
+            list.list.iter().map(|item| hash(&list.expr, item.as_literal()?)).collect()
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some([key_hashes(table, left)?, key_hashes(table, right)?].concat())
+        }
+        _ => match comparison(conjunct)? {
+            (column, Operator::Eq, literal) => Some(vec![hash(column, literal)?]),
+            _ => None,
+        },
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use arrow::datatypes::Field;
+    use arrow::{array::AsArray, datatypes::Field};
     use datafusion::logical_expr::{binary_expr, ident, lit};
 
     use super::*;
@@ -76,8 +125,9 @@ mod tests {
             let column = ScalarValue::iter_to_array(values.map(kind)).unwrap();
             for (left, right) in [(ident("x"), lit(kind(7))), (lit(kind(-7)), ident("x"))] {
                 let it = condition(&planner, &table, &binary_expr(left, operator, right)).unwrap();
-                let (truths, range) = ((it.test)(vec![column.clone()], 6), it.range.unwrap());
-                assert_eq!(truths.unwrap(), values.map(|it| range.contains(&it)).to_vec().into());
+                let truths = it.test.apply(vec![column.clone()], 6).unwrap();
+                let range = it.range.unwrap();
+                assert_eq!(*truths.as_boolean(), values.map(|it| range.contains(&it)).to_vec().into());
             }
         }
     }

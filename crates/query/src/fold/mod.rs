@@ -6,9 +6,11 @@ mod first_rows;
 mod grouping;
 mod integer_keys;
 mod keys;
+mod local_groups;
 mod members;
 mod selection;
 mod tail;
+mod tiles;
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
@@ -17,13 +19,14 @@ use arrow::{
 use tallyfold_model::Result;
 
 pub use cells::{CellTypes, Cells, StateColumn};
-pub use condition::condition;
+pub use condition::{condition, expression};
 pub use first_rows::{FirstRows, RowLimit};
 pub use grouping::{Grouping, Need, identifying_column};
 pub use keys::Keys;
 pub use members::Members;
 pub use selection::{Selected, Selection};
 pub use tail::Tail;
+pub use tiles::{Argument, Numbering, TileFold};
 
 use crate::error::OrModelError;
 

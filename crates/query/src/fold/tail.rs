@@ -8,6 +8,7 @@ use arrow::{
     array::{Array, ArrayRef, UInt32Array},
     compute::{interleave, take_arrays},
 };
+use hashbrown::HashMap;
 use tallyfold_model::Result;
 
 use crate::error::OrModelError;
@@ -68,15 +69,33 @@ impl Tail {
         groups.iter().for_each(|&group| self.counts[group] = HOT);
     }
 
-    /// Row i belongs to `groups[i]`.
-    pub fn add(&mut self, groups: &[usize], columns: &[ArrayRef]) -> Result<()> {
-        let mut has_small = false;
-        for run in groups.chunk_by(|a, b| a == b) {
-            let count = &mut self.counts[run[0]];
-            *count = count.saturating_add(run.len().try_into().unwrap_or(HOT));
-            has_small |= *count <= self.most_rows;
+    /// Whether any of some groups would still be small after so many more rows.
+    pub fn would_keep(&self, groups: &[usize], rows: &[u32]) -> bool {
+        let mut counts = HashMap::new();
+        for (&group, &rows) in groups.iter().zip(rows) {
+            if self.counts[group] <= self.most_rows {
+                let count = counts.entry(group).or_insert(self.counts[group]);
+                *count = count.saturating_add(rows);
+            }
         }
-        let kept = if has_small { self.keep(groups.iter().copied(), columns)? } else { 0 };
+        counts.values().any(|&count| count <= self.most_rows)
+    }
+
+    /// Counts so many more rows for each of some groups, and says whether any of them is still small.
+    pub fn count(&mut self, groups: &[usize], rows: &[u32]) -> bool {
+        for (&group, &rows) in groups.iter().zip(rows) {
+            self.counts[group] = self.counts[group].saturating_add(rows);
+        }
+        groups.iter().any(|&group| self.counts[group] <= self.most_rows)
+    }
+
+    /// Keeps those of some counted rows whose groups are small. Row i belongs to `groups[i]`.
+    pub fn add(
+        &mut self,
+        groups: &[usize],
+        pick: impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>>,
+    ) -> Result<()> {
+        let kept = self.keep(groups.iter().copied(), pick)?;
         self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         Ok(())
     }
@@ -88,7 +107,7 @@ impl Tail {
             self.counts[group] = self.counts[group].saturating_add(count);
         }
         for (columns, theirs) in other.kept {
-            let kept = self.keep(theirs.iter().map(|&group| groups[group as usize]), &columns)?;
+            let kept = self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_from(&columns))?;
             self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         }
         Ok(())
@@ -99,18 +118,18 @@ impl Tail {
         (self.most_rows, self.kept_bytes) = (most_rows.min(self.most_rows), 0);
         let mut rows = 0;
         for (columns, groups) in std::mem::take(&mut self.kept) {
-            rows += self.keep(groups.iter().map(|&group| group as usize), &columns)?;
+            rows += self.keep(groups.iter().map(|&group| group as usize), pick_from(&columns))?;
         }
         self.rows_until_review = rows.max(FIRST_REVIEW_ROWS);
         Ok(())
     }
 
-    fn keep(&mut self, groups: impl Iterator<Item = usize>, columns: &[ArrayRef]) -> Result<usize> {
+    fn keep(&mut self, groups: impl Iterator<Item = usize>, pick: impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>>) -> Result<usize> {
         let small = (0u32..).zip(groups).filter(|&(_, group)| self.counts[group] <= self.most_rows);
         let (rows, groups): (Vec<u32>, Vec<u32>) = small.map(|(row, it)| (row, it as u32)).unzip();
         let count = rows.len();
         if count > 0 {
-            let columns = take_arrays(columns, &UInt32Array::from(rows), None).or_model()?;
+            let columns = pick(&rows)?;
             self.kept_bytes += columns.iter().map(|it| it.get_array_memory_size()).sum::<usize>();
             self.kept_bytes += groups.capacity() * size_of::<u32>();
             self.kept.push((columns, groups));
@@ -141,4 +160,9 @@ impl Tail {
         let columns = self.kept.first().filter(|_| rows > 0).map_or(0, |(it, _)| it.len());
         (0..columns).map(column).collect()
     }
+}
+
+/// Picks rows from some columns.
+pub fn pick_from(columns: &[ArrayRef]) -> impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>> {
+    |rows| take_arrays(columns, &UInt32Array::from(rows.to_vec()), None).or_model()
 }

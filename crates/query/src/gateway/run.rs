@@ -260,7 +260,7 @@ impl<'a> Run<'a> {
 
     fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {
         let rows = shards.iter().map(|shard| plan.region.rows_in(shard)).sum::<f64>() as u64;
-        let tested = plan.conditions.iter().flat_map(|condition| &condition.columns);
+        let tested = plan.conditions.iter().flat_map(|condition| condition.test.columns());
         let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads)).into_iter();
         let read = read.map(|&at| plan.table.spec.columns[at].column_type.arrow());
         let width: usize =

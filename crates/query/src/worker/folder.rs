@@ -6,17 +6,21 @@ use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
     datatypes::TimestampMicrosecondType,
 };
+use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::{Result, Span, Table, TimeSpan};
-use tallyfold_store::{Condition, Morsels, Scan, ShardReader};
+use tallyfold_store::{Morsels, Scan, ShardReader};
 
 use super::{Passing, lexicon::Lexicon};
 use crate::{
-    fold::Cells,
+    fold::{Argument, Cells, Numbering, TileFold},
     plan::{GroupPlan, Plan},
     region::Region,
 };
 
+/// A budget is looked at again before more states than this have been begun.
 const STATES_A_SLICE: usize = 1 << 20;
+/// A larger group is never smaller as rows, unless it is told to be.
+const MOST_TAIL_ROWS: u32 = 4096;
 
 /// A grouping, as one worker runs it on one shard.
 #[derive(Clone)]
@@ -36,7 +40,11 @@ impl Folder {
     pub fn empty(&self) -> Result<Cells> {
         let cells = Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())?;
         let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
-        Ok(if has_tail { cells.with_tail() } else { cells })
+        let mut cells = if has_tail { cells.with_tail() } else { cells };
+        if self.passing == Passing::Measured {
+            cells.limit_tail(MOST_TAIL_ROWS)?;
+        }
+        Ok(cells)
     }
 
     /// Whether the other's cells can be merged with this one's.
@@ -44,15 +52,24 @@ impl Folder {
         self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
     }
 
-    /// Each row may begin a group, so a budget must be looked at after each of these.
-    pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-        let (rows, most_rows) =
-            (batch.num_rows(), STATES_A_SLICE.div_ceil(self.lexicons.len() + 1));
-        (0..rows).step_by(most_rows).map(move |at| batch.slice(at, most_rows.min(rows - at)))
+    /// Folds some or all of a tile's rows, and begins at most `most_groups` groups with them.
+    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_groups: usize) -> Result<()> {
+        let GroupPlan { inputs, types, selection, .. } = &*self.plan;
+        let (keys, arguments) = inputs.split_at(types.keys.len());
+        let numberings = self.lexicons.iter().map(|lexicon| {
+            lexicon.as_ref().map(|lexicon| |values: &ArrayRef| lexicon.numbers(values))
+        });
+        let numberings: Vec<_> = numberings.collect();
+        let states = arguments.iter().zip(&types.states).zip(&numberings);
+        let arguments = states.map(|((value, &(kind, _)), numbering)| {
+            Argument { kind, value, numbering: numbering.as_ref().map(|it| it as Numbering) }
+        });
+        let fold = TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads };
+        fold.add(cells, tile, most_groups.min(STATES_A_SLICE.div_ceil(types.states.len() + 1)))
     }
 
-    /// Folds rows that have passed the filter.
-    pub fn add(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
+    /// Folds rows that a tail had kept.
+    pub fn add_kept_rows(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
         let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (values, lexicon) in arguments.iter_mut().zip(&self.lexicons) {
@@ -72,18 +89,18 @@ pub fn is_same(one: &Option<Arc<Lexicon>>, other: &Option<Arc<Lexicon>>) -> bool
 /// only those whose time lies in `edge`.
 pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, edge: Option<TimeSpan>) -> Morsels {
     let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
-    let scan = Scan { span, times: edge.or(times), keys, columns: plan.selection.reads.clone() };
-    let edge = spec.time_column.zip(edge).map(|(column, edge)| within(column, edge));
-    let conditions = edge.into_iter().chain(plan.conditions.iter().cloned()).collect();
+    let times = edge.or(times);
+    let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
+    let window = spec.time_column.zip(times).map(|(column, times)| within(column, times));
+    let conditions = window.into_iter().chain(plan.conditions.iter().cloned()).collect();
     reader.scan_where(scan, &spec.arrow_schema(), conditions)
 }
 
-/// [`crate::region::within`] would say the same. But that would have to be compiled for each edge of
-/// each question, and its two conjuncts would be two passes over the times.
+/// A window of time as a range, which zone maps can decide however the filter has put it.
 fn within(column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
-    let test = move |columns: Vec<ArrayRef>, _| {
+    let test = Expression::new(vec![column], move |columns, _| {
         let times = columns[0].as_primitive::<TimestampMicrosecondType>();
-        Ok(BooleanArray::from_unary(times, |time| (first..=last).contains(&time)))
-    };
-    Condition { columns: vec![column], test: Arc::new(test), range: Some(first..=last) }
+        Ok(Arc::new(BooleanArray::from_unary(times, |time| (first..=last).contains(&time))))
+    });
+    Condition { range: Some(first..=last), ..Condition::new(test) }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use tallyfold_codec::{Expression, Tile};
 use tallyfold_model::Result;
 
 use super::{
@@ -18,6 +18,9 @@ use crate::{
     memory::Grant,
     plan::Plan,
 };
+
+/// Plain rows are spelled out in Arrow's form, and the first few may be enough.
+const ROWS_AT_ONCE: usize = 8192;
 
 pub struct GroupsFold {
     pub export: Arc<Export>,
@@ -34,12 +37,9 @@ impl GroupsFold {
 }
 
 impl Fold for GroupsFold {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
-        for slice in self.export.clone().folder.slices(&rows) {
-            self.export.folder.add(&mut self.cells, &slice)?;
-            self.fit()?;
-        }
-        Ok(Appetite::More)
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        self.export.folder.add(&mut self.cells, tile, most_rows)?;
+        self.fit().map(|()| Appetite::More)
     }
 
     /// Groups that spill are known to be many.
@@ -75,8 +75,12 @@ impl RowsFold {
 }
 
 impl Fold for RowsFold {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
-        self.keep(self.plan.selection.apply(&rows)?)?;
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        let slice = tile.next_slice(most_rows.min(ROWS_AT_ONCE))?;
+        let selection = &self.plan.selection;
+        let read = |&column: &usize| slice.evaluate(&Expression::column(column))?.into_array();
+        let columns = selection.reads.iter().map(read).collect::<Result<_>>()?;
+        self.keep(selection.apply(&selection.input(columns, slice.rows())?)?)?;
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
     }
 

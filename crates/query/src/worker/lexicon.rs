@@ -12,12 +12,13 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, RecordBatch, UInt32Array},
+    array::{Array, ArrayRef, UInt32Array},
     compute::filter,
     datatypes::DataType,
 };
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
+use tallyfold_codec::Tile;
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table};
 use tallyfold_store::{Scan, ShardReader};
 
@@ -288,7 +289,7 @@ impl Lexicons {
         let room_bytes = self.budget_bytes.saturating_sub(others.map(|it| it.heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let growth = Growth { lexicon: lexicon.clone(), seen: RoaringBitmap::new(), room_bytes };
+        let growth = Growth { lexicon: lexicon.clone(), column, seen: RoaringBitmap::new(), room_bytes };
         let (seen, rows) = self.scanner.fold(span, growth, rows, |it| Ok(it.seen)).await?;
         lexicon.settle(span, rows, seen)
     }
@@ -297,6 +298,7 @@ impl Lexicons {
 /// The new values that a scan has seen. Its forks number theirs in the same lexicon.
 struct Growth {
     lexicon: Arc<Lexicon>,
+    column: usize,
     seen: RoaringBitmap,
     room_bytes: usize,
 }
@@ -311,8 +313,8 @@ impl Growth {
 }
 
 impl Fold for Growth {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
-        self.lexicon.add(rows.column(0), &mut self.seen)?;
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        self.lexicon.add(&tile.next_values(self.column, most_rows)?, &mut self.seen)?;
         self.check_room().map(|()| Appetite::More)
     }
 

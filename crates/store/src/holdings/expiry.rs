@@ -1,13 +1,14 @@
 //! Takes expired batches out of the account.
 //!
 //! The floor is not kept on disk. After a restart some expired batches are back until the ledger
-//! names it again, and meanwhile no question is answered.
+//! names it again, and meanwhile no query is answered.
 
 use std::sync::Arc;
 
-use tallyfold_model::Floor;
+use tallyfold_model::{Floor, Snapshot};
 
 use super::Holdings;
+use crate::segment::Segment;
 
 impl Holdings {
     pub fn floor(&self) -> Floor {
@@ -24,29 +25,32 @@ impl Holdings {
         for batch in expired.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);
         }
-        self.thin_segments();
+        self.drop_expired_segments();
         true
     }
 
-    /// A segment goes once all its batches have expired, and is written anew once half have: one
-    /// row from the far future must not keep its neighbours on the disk.
-    pub(super) fn thin_segments(&mut self) {
+    /// A segment goes, unread, once all its batches have expired.
+    pub(super) fn drop_expired_segments(&mut self) {
         let floor = self.floor;
-        let thinned: Vec<_> = self.segments.values().filter_map(|it| it.above(floor)).collect();
-        for segment in thinned {
-            let (span, left) = (segment.span, segment.snapshots(segment.span).len());
-            if left == 0 {
-                self.segments.remove(&span.through);
-                self.worn.remove(&span.through);
-                self.trash.push(segment.path);
-                // It vouched for its span, and now the log must.
-                self.recorded = self.recorded.min(span.after);
-                continue;
-            }
-            if 2 * left <= segment.batches_written {
-                self.worn.insert(span.through);
-            }
-            self.segments.insert(span.through, Arc::new(segment));
+        for (end, segment) in self.segments.extract_if(.., |_, it| it.outline.last_expiry < floor) {
+            self.worn.remove(&end);
+            self.trash.push(segment.path.clone());
+            // It vouched for its span, and now the log must.
+            self.recorded = self.recorded.min(segment.span().after);
         }
+    }
+
+    /// A segment is written anew once half of its batches have expired: one row from the far future
+    /// must not keep its neighbours on the disk. Returns those whose batches must be counted first.
+    pub fn wear_thin_segments(&mut self) -> Vec<Arc<Segment>> {
+        let mut uncounted = Vec::new();
+        for (&end, segment) in &self.segments {
+            match segment.known_count(Snapshot(u64::MAX), self.floor) {
+                Some(left) if left <= segment.outline.batches / 2 => drop(self.worn.insert(end)),
+                Some(_) => {}
+                None => uncounted.push(segment.clone()),
+            }
+        }
+        uncounted
     }
 }

@@ -11,7 +11,7 @@
 //! segment is lost, and its entries with it, the cursor goes back to where it began.
 
 mod expiry;
-mod ripeness;
+mod policy;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -40,8 +40,11 @@ pub struct Status {
     pub cursor: Snapshot,
     /// The snapshot through which it also holds every batch.
     pub followed: Snapshot,
-    /// The committed batches through `cursor`, held or not.
+    /// The committed batches through `cursor`, held or not. For a moment after an expiry, some
+    /// expired ones may be among them.
     pub batches: u64,
+    /// How many segment files it has.
+    pub segments: u64,
     /// The committed batches that it has no good copy of.
     pub lacking: u64,
     /// The copies that no entry names, or none yet.
@@ -89,33 +92,45 @@ impl Holdings {
         self.lacking.first().map_or(self.cursor, before).min(self.cursor)
     }
 
-    /// How many batches are committed through a snapshot that is not past the cursor.
-    pub fn count(&self, through: Snapshot) -> u64 {
+    /// How many batches are committed through a snapshot that is not past the cursor, apart from
+    /// those of the segments that are returned, whose lists must be read for it.
+    pub fn count(&self, through: Snapshot) -> (u64, Vec<Arc<Segment>>) {
         let span = Span::through(through);
-        let settled = self.segments(span).map(|segment| segment.snapshots(span).len());
         let loose = self.gaps(span).into_iter().map(|gap| self.loose.range(positions(gap)).count());
-        settled.chain(loose).sum::<usize>() as u64
+        let mut count = loose.sum::<usize>() as u64;
+        let mut uncounted = Vec::new();
+        for segment in self.segments(span) {
+            match segment.known_count(through, self.floor) {
+                Some(batches) => count = count.saturating_add(batches),
+                None => uncounted.push(segment.clone()),
+            }
+        }
+        (count, uncounted)
     }
 
-    /// The last commit through a snapshot that is not past the cursor.
+    /// A snapshot after which no batch is committed until `through`, which is not past the cursor.
+    /// It is that of the last commit, unless `through` lies within a segment or that batch has expired.
     pub fn changed(&self, through: Snapshot) -> Snapshot {
         let span = Span::through(through);
         let loose = self.loose.range(positions(span)).next_back().map(|(position, _)| position.0);
-        let mut settled = self.segments.values().rev();
-        let settled = settled.find_map(|segment| segment.snapshots(span).last().copied());
-        loose.max(settled).unwrap_or_default()
+        let last = self.segments.values().rfind(|segment| segment.span().after < through);
+        loose.max(last.map(|segment| segment.outline.last_snapshot.min(through))).unwrap_or_default()
     }
 
     pub fn status(&self) -> Status {
-        let settled_bytes: u64 = self.segments.values().map(|segment| segment.size_bytes).sum();
+        let sizes = self.segments.values().map(|segment| segment.outline.size_bytes);
+        let settled_bytes = sizes.fold(0, u64::saturating_add);
+        let (counted, uncounted) = self.count(self.cursor);
+        let uncounted = uncounted.iter().map(|segment| segment.outline.batches);
         let claimed_copies = self.loose.len() - self.lacking.len();
         Status {
             cursor: self.cursor,
             followed: self.followed(),
-            batches: self.count(self.cursor),
+            batches: uncounted.fold(counted, u64::saturating_add),
+            segments: self.segments.len() as u64,
             lacking: self.lacking.len() as u64,
             uncommitted: (self.copies.len() - claimed_copies) as u64,
-            disk_bytes: settled_bytes + self.live_bytes() + self.dead_bytes,
+            disk_bytes: settled_bytes.saturating_add(self.live_bytes() + self.dead_bytes),
         }
     }
 
@@ -135,12 +150,12 @@ impl Holdings {
     /// The segments that overlap a span.
     pub fn segments(&self, span: Span) -> impl Iterator<Item = &Arc<Segment>> {
         let later = self.segments.range((Excluded(span.after), Unbounded)).map(|(_, s)| s);
-        later.take_while(move |segment| segment.span.after < span.through)
+        later.take_while(move |segment| segment.span().after < span.through)
     }
 
     pub fn segment_at(&self, snapshot: Snapshot) -> Option<&Arc<Segment>> {
         let next = self.segments.range(snapshot..).next().map(|(_, segment)| segment);
-        next.filter(|segment| segment.span.contains(snapshot))
+        next.filter(|segment| segment.span().contains(snapshot))
     }
 
     /// The loose batches of a span, each with its copy if it has one.
@@ -153,8 +168,8 @@ impl Holdings {
     fn gaps(&self, span: Span) -> Vec<Span> {
         let (mut gaps, mut after) = (Vec::new(), span.after);
         for segment in self.segments(span) {
-            gaps.push(Span { after, through: segment.span.after });
-            after = segment.span.through;
+            gaps.push(Span { after, through: segment.span().after });
+            after = segment.span().through;
         }
         gaps.push(Span { after, ..span });
         gaps.retain(|gap| !gap.is_empty());
@@ -176,9 +191,9 @@ impl Holdings {
 
     fn pass_segments(&mut self) {
         while let Some(next) = self.segment_at(Snapshot(self.cursor.0.saturating_add(1)))
-            && next.span.through > self.cursor
+            && next.span().through > self.cursor
         {
-            self.cursor = next.span.through;
+            self.cursor = next.span().through;
         }
     }
 
@@ -243,19 +258,19 @@ impl Holdings {
 
     /// Puts a sound segment in place of all that is in its span: loose batches, and other segments.
     pub fn settle(&mut self, segment: Segment) {
-        let settled = self.loose.extract_if(positions(segment.span), |_, _| true);
+        let settled = self.loose.extract_if(positions(segment.span()), |_, _| true);
         for batch in settled.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);
         }
-        for old in self.segments(segment.span).cloned().collect::<Vec<_>>() {
-            self.segments.remove(&old.span.through);
-            self.worn.remove(&old.span.through);
+        for old in self.segments(segment.span()).cloned().collect::<Vec<_>>() {
+            self.segments.remove(&old.span().through);
+            self.worn.remove(&old.span().through);
             self.trash.extend((old.path != segment.path).then(|| old.path.clone()));
         }
-        self.segments.insert(segment.span.through, Arc::new(segment));
+        self.segments.insert(segment.span().through, Arc::new(segment));
         self.pass_segments();
         // The floor may have risen while it was being written.
-        self.thin_segments();
+        self.drop_expired_segments();
     }
 
     /// Strikes out all that goes with a batch that is no longer loose.
@@ -267,28 +282,28 @@ impl Holdings {
 
     /// Whether a segment that was read a while ago has not been replaced since.
     pub fn is_current(&self, segment: &Arc<Segment>) -> bool {
-        self.segments.get(&segment.span.through).is_some_and(|ours| Arc::ptr_eq(ours, segment))
+        self.segments.get(&segment.span().through).is_some_and(|ours| Arc::ptr_eq(ours, segment))
     }
 
     /// Whether a segment is still in use, and no damage to it is known.
     pub fn is_sound(&self, segment: &Arc<Segment>) -> bool {
-        self.is_current(segment) && !self.worn.contains(&segment.span.through)
+        self.is_current(segment) && !self.worn.contains(&segment.span().through)
     }
 
     /// Notes that a segment is damaged, and in which batches if any.
     pub fn wear(&mut self, segment: &Arc<Segment>, damaged: impl IntoIterator<Item = Batch>) {
         if self.is_current(segment) {
-            self.worn.insert(segment.span.through);
+            self.worn.insert(segment.span().through);
             damaged.into_iter().for_each(|batch| self.loosen(batch));
         }
     }
 
     pub fn lose(&mut self, segment: &Arc<Segment>) {
         if self.is_current(segment) {
-            self.segments.remove(&segment.span.through);
-            self.worn.remove(&segment.span.through);
+            self.segments.remove(&segment.span().through);
+            self.worn.remove(&segment.span().through);
             self.trash.push(segment.path.clone());
-            self.cursor = self.cursor.min(segment.span.after);
+            self.cursor = self.cursor.min(segment.span().after);
             self.recorded = self.recorded.min(self.cursor);
         }
     }

@@ -1,74 +1,49 @@
-//! Which batches of a segment go together.
+//! Which batches of a segment share a unit.
 //!
-//! Size wants a producer's batches side by side, since they repeat each other; a scan wants those
-//! of one time side by side. Both can be had. A *block* takes all the batches of a few producers
-//! with the same cluster key, and is cut into *pages* by time. Late batches then share the block's
-//! roster like any other, and spoil the pruning only of its first page.
+//! A producer reports on the same series each time, so its batches go into one block, late ones too.
+//! Small producers share a block, with those that have the same cluster key if there are enough.
 
-use bytes::Bytes;
 use tallyfold_model::KeySet;
 
 use crate::batch::Batch;
 
-/// A block of wide rows ends once its copies take this much.
-const BLOCK_BYTES: usize = 1 << 20;
-/// A full block has at most this many pages.
-const PAGES: usize = 16;
+/// A block takes in no further producer once it has this share of the most rows that it may have,
+const ENOUGH_SHARE: usize = 4;
+/// and no further cluster key once it has this share.
+const ENOUGH_SHARE_FOR_A_KEY: usize = 64;
 
-/// The blocks, each as its pages, each as the places of its batches, in the listing's order.
-pub fn blocks(batches: &[Batch], copies: &[Bytes], block_rows: usize) -> Vec<Vec<Vec<usize>>> {
-    let source = |&at: &usize| match &*batches[at].keys {
-        KeySet::Only(keys) if keys.len() == 1 => (keys.first(), &batches[at].producer),
-        _ => (None, &batches[at].producer),
+/// The units, each as the positions of its batches, by producer and then by time.
+pub fn units(batches: &[Batch], weights: &[u32], block_rows: usize) -> Vec<Vec<u32>> {
+    let key = |&at: &u32| match &*batches[at as usize].keys {
+        KeySet::Only(keys) if keys.len() == 1 => keys.first(),
+        _ => None,
     };
-    let time = |&at: &usize| batches[at].times.map(|times| times.first);
-    // A batch's share of a block, in rows.
-    let weight = |&at: &usize| {
-        (batches[at].rows as usize).max(copies[at].len().saturating_mul(block_rows) / BLOCK_BYTES)
-    };
+    let source = |at: &u32| (key(at), &batches[*at as usize].producer);
+    let weight = |&at: &u32| weights[at as usize] as usize;
     // An empty batch does not say what its columns are, and cannot be coded with others.
     let (empty, mut order): (Vec<_>, Vec<_>) =
-        (0..batches.len()).partition(|&at| batches[at].rows == 0);
-    order.sort_by_key(|at| (source(at), time(at)));
+        (0..batches.len() as u32).partition(|&at| batches[at as usize].rows == 0);
+    order.sort_by_key(|at| (source(at), batches[*at as usize].times.map(|times| times.first)));
 
-    let (mut blocks, mut room) = (Vec::<Vec<usize>>::new(), 0);
-    for run in order.chunk_by(|a, b| source(a) == source(b)) {
-        // A producer that is split has its tuples in two rosters.
-        if room < run.iter().map(weight).sum() && room < block_rows / 2 {
-            room = 0;
-        }
-        for at in run {
-            if room < weight(at).max(1) {
-                blocks.push(Vec::new());
-                room = block_rows;
+    let mut units: Vec<Vec<u32>> = Vec::new();
+    let mut filled = 0;
+    for own in order.chunk_by(|a, b| source(a) == source(b)) {
+        let own_weight: usize = own.iter().map(weight).sum();
+        let is_same_key = units.last().is_some_and(|unit| key(&unit[0]) == key(&own[0]));
+        let enough = block_rows / if is_same_key { ENOUGH_SHARE } else { ENOUGH_SHARE_FOR_A_KEY };
+        let mut is_closed = units.is_empty() || filled >= enough || filled + own_weight > block_rows;
+        // A producer that needs several blocks gets blocks of about one size.
+        let even_weight = own_weight.div_ceil(own_weight.div_ceil(block_rows).max(1));
+        for at in own {
+            if is_closed || filled + weight(at) > block_rows {
+                units.push(Vec::new());
+                filled = 0;
             }
-            room = room.saturating_sub(weight(at));
-            blocks.last_mut().expect("a block has been begun").push(*at);
+            units.last_mut().expect("a unit has been begun").push(*at);
+            filled += weight(at);
+            is_closed = own_weight > block_rows && filled >= even_weight;
         }
     }
-    blocks.iter_mut().for_each(|block| block.sort_by_key(time));
-    let blocks = blocks.iter().map(|block| pages(batches, block, block_rows / PAGES));
-    blocks.chain(empty.into_iter().map(|at| vec![vec![at]])).collect()
-}
-
-/// Cuts batches that are in order of time. Once a page has `least_rows` it ends where no time
-/// straddles the cut, and at twice that many anywhere.
-fn pages(batches: &[Batch], block: &[usize], least_rows: usize) -> Vec<Vec<usize>> {
-    let mut left_rows: usize = block.iter().map(|&at| batches[at].rows as usize).sum();
-    let (mut pages, mut page, mut rows, mut latest) = (Vec::new(), Vec::new(), 0, None);
-    for &at in block {
-        let Batch { times, rows: more, .. } = batches[at];
-        let is_clean_cut = times.map(|times| times.first) > latest;
-        let enough = if is_clean_cut { least_rows } else { 2 * least_rows };
-        if rows >= enough.max(1) && left_rows >= least_rows {
-            pages.push(std::mem::take(&mut page));
-            (rows, latest) = (0, None);
-        }
-        page.push(at);
-        (rows, left_rows) = (rows + more as usize, left_rows - more as usize);
-        latest = latest.max(times.map(|times| times.last));
-    }
-    pages.push(page);
-    pages.iter_mut().for_each(|page| page.sort_unstable());
-    pages
+    units.extend((!empty.is_empty()).then_some(empty));
+    units
 }

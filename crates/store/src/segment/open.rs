@@ -1,44 +1,79 @@
-//! Reading a segment's file. Only bytes that pass their checksum leave here.
+//! Reads a segment's file. Only bytes that pass their checksum leave here.
 
-use std::{collections::BTreeMap, io::ErrorKind, ops::Range, sync::Arc};
+use std::{
+    io::ErrorKind,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use crc32c::crc32c;
-use tallyfold_codec::Reader;
+use tallyfold_codec::{BlockReader, Reader, Storage};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Error, Result, Snapshot, Span};
+use tallyfold_model::{Error, Result};
 
-use super::{COPY, HEAD, PAGE, Segment};
+use super::{Contents, Outline, Unit, index, key_index};
 use crate::{
-    batch::{Batch, Listing},
-    frame::{Framing, HEADER_BYTES, OVERHEAD_BYTES},
-    piece::Piece,
+    batch::Batch,
+    frame::{Framing, HEADER_BYTES},
 };
 
-const TRAILER_BYTES: u64 = 4;
+const TRAILER_BYTES: u64 = size_of::<u32>() as u64;
 
-/// A segment's file, with its index read.
+/// A segment's file, with its outline read. The rest of its index is read when it is first needed.
 pub struct OpenSegment {
-    path: String,
-    file: Arc<dyn File>,
-    size_bytes: u64,
-    copies_bytes: u64,
-    pub listing: Listing,
-    parts: Vec<Part>,
-    /// For each batch, the part that holds it.
-    homes: Vec<usize>,
+    pub outline: Outline,
+    frames: Frames,
+    /// Where the directory and the contents lie in an index.
+    directory_frame: Range<u64>,
+    contents_frame: Range<u64>,
+    units: OnceLock<Option<Vec<UnitReader>>>,
+    contents: OnceLock<Option<Contents>>,
 }
 
-struct Part {
-    range: Range<u64>,
-    checksum: u32,
-    /// For a page, the part that is its block's head.
-    head: Option<usize>,
+/// A file whose bytes, where they cannot be read, are as good as damaged.
+#[derive(Clone)]
+struct Frames {
+    file: Arc<dyn File>,
+    size_bytes: u64,
+    framing: Framing,
+}
+
+impl Frames {
+    fn read(&self, range: Range<u64>) -> Option<Bytes> {
+        let length = range.end.checked_sub(range.start).filter(|_| range.end <= self.size_bytes)?;
+        self.file.read_at(range.start, length as usize).ok()
+    }
+
+    /// The payload of the frame at an offset of the index that starts at `index`, and its size.
+    fn payload(&self, index: u64, offset: u64) -> Result<Option<(Bytes, u64)>> {
+        let start = index.saturating_add(offset);
+        let read = |length: usize| self.read(start..start.saturating_add(length as u64));
+        let size = read(HEADER_BYTES).and_then(|header| self.framing.size(&header, offset));
+        let Some(frame) = size.and_then(read) else { return Ok(None) };
+        let payload = self.framing.payload(&frame, offset)?;
+        Ok(payload.map(|payload| (frame.slice_ref(payload), frame.len() as u64)))
+    }
+
+    /// Where the trailer says that the second index starts.
+    fn second_index(&self) -> Option<u64> {
+        let end = self.size_bytes.checked_sub(TRAILER_BYTES)?;
+        let trailer = self.read(end..self.size_bytes)?;
+        end.checked_sub(u32::from_le_bytes(*trailer.first_chunk()?).into())
+    }
+
+    /// A frame from the first index, or else from the second.
+    fn either(&self, offset: u64) -> Result<Option<(Bytes, u64)>> {
+        match self.payload(0, offset)? {
+            None => self.second_index().map_or(Ok(None), |index| self.payload(index, offset)),
+            found => Ok(found),
+        }
+    }
 }
 
 impl OpenSegment {
-    /// `None` if the file is gone, or both of its indexes are. An error says nothing of the file:
-    /// the process may be out of descriptors.
+    /// `None` if the file is gone, or both of its outlines are. An error says nothing of the file's
+    /// health: the process may be out of descriptors, or the file of another version.
     pub fn open(host: &Host, path: &str) -> Result<Option<Self>> {
         match host.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -47,119 +82,177 @@ impl OpenSegment {
     }
 
     pub(super) fn of(file: Arc<dyn File>, path: &str) -> Result<Option<Self>> {
-        let (size_bytes, path) = (file.size()?, path.to_owned());
-        let listing = Listing { span: Span::through(Snapshot::EMPTY), batches: Vec::new() };
-        let (copies_bytes, parts, homes) = Default::default();
-        let mut segment = Self { path, file, size_bytes, copies_bytes, listing, parts, homes };
-        let index = match segment.index_at(0)? {
-            None => segment.second_index()?,
-            first => first,
-        };
-        Ok(index.and_then(|index| segment.take_in(&index).ok()).map(|()| segment))
+        let frames = Frames { size_bytes: file.size()?, file, framing: index::framing(path) };
+        let found = frames.either(0).map_err(|error| error.at(path))?;
+        Ok(found.and_then(|(payload, frame_bytes)| {
+            let outline: Outline = index::deserialize(&payload).ok()?;
+            let [directory_frame, contents_frame] = outline.frames_after(frame_bytes);
+            let (units, contents) = Default::default();
+            Some(Self { outline, frames, directory_frame, contents_frame, units, contents })
+        }))
     }
 
-    pub fn outline(&self) -> Segment {
-        Segment::outline(&self.path, &self.listing, self.size_bytes, self.copies_bytes)
+    pub(super) fn file(&self) -> &Arc<dyn File> {
+        &self.frames.file
     }
 
-    /// Whether the file is as long as its index says.
+    /// Whether the file is as long as its outline says.
     pub fn has_its_length(&self) -> bool {
-        let ends = self.parts.first().zip(self.parts.last());
-        ends.is_some_and(|(a, z)| a.range.start + z.range.end + TRAILER_BYTES == self.size_bytes)
+        self.outline.size_bytes == self.frames.size_bytes
     }
 
-    pub fn has_both_indexes(&self) -> bool {
-        [self.index_at(0), self.second_index()].iter().all(|index| matches!(index, Ok(Some(_))))
+    /// Its units, unless both copies of the directory are damaged.
+    pub fn units(&self) -> Option<&[UnitReader]> {
+        let read = || {
+            let (payload, _) = self.frames.either(self.directory_frame.start).ok()??;
+            let mut offset = self.contents_frame.end;
+            let mut place = 0;
+            let directory: Vec<Unit> = index::deserialize(&payload).ok()?;
+            let units = directory.into_iter().map(|unit| {
+                let range = offset..offset + u64::from(unit.storage.size_bytes);
+                let places = place..place + unit.batches as usize;
+                offset = range.end;
+                place = places.end;
+                UnitReader { frames: self.frames.clone(), range, places, unit }
+            });
+            let units = units.collect();
+            (place as u64 == self.outline.batches).then_some(units)
+        };
+        self.units.get_or_init(read).as_deref()
     }
 
-    /// The batches that are `wanted`, a part at a time. Those of a damaged part come as the error.
-    pub fn read(
-        mut self,
-        wanted: &dyn Fn(&Batch) -> bool,
-    ) -> impl Iterator<Item = Result<Piece, Vec<Batch>>> + Send + use<> {
-        let (mut chosen, mut ends) = (BTreeMap::<_, Vec<_>>::new(), vec![0; self.parts.len()]);
-        for (batch, &home) in self.listing.batches.drain(..).zip(&self.homes) {
-            let start = ends[home];
-            ends[home] += batch.rows as usize;
-            if wanted(&batch) {
-                chosen.entry(home).or_default().push((batch, start..ends[home]));
+    /// Its batches, unless both copies of their list are damaged.
+    pub fn contents(&self) -> Option<&Contents> {
+        let read = || {
+            let (payload, _) = self.frames.either(self.contents_frame.start).ok()??;
+            let contents = Contents::read(&payload).ok()?;
+            (contents.weights.len() as u64 == self.outline.batches).then_some(contents)
+        };
+        self.contents.get_or_init(read).as_ref()
+    }
+
+    fn key_index(&self) -> Option<Range<u64>> {
+        let end = self.outline.size_bytes.checked_sub(self.contents_frame.end + TRAILER_BYTES)?;
+        Some(self.units()?.last()?.range.end..end)
+    }
+
+    /// For each unit, whether it may have one of these values in a column. It is `None` if the key
+    /// index is damaged.
+    pub fn may_have(&self, column: usize, hashes: &[u64]) -> Option<Vec<bool>> {
+        let units = self.units()?;
+        let bit = 1u32.checked_shl(column as u32).filter(|_| self.outline.key_index_buckets > 0);
+        let is_unknown = |it: &UnitReader| it.unit.storage.indexed_columns & bit.unwrap_or(0) == 0;
+        let mut may_have: Vec<bool> = units.iter().map(is_unknown).collect();
+        if may_have.contains(&false) {
+            let start = self.key_index()?.start;
+            let read = |at: Range<u64>| self.frames.read(start + at.start..start + at.end);
+            for &hash in hashes {
+                let sizes = (self.outline.key_index_buckets, units.len());
+                key_index::look_up(hash, sizes, read)?.into_iter().for_each(|it| may_have[it] = true);
             }
         }
-        let mut last_head = None;
-        chosen.into_iter().map(move |(home, mut batches)| {
-            let head = self.parts[home].head.map(|head| {
-                last_head.take_if(|(last, _)| *last != head);
-                last_head.get_or_insert_with(|| (head, self.read_part(head))).1.clone()
-            });
-            match (head, self.read_part(home)) {
-                (Some(Some(head)), Some(page)) => Ok(Piece::Page { head, page, batches }),
-                (None, Some(copy)) if batches.len() == 1 => {
-                    Ok(Piece::Copy(batches.remove(0).0, copy))
-                }
-                _ => Err(batches.into_iter().map(|(batch, _)| batch).collect()),
-            }
-        })
+        Some(may_have)
     }
 
-    fn read_part(&self, at: usize) -> Option<Bytes> {
-        let Part { range, checksum, .. } = &self.parts[at];
-        self.read_range(range.clone()).filter(|bytes| crc32c(bytes) == *checksum)
-    }
-
-    /// Bytes that cannot be read are as good as damaged.
-    fn read_range(&self, range: Range<u64>) -> Option<Bytes> {
-        let length = (range.end <= self.size_bytes).then_some(range.end - range.start)?;
-        self.file.read_at(range.start, length as usize).ok()
-    }
-
-    fn second_index(&self) -> Result<Option<Bytes>> {
-        let start = self.size_bytes.checked_sub(TRAILER_BYTES).and_then(|end| {
-            let trailer = self.read_range(end..self.size_bytes)?;
-            end.checked_sub(u32::from_le_bytes(*trailer.first_chunk()?).into())
-        });
-        start.map_or(Ok(None), |start| self.index_at(start))
-    }
-
-    fn index_at(&self, at: u64) -> Result<Option<Bytes>> {
-        let framing = Framing::of(&self.path);
-        let read = |length: usize| self.read_range(at..at + length as u64);
-        let size = read(HEADER_BYTES).and_then(|header| framing.size(&header, at));
-        let Some(frame) = size.and_then(read) else { return Ok(None) };
-        let payload = framing.payload(&frame, at).map_err(|error| error.at(&self.path))?;
-        Ok(payload.map(|payload| frame.slice_ref(payload)))
-    }
-
-    fn take_in(&mut self, index: &[u8]) -> Result<()> {
-        let malformed = || Error::corrupt("a segment's index is malformed");
-        let mut input = Reader::new(index);
-        self.listing = Listing::read(&mut input)?;
-        self.copies_bytes = input.varint()?.min(u32::MAX.into());
-        let (homes, count) = (input.ints(self.listing.batches.len())?, input.count()?);
-        let checksums = input.raw(count * size_of::<u32>())?.as_chunks().0;
-        let (kinds, lengths) = (input.ints(count)?, input.ints(count)?);
-        let (mut end, mut last_head) = ((OVERHEAD_BYTES + index.len()) as u64, None);
-        for (at, &checksum) in checksums.iter().enumerate() {
-            let start = end;
-            end += u64::from(u32::try_from(lengths[at]).map_err(|_| malformed())?);
-            let head = match kinds[at] {
-                COPY => None,
-                HEAD => {
-                    last_head = Some(at);
-                    None
-                }
-                PAGE => Some(last_head.ok_or_else(malformed)?),
-                _ => return Err(malformed()),
-            };
-            self.parts.push(Part {
-                range: start..end,
-                checksum: u32::from_le_bytes(checksum),
-                head,
-            });
+    /// Reads everything. It is `None` if the index is lost. Otherwise it says whether there is any
+    /// damage, and which batches cannot be read back.
+    pub fn check(&self) -> Option<(bool, Vec<Batch>)> {
+        let contents = self.contents()?;
+        let second = self.frames.second_index();
+        let are_both_sound = |offset: u64| {
+            let is_sound = |index| matches!(self.frames.payload(index, offset), Ok(Some(_)));
+            is_sound(0) && second.is_some_and(is_sound)
+        };
+        let key_index = self.key_index().and_then(|range| self.frames.read(range));
+        let mut is_damaged = !self.has_its_length()
+            || ![0, self.directory_frame.start, self.contents_frame.start].into_iter().all(are_both_sound)
+            || key_index.is_none_or(|bytes| crc32c(&bytes) != self.outline.key_index_checksum);
+        let mut lost = Vec::new();
+        for unit in self.units()? {
+            let (is_unit_damaged, positions) = unit.check();
+            let batches: Vec<_> = contents.stored(unit.places.clone()).collect();
+            lost.extend(positions.into_iter().map(|at| batches[at].0.clone()));
+            is_damaged |= is_unit_damaged;
         }
-        self.homes = homes.into_iter().map(|home| home as usize).collect();
-        if self.homes.iter().any(|&home| home >= count) {
-            return Err(malformed());
+        Some((is_damaged, lost))
+    }
+}
+
+/// One unit of an open segment.
+#[derive(Clone)]
+pub struct UnitReader {
+    pub unit: Unit,
+    /// The places of its batches in the stored order.
+    pub places: Range<usize>,
+    frames: Frames,
+    range: Range<u64>,
+}
+
+impl UnitReader {
+    pub fn is_block(&self) -> bool {
+        self.unit.storage.head_bytes > 0
+    }
+
+    /// A block's head, unless both copies of it are damaged.
+    pub fn head(&self) -> Option<Bytes> {
+        self.heads().flatten().next()
+    }
+
+    fn heads(&self) -> impl Iterator<Item = Option<Bytes>> {
+        let length = u64::from(self.unit.storage.head_bytes);
+        let starts = [self.range.start, self.range.end.saturating_sub(length)];
+        starts.into_iter().map(move |start| self.read_checked(start..start + length))
+    }
+
+    /// All of a block's body, unchecked, unless some of it cannot be read.
+    pub fn body(&self) -> Option<Bytes> {
+        let head_bytes = u64::from(self.unit.storage.head_bytes);
+        self.frames.read(self.range.start + head_bytes..self.range.end.checked_sub(head_bytes)?)
+    }
+
+    /// The batches of a unit that is not a block, unless it is damaged.
+    pub fn copies(&self) -> Option<Vec<Bytes>> {
+        let bytes = self.read_checked(self.range.clone())?;
+        let mut input = Reader::new(&bytes);
+        self.places.clone().map(|_| Some(bytes.slice_ref(input.bytes().ok()?))).collect()
+    }
+
+    fn read_checked(&self, range: Range<u64>) -> Option<Bytes> {
+        self.frames.read(range).filter(|bytes| crc32c(bytes) == self.unit.storage.checksum)
+    }
+
+    /// Whether it has any damage, and the positions of the batches that cannot be read back.
+    fn check(&self) -> (bool, Vec<usize>) {
+        let all_lost = || (true, (0..self.places.len()).collect());
+        if !self.is_block() {
+            return if self.copies().is_some() { (false, Vec::new()) } else { all_lost() };
         }
-        input.finish()
+        let Some(head) = self.head() else { return all_lost() };
+        let on_damage = Box::new(|_| Error::corrupt("a block is damaged"));
+        let body = Arc::new(WatchedUnit { unit: self.clone(), on_damage });
+        // A head that passes its checksum and does not decode is the same on every replica, which
+        // would all give up their copies for one mistake. So that is not counted as damage.
+        let block = BlockReader::untyped(&head, body).ok();
+        let block = block.filter(|block| block.batches() == self.places.len());
+        let damage = block.map(|block| block.check()).unwrap_or_default();
+        (damage.is_any || self.heads().any(|head| head.is_none()), damage.lost_batches)
+    }
+}
+
+/// The body of a block, read from its file as it is needed.
+pub struct WatchedUnit {
+    pub unit: UnitReader,
+    /// See [`Storage::report_damage`].
+    pub on_damage: Box<dyn Fn(bool) -> Error + Send + Sync>,
+}
+
+impl Storage for WatchedUnit {
+    fn read(&self, range: Range<usize>) -> Option<Bytes> {
+        let start = self.unit.range.start + u64::from(self.unit.unit.storage.head_bytes);
+        self.unit.frames.read(start + range.start as u64..start + range.end as u64)
+    }
+
+    fn report_damage(&self, is_essential: bool) -> Error {
+        (self.on_damage)(is_essential)
     }
 }

@@ -30,7 +30,7 @@ fn any_flipped_byte_costs_at_most_a_page_or_if_in_a_head_its_block() {
             let mut image = sound.clone();
             image.files.get_mut(path).unwrap()[at] ^= 1 << (at % 8);
             world.begin_life(world.machine.restart_from(image)).await;
-            let _ = world.check_claims();
+            let _ = world.check_claims().await;
             match &world.lost().await[..] {
                 [] => {}
                 [_] => in_pages += 1,
@@ -63,7 +63,7 @@ fn a_longer_cut_never_costs_less_and_the_end_costs_nothing() {
             let mut image = sound.clone();
             image.files.get_mut(path).unwrap().truncate(length);
             world.begin_life(world.machine.restart_from(image)).await;
-            world.check_claims().expect("a cut is noticed at start-up");
+            world.check_claims().await.expect("a cut is noticed at start-up");
             losses.push(world.lost().await.len());
             world.check_recovers().await;
         }
@@ -92,7 +92,7 @@ fn a_power_loss_a_kill_or_an_error_at_each_step_of_a_merge_loses_nothing() {
             }
             world.begin_life(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
-            world.check_claims().unwrap();
+            world.check_claims().await.unwrap();
             world.check_recovers().await;
             assert_eq!(world.files(".segment").len(), 1);
         });

@@ -27,7 +27,7 @@ fn a_power_loss_at_each_step_of_a_write_a_settle_and_a_clean_up_loses_nothing() 
             assert!(steps < 40 || !world.machine.has_halted(), "some steps are never tried");
             world.begin_life(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
-            world.check_claims().unwrap();
+            world.check_claims().await.unwrap();
             world.check_recovers().await;
         });
     }
@@ -45,7 +45,7 @@ fn what_a_killed_process_left_unsynced_is_not_relied_on_by_the_next() {
             rest().await;
             world.begin_life(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
-            world.check_claims().unwrap();
+            world.check_claims().await.unwrap();
         });
     }
 }
@@ -73,7 +73,7 @@ fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
             let next = if world.draw(2) == 0 { machine.restart() } else { machine.power_loss() };
             world.begin_life(next).await;
             assert_eq!(world.lost().await, NONE);
-            world.check_claims().unwrap();
+            world.check_claims().await.unwrap();
         }
         world.machine.fail_syncs(false);
         world.machine.set_capacity(None);

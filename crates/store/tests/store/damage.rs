@@ -23,7 +23,7 @@ fn any_flipped_byte_costs_at_most_one_batch() {
                 let mut image = sound.clone();
                 image.files.get_mut(path).unwrap()[at] ^= 1 << (at % 8);
                 world.begin_life(world.machine.restart_from(image)).await;
-                let _ = world.check_claims();
+                let _ = world.check_claims().await;
                 assert!(world.lost().await.len() <= 1, "byte {at} of {path}");
                 world.check_recovers().await;
                 world.newest.0 -= 1;
@@ -53,7 +53,7 @@ fn a_cut_file_keeps_the_batches_before_the_cut() {
                 };
                 let left = world.committed.iter().filter(is_on_disk).count();
                 world.begin_life(world.machine.restart_from(image)).await;
-                world.check_claims().expect("a cut is noticed at start-up");
+                world.check_claims().await.expect("a cut is noticed at start-up");
                 assert_eq!(world.lost().await.len(), 11 - left, "{path} cut to {length}");
                 world.check_recovers().await;
             }
@@ -135,7 +135,7 @@ fn no_mix_of_damage_and_old_disks_gives_a_wrong_row() {
                 }
                 (8, _) => world.begin_life(world.machine.power_loss()).await,
                 (9, _) => drop(world.store.scrub().await),
-                (10..13, _) => drop(world.check_claims()),
+                (10..13, _) => drop(world.check_claims().await),
                 (13, _) => drop(world.lost().await),
                 _ => world.step().await,
             }

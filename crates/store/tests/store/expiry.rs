@@ -41,7 +41,7 @@ async fn a_scan_that_an_expiry_overtakes_is_whole_or_fails() {
             assert!(rows.map_or_else(|error| error.code.is_retryable(), |rows| rows == 11 * ROWS));
         }
         assert_eq!(world.status().lacking, 0, "an expiry is not damage");
-        world.check_claims().unwrap();
+        world.check_claims().await.unwrap();
     }
 }
 
@@ -82,11 +82,11 @@ fn no_mix_of_expiries_crashes_and_rot_revives_a_batch_or_loses_another() {
             world.begin_life(world.machine.power_loss()).await;
             world.feed();
             assert_eq!(world.lost().await, [0_u64; 0]);
-            world.check_claims().unwrap();
+            world.check_claims().await.unwrap();
         }
         world.machine.flip_bit("shards");
         world.scrub().await;
         world.repair().await;
-        world.check_claims().unwrap();
+        world.check_claims().await.unwrap();
     });
 }

@@ -9,11 +9,13 @@ use tallyfold_store::{Store, Wanted};
 
 use crate::world::*;
 
-/// Changes one of a log's frames, or the index with which a segment starts.
+/// Changes one of the frames of a log, or of the index with which a segment starts.
 fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
+    // A segment's frames do not depend on the generation of their folder.
+    let name = if path.ends_with(".log") { path.into() } else { path.replace("-1/", "/") };
     let mut bodies = Vec::new();
     while let Some(&length) = rest.first_chunk()
-        && (bodies.is_empty() || path.ends_with(".log"))
+        && (bodies.len() < 3 || path.ends_with(".log"))
     {
         let body;
         (body, rest) = rest[12..].split_at(u32::from_le_bytes(length) as usize);
@@ -24,7 +26,7 @@ fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
     let mut file = Vec::new();
     for body in bodies {
         let header = [body.len() as u32, crc32c(&body)].map(u32::to_le_bytes).concat();
-        let salt = crc32c_append(crc32c(path.as_bytes()), &(file.len() as u64).to_le_bytes());
+        let salt = crc32c_append(crc32c(name.as_bytes()), &(file.len() as u64).to_le_bytes());
         file.extend([&header[..], &crc32c_append(salt, &header).to_le_bytes(), &body].concat());
     }
     [&file, rest].concat()

@@ -80,8 +80,7 @@ async fn a_scan_skips_by_span_time_and_key_and_outlives_a_rewrite() {
         rest().await;
     }
     assert_eq!(world.files(".segment").len(), 2);
-    let sizes: Vec<_> = begun.map(|rows| rows.unwrap().num_rows() as u64).collect();
-    assert_eq!(sizes, [10 * ROWS]);
+    assert_eq!(begun.map(|rows| rows.unwrap().num_rows() as u64).sum::<u64>(), 10 * ROWS);
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,9 +95,13 @@ async fn readers_side_by_side_get_each_row_once() {
     let mut seen = Vec::<i64>::new();
     assert!(morsels.waiting() > 3);
     while morsels.waiting() > 0 {
-        for reader in &mut [morsels.rows(), morsels.rows(), morsels.rows()] {
-            let Some(scanned) = reader.next() else { continue };
-            seen.extend(scanned.unwrap().rows.column(0).as_primitive::<Int64Type>().values());
+        let in_hands = [(); 3].map(|()| morsels.next_tile().unwrap());
+        for mut tile in in_hands.into_iter().flatten() {
+            let ids = tile.next_slice(3).unwrap().column(0, None).unwrap();
+            seen.extend(ids.as_primitive::<Int64Type>().values());
+            if !tile.is_finished() {
+                morsels.put_back(tile);
+            }
         }
     }
     seen.sort_unstable();

@@ -19,6 +19,7 @@ pub const ROWS: u64 = 5;
 pub fn tiny() -> StoreConfig {
     StoreConfig {
         segment_batches: 4,
+        merge_fan_in: 4,
         block_rows: ROWS as usize,
         log_slack_bytes: 200,
         ..StoreConfig::default()
@@ -29,15 +30,16 @@ pub fn tiny() -> StoreConfig {
 #[derive(Clone, Copy)]
 pub struct Setup {
     block_rows: u64,
+    tile_rows: u64,
     copy: fn(u64) -> Copy,
 }
 
 /// Each batch lies in its segment as the copy that it was.
-pub const APART: Setup = Setup { block_rows: ROWS, copy: Copy::new };
-/// Blocks of up to eight batches that share a roster, with a page for each.
-pub const PAGED: Setup = Setup { block_rows: 8 * ROWS, copy: Copy::repeating };
-/// As that, with many batches to a page.
-const CROWDED: Setup = Setup { block_rows: 200 * ROWS, ..PAGED };
+pub const APART: Setup = Setup { block_rows: ROWS, tile_rows: ROWS, copy: Copy::new };
+/// Blocks of up to eight batches that share their series, with a tile for each.
+pub const PAGED: Setup = Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Copy::repeating };
+/// As that, with many batches to a tile.
+const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS, ..PAGED };
 
 pub fn table() -> TableSpec {
     let column =
@@ -302,13 +304,16 @@ impl World {
     }
 
     /// Whatever the store claims to hold, a scan gives exactly that or an error.
-    pub fn check_claims(&self) -> Result<()> {
+    pub async fn check_claims(&self) -> Result<()> {
         let Ok(reader) = self.store.local_reader(SHARD) else { return Ok(()) };
-        let Status { cursor, batches, .. } = self.status();
+        let cursor = self.status().cursor;
+        let batches = self.store.count(SHARD, cursor).await?;
         assert_eq!(batches * ROWS, self.expected(Span::through(cursor)).len() as u64);
         let through = reader.through();
         let commits = self.committed.iter().map(|copy| copy.entry.snapshot);
-        assert_eq!(reader.changed(), commits.filter(|&at| at <= through).max().unwrap_or_default());
+        let last_commit = commits.filter(|&at| at <= through).max().unwrap_or_default();
+        assert!((last_commit..=through).contains(&reader.changed()));
+        assert!(reader.changed() == last_commit || through < cursor || self.floor > Floor::NONE);
         let part = Span { after: Snapshot(self.draw(through.0 + 1)), through };
         for span in [part, Span::through(through)] {
             assert_eq!(scanned(&reader, everything(span))?, self.expected(span));
@@ -326,7 +331,7 @@ impl World {
         let status = self.status();
         assert_eq!((status.followed, status.lacking, status.uncommitted), (self.newest, 0, 0));
         self.store.reader(SHARD, self.newest, self.committed.len() as u64).await.unwrap();
-        self.check_claims().unwrap();
+        self.check_claims().await.unwrap();
         assert_eq!(self.files(".draft"), [""; 0]);
         assert!(self.machine.used_bytes() < 1500 + 250 * self.committed.len() as u64);
 
@@ -334,7 +339,7 @@ impl World {
         self.feed();
         self.scrub().await;
         assert_eq!(self.store.followed(SHARD), self.newest);
-        self.check_claims().unwrap();
+        self.check_claims().await.unwrap();
     }
 }
 
@@ -355,7 +360,8 @@ pub fn for_seeds_and_setups(seeds: u64, story: impl AsyncFn(World)) {
 
 impl Setup {
     fn config(self) -> StoreConfig {
-        StoreConfig { block_rows: self.block_rows as usize, ..tiny() }
+        let Self { block_rows, tile_rows, .. } = self;
+        StoreConfig { block_rows: block_rows as usize, tile_rows: tile_rows as usize, ..tiny() }
     }
 
     /// Runs a story for each seed, and names the seed that fails.

@@ -62,6 +62,11 @@ where
         self.add_each_squared(values);
     }
 
+    #[inline]
+    fn add_integer(&mut self, total: i128) {
+        self.add_signed(total);
+    }
+
     fn merge(&mut self, other: &Self) {
         self.add_limbs(0, &other.0, 0);
     }

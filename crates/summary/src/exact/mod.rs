@@ -28,6 +28,11 @@ pub trait Total: Default + Clone + Send + Sync + 'static {
     /// Adds the squares of the finite values.
     fn add_squares(&mut self, values: &[Raw<'_, Self::Value>]);
 
+    /// Adds a total of integers that was taken elsewhere. A total of doubles is never asked to.
+    fn add_integer(&mut self, _total: i128) {
+        unreachable!("doubles have no totals in 128 bits");
+    }
+
     /// Adds another total.
     fn merge(&mut self, other: &Self);
 

@@ -110,6 +110,10 @@ fn node(registry: &mut Registry, node: &Node) {
             "Size of its copies",
             shards.iter().map(|it| it.disk_bytes).sum(),
         );
+        gauge("store_segments", "Its segment files", shards.iter().map(|it| it.segments).sum());
+        let (flushed, rewritten) = store.written_bytes();
+        gauge("store_flushed_bytes", "Segments written from the log since it started", flushed);
+        gauge("store_rewritten_bytes", "Segments written from others since it started", rewritten);
         let lacking = shards.iter().map(|shard| shard.lacking).sum();
         gauge("repair_backlog_batches", "Batches that it has yet to fetch", lacking);
     }

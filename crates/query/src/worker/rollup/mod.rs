@@ -14,8 +14,8 @@ mod shedding;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::array::RecordBatch;
 use parking_lot::{Mutex, RwLock};
+use tallyfold_codec::Tile;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Catalog, Floor, Result, Shard, Snapshot, Span, Table, TimeSpan, View, ViewId,
@@ -191,12 +191,10 @@ struct News {
 }
 
 impl Fold for News {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         let Rollup { view, folder, .. } = &*self.rollup;
-        for slice in folder.slices(&rows) {
-            folder.add(&mut self.buckets.cells, &slice)?;
-            self.buckets.squeeze(view, folder, self.room_bytes)?;
-        }
+        folder.add(&mut self.buckets.cells, tile, most_rows)?;
+        self.buckets.squeeze(view, folder, self.room_bytes)?;
         Ok(Appetite::More)
     }
 

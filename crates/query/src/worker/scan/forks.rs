@@ -14,29 +14,29 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use tallyfold_model::Result;
 use tallyfold_store::Morsels;
 
-use super::{Appetite, Fold, Scanner, step};
+use super::{Appetite, Done, Fold, SLICE_ROWS, Scanner, step};
 
 /// Absorbing a larger one would keep a core from other work for too long.
 const LARGEST_FORK_BYTES: usize = 16 << 20;
-/// A full fork has paid if it took no more memory than this for each row that it read.
-const BYTES_PER_ROW: usize = 16;
-/// Each row may begin a group, so a fork's size is looked at after this many.
-const SLICE_ROWS: usize = 8192;
+/// A full fork has paid if it took no more memory than this for each unit of its work.
+const BYTES_PER_WORK: usize = 2;
+/// Each row may begin a group, so a fork that may soon be full takes only this many at a time.
+const CAUTIOUS_ROWS: usize = 8192;
 
 struct Fork<F> {
     fold: F,
-    seen_rows: u64,
+    work: u64,
 }
 
-/// A fork after a step, how many rows that read, and whether to take another.
-type Stepped<F> = (Fork<F>, u64, Appetite);
+/// A fork after a step, what that did, and whether to take another.
+type Stepped<F> = (Fork<F>, Done, Appetite);
 
 /// All the forks of one scan.
 pub struct Forks<'a, F> {
     scanner: &'a Scanner,
     morsels: Morsels,
     /// By the forks and by the first fold.
-    pub seen_rows: u64,
+    pub done: Done,
     running: FuturesUnordered<BoxFuture<'a, Result<Stepped<F>>>>,
     stopped: Vec<F>,
     /// Whether it is one of the scanner's `long_scans`.
@@ -46,8 +46,8 @@ pub struct Forks<'a, F> {
 
 impl<'a, F: Fold> Forks<'a, F> {
     pub fn new(scanner: &'a Scanner, morsels: Morsels) -> Self {
-        let (seen_rows, running, stopped, has_claim, are_groups_many) = Default::default();
-        Self { scanner, morsels, seen_rows, running, stopped, has_claim, are_groups_many }
+        let (done, running, stopped, has_claim, are_groups_many) = Default::default();
+        Self { scanner, morsels, done, running, stopped, has_claim, are_groups_many }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,14 +58,15 @@ impl<'a, F: Fold> Forks<'a, F> {
         self.stopped.pop()
     }
 
-    pub fn note_step(&mut self, read_rows: u64) {
-        self.seen_rows += read_rows;
+    pub fn note_step(&mut self, done: Done) {
+        self.done.rows += done.rows;
+        self.done.work += done.work;
         self.scanner.note_progress();
     }
 
     /// Starts as many more as there are cores, memory and morsels for.
     pub fn spread(&mut self, first: &F) -> Result<()> {
-        if self.seen_rows < self.scanner.config.long_rows {
+        if self.done.work < self.scanner.config.long_work {
             return Ok(());
         }
         if !mem::replace(&mut self.has_claim, true) {
@@ -74,7 +75,7 @@ impl<'a, F: Fold> Forks<'a, F> {
         let free = self.most().saturating_sub(self.running.len() + self.stopped.len());
         for _ in 0..free.min(self.morsels.waiting().saturating_sub(1)) {
             let Some(fold) = first.fork()? else { break };
-            self.start(Fork { fold, seen_rows: 0 });
+            self.start(Fork { fold, work: 0 });
         }
         Ok(())
     }
@@ -104,7 +105,7 @@ impl<'a, F: Fold> Forks<'a, F> {
     fn most(&self) -> usize {
         let Scanner { host, config, long_scans, .. } = self.scanner;
         let cores = host.background_width() / long_scans.load(Relaxed);
-        let earned = (self.seen_rows / config.long_rows) as usize;
+        let earned = (self.done.work / config.long_work) as usize;
         if self.are_groups_many { 0 } else { earned.min(cores.saturating_sub(1)) }
     }
 
@@ -113,10 +114,10 @@ impl<'a, F: Fold> Forks<'a, F> {
         (config.forks_budget_bytes / host.background_width()).min(LARGEST_FORK_BYTES)
     }
 
-    fn go_on(&mut self, (mut fork, read_rows, appetite): Stepped<F>) {
-        self.note_step(read_rows);
-        fork.seen_rows += read_rows;
-        let paid_bytes = self.full_bytes().max(fork.seen_rows as usize * BYTES_PER_ROW);
+    fn go_on(&mut self, (mut fork, done, appetite): Stepped<F>) {
+        self.note_step(done);
+        fork.work += done.work;
+        let paid_bytes = self.full_bytes().max(fork.work as usize * BYTES_PER_WORK);
         self.are_groups_many |= fork.fold.heap_bytes() > paid_bytes;
         match appetite {
             Appetite::More if self.running.len() < self.most() => self.start(fork),
@@ -126,21 +127,18 @@ impl<'a, F: Fold> Forks<'a, F> {
 
     fn start(&mut self, mut fork: Fork<F>) {
         let Scanner { host, config, .. } = self.scanner;
-        let (morsels, step_rows, full_bytes) =
-            (self.morsels.clone(), config.step_rows, self.full_bytes());
+        let (morsels, step_work, full_bytes) =
+            (self.morsels.clone(), config.step_work, self.full_bytes());
         let step = move || {
-            let (read_rows, appetite) = step(&morsels, step_rows, |rows| {
-                for at in (0..rows.num_rows()).step_by(SLICE_ROWS) {
-                    let left = rows.num_rows() - at;
-                    if fork.fold.heap_bytes() > full_bytes {
-                        morsels.put_back(rows.slice(at, left));
-                        return Ok(Appetite::Enough);
-                    }
-                    fork.fold.add(rows.slice(at, left.min(SLICE_ROWS)))?;
+            let (done, appetite) = step(&morsels, step_work, |tile| {
+                let heap_bytes = fork.fold.heap_bytes();
+                let has_room = fork.work > 0 && heap_bytes < full_bytes / 4;
+                if heap_bytes > full_bytes {
+                    return Ok(Appetite::Enough);
                 }
-                Ok(Appetite::More)
+                fork.fold.add(tile, if has_room { SLICE_ROWS } else { CAUTIOUS_ROWS })
             })?;
-            Ok((fork, read_rows, appetite))
+            Ok((fork, done, appetite))
         };
         self.running.push(host.background(step).boxed());
     }

@@ -16,40 +16,44 @@ use std::{
     },
 };
 
-use arrow::array::RecordBatch;
+use tallyfold_codec::Tile;
 use tallyfold_host::Host;
 use tallyfold_model::{Result, Snapshot, Span};
-use tallyfold_store::{Morsels, Scanned};
+use tallyfold_store::Morsels;
 
 use self::forks::Forks;
 
-/// When a scan is long, and what it may then take.
+/// A fold takes this many rows at a time, which keeps their columns in the CPU's cache.
+const SLICE_ROWS: usize = 1 << 16;
+
+/// When a scan is long, and what it may then take. Work is counted as by [`Tile::take_work`].
 #[derive(Clone, Copy, Debug)]
 pub struct ScanConfig {
     /// A few milliseconds of work.
-    pub step_rows: u64,
-    /// A scan of fewer is over too soon to hurt others, and on a busy machine would wait long for a
-    /// core. One of more may take another core each time that it has read so many. At least 1.
-    pub long_rows: u64,
+    pub step_work: u64,
+    /// A scan of less is over too soon to hurt others, and on a busy machine would wait long for a
+    /// core. One of more may take another core each time that it has done so much. At least 1.
+    pub long_work: u64,
     /// The memory for what all scans fold on those other cores.
     pub forks_budget_bytes: usize,
 }
 
 impl ScanConfig {
     /// For tests: every scan is long, and pauses wherever it can.
-    pub const EAGER: Self = Self { step_rows: 1, long_rows: 1, forks_budget_bytes: 64 << 10 };
+    pub const EAGER: Self = Self { step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10 };
 
     pub(crate) fn with_forks_budget(forks_budget_bytes: usize) -> Self {
-        Self { step_rows: 200_000, long_rows: 500_000, forks_budget_bytes }
+        Self { step_work: 2_000_000, long_work: 8_000_000, forks_budget_bytes }
     }
 
     /// The first step is shorter, since all the workers of a machine take it at once and at full priority.
-    fn first_rows(&self) -> u64 {
-        self.step_rows / 10
+    fn first_work(&self) -> u64 {
+        self.step_work / 10
     }
 }
 
 /// Whether a fold wants more rows.
+#[derive(Clone, Copy, PartialEq)]
 pub enum Appetite {
     More,
     Enough,
@@ -57,7 +61,8 @@ pub enum Appetite {
 
 /// What a scan makes of its rows. It must not matter in which order they come.
 pub trait Fold: Sized + Send + 'static {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite>;
+    /// Takes some or all of a tile's rows. It must grow by no more than `most_rows` rows could make it.
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite>;
     /// One like it that has seen no rows, unless it may have enough before the end.
     fn fork(&self) -> Result<Option<Self>>;
     /// Takes in all that a fork has seen.
@@ -102,11 +107,11 @@ impl Scanner {
         mut finish: impl FnOnce(F) -> Result<T> + Send + 'static,
     ) -> Result<(T, u64)> {
         let (config, is_whole) = (self.config, span.after == Snapshot::EMPTY);
-        let long_rows = if self.was_long.load(Ordering::Relaxed) { 1 } else { config.long_rows };
+        let long_work = if self.was_long.load(Ordering::Relaxed) { 1 } else { config.long_work };
         let mut forks = Forks::new(self, morsels.clone());
         loop {
-            let is_long = is_whole && forks.seen_rows >= long_rows;
-            let rows = if forks.seen_rows == 0 { config.first_rows() } else { config.step_rows };
+            let is_long = is_whole && forks.done.work >= long_work;
+            let work = if forks.done.work == 0 { config.first_work() } else { config.step_work };
             if is_long {
                 forks.spread(&fold)?;
             }
@@ -115,26 +120,26 @@ impl Scanner {
                 (forks.take_stopped(), forks.is_empty(), morsels.clone());
             let step = move || -> Result<_> {
                 stopped.map_or(Ok(()), |fork| fold.absorb(fork))?;
-                let (read_rows, appetite) = step(&morsels, rows, |rows| fold.add(rows))?;
+                let (done, appetite) = step(&morsels, work, |tile| fold.add(tile, SLICE_ROWS))?;
                 let next = match appetite {
                     Appetite::Enough if is_alone => Break(finish(fold)?),
                     appetite => Continue((fold, finish, appetite)),
                 };
-                Ok((read_rows, next))
+                Ok((done, next))
             };
-            let (read_rows, next) = match is_long {
+            let (done, next) = match is_long {
                 true => forks.beside(self.host.background(step)).await,
                 false => self.host.compute(step).await,
             }?;
-            forks.note_step(read_rows);
+            forks.note_step(done);
             let appetite;
             (fold, finish, appetite) = match next {
                 Continue(more) => more,
-                Break(done) => {
-                    if is_whole && forks.seen_rows > config.first_rows() {
-                        self.was_long.store(forks.seen_rows >= config.long_rows, Ordering::Relaxed);
+                Break(finished) => {
+                    if is_whole && forks.done.work > config.first_work() {
+                        self.was_long.store(forks.done.work >= config.long_work, Ordering::Relaxed);
                     }
-                    return Ok((done, forks.seen_rows));
+                    return Ok((finished, forks.done.rows));
                 }
             };
             if let Appetite::Enough = appetite {
@@ -144,20 +149,36 @@ impl Scanner {
     }
 }
 
-/// Reads about so many rows. Says how many, and `Enough` also if it found no more.
+/// How many rows some steps have covered, and what work that was.
+#[derive(Clone, Copy, Default)]
+struct Done {
+    rows: u64,
+    work: u64,
+}
+
+/// Does about so much work. Says what it did, and `Enough` also if it found no more rows.
 fn step(
     morsels: &Morsels,
-    most_rows: u64,
-    mut add: impl FnMut(RecordBatch) -> Result<Appetite>,
-) -> Result<(u64, Appetite)> {
-    let mut seen = 0;
-    for scanned in morsels.rows() {
-        let Scanned { rows, read_rows } = scanned?;
-        seen += read_rows as u64;
-        match add(rows)? {
-            Appetite::More if seen < most_rows => {}
-            appetite => return Ok((seen, appetite)),
+    most_work: u64,
+    mut add: impl FnMut(&mut Tile) -> Result<Appetite>,
+) -> Result<(Done, Appetite)> {
+    let mut done = Done::default();
+    while let Some(mut tile) = morsels.next_tile()? {
+        done.rows += tile.take_rows_covered() as u64;
+        let mut appetite = Appetite::More;
+        while !tile.is_finished() && appetite == Appetite::More {
+            appetite = add(&mut tile)?;
+            done.work += tile.take_work() as u64;
+            if done.work >= most_work {
+                break;
+            }
+        }
+        if !tile.is_finished() {
+            morsels.put_back(tile);
+        }
+        if appetite == Appetite::Enough || done.work >= most_work {
+            return Ok((done, appetite));
         }
     }
-    Ok((seen, Appetite::Enough))
+    Ok((done, Appetite::Enough))
 }

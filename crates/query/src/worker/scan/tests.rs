@@ -1,13 +1,10 @@
-use std::{iter, time::Duration};
+use std::time::Duration;
 
-use arrow::{
-    array::{ArrayRef, AsArray, UInt64Array},
-    datatypes::UInt64Type,
-};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::join;
+use tallyfold_codec::{BlockReader, Writer};
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::{Code, Error};
-use tallyfold_store::Morsel;
 use tokio::time::{Instant, timeout};
 
 use super::*;
@@ -16,7 +13,7 @@ const WHOLE: Span = Span { after: Snapshot::EMPTY, through: Snapshot(1) };
 const BATCH_ROWS: u64 = 10_000;
 /// A step is one batch.
 const CONFIG: ScanConfig =
-    ScanConfig { step_rows: BATCH_ROWS, long_rows: 3 * BATCH_ROWS, forks_budget_bytes: 4 << 20 };
+    ScanConfig { step_work: BATCH_ROWS, long_work: 4 * BATCH_ROWS, forks_budget_bytes: 4 << 20 };
 const STEP: Duration = Duration::from_millis(100);
 
 /// Keeps every number, and claims to take so many bytes for each.
@@ -28,8 +25,9 @@ struct Numbers {
 }
 
 impl Fold for Numbers {
-    fn add(&mut self, rows: RecordBatch) -> Result<Appetite> {
-        self.seen.extend(rows.column(0).as_primitive::<UInt64Type>().values());
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        let slice = tile.next_slice(most_rows)?;
+        self.seen.extend(slice.integers(0)?.unwrap().0.iter().map(|&number| number as u64));
         Ok(Appetite::More)
     }
 
@@ -54,14 +52,17 @@ fn scanner(seed: u64, config: ScanConfig) -> Scanner {
     Scanner::new(Host::new(machine), config)
 }
 
-/// The numbers from 0 on, in so many batches, three to a morsel.
-fn morsels(batches: u64) -> impl Iterator<Item = Morsel> {
-    let batch = |nth: u64| {
-        let numbers = UInt64Array::from_iter_values(nth * BATCH_ROWS..(nth + 1) * BATCH_ROWS);
+/// The numbers from 0 on, in so many batches.
+fn morsels(batches: u64) -> impl Iterator<Item = Result<Tile>> {
+    (0..batches as i64).map(|nth| {
+        let size = BATCH_ROWS as i64;
+        let numbers = Int64Array::from_iter_values(nth * size..(nth + 1) * size);
         let rows = RecordBatch::try_from_iter([("n", Arc::new(numbers) as ArrayRef)]).unwrap();
-        Ok(Scanned { rows, read_rows: BATCH_ROWS as usize })
-    };
-    (0..batches).step_by(3).map(move |at| Box::new((at..batches.min(at + 3)).map(batch)) as Morsel)
+        let mut copy = Writer::new();
+        copy.rows(&rows)?;
+        let block = BlockReader::of_copy(copy.into_bytes().into(), rows.num_rows(), &rows.schema(), &[])?;
+        Ok(Tile::all_of(&block, None, &[])?.remove(0))
+    })
 }
 
 /// Checks that each row is folded once. Gives the sizes of the forks, and how many steps it lasted.
@@ -108,7 +109,7 @@ async fn a_full_fork_leaves_the_rest_and_is_replaced_only_if_it_has_paid() {
 async fn an_error_in_any_morsel_fails_the_scan() {
     for at in 0..=10 {
         let mut morsels = Vec::from_iter(morsels(30));
-        morsels.insert(at, Box::new(iter::once(Err(Error::corrupt("damaged")))));
+        morsels.insert(at, Err(Error::corrupt("damaged")));
         let (scanner, morsels) = (scanner(0, CONFIG), morsels.into_iter().collect());
         let failed = scanner.fold(WHOLE, Numbers::default(), morsels, |_| Ok(())).await;
         assert_eq!(failed.unwrap_err().code, Code::Corrupt);

@@ -1,0 +1,237 @@
+//! A column of any type as 64-bit codes, so that the writer compares and moves only integers.
+//!
+//! An integer is its own code, and a double's code is its bits. Text, and decimals that need more
+//! than 64 bits, are numbered in a dictionary.
+
+use std::{borrow::Cow, sync::Arc};
+
+use arrow::{
+    array::{
+        Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array,
+        StringArray,
+    },
+    buffer::{NullBuffer, OffsetBuffer},
+    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
+};
+use hashbrown::{HashSet, HashTable};
+use tallyfold_model::{Code, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    corrupt,
+    unpacked::{Unpacked, Values},
+};
+
+/// A block's dictionaries may each take this much memory.
+const LARGEST_DICTIONARY_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Default)]
+struct Dictionary {
+    bytes: Vec<u8>,
+    ends: Vec<u32>,
+    codes: HashTable<u32>,
+}
+
+impl Dictionary {
+    fn word(&self, code: i64) -> &[u8] {
+        word_at(&self.bytes, &self.ends, code as usize)
+    }
+
+    fn code(&mut self, word: &[u8]) -> Result<i64> {
+        let Self { bytes, ends, codes } = self;
+        let hash = xxh3_64(word);
+        if let Some(&code) = codes.find(hash, |&code| word_at(bytes, ends, code as usize) == word) {
+            return Ok(code.into());
+        }
+        if bytes.len() + word.len() > LARGEST_DICTIONARY_BYTES {
+            return Err(Error::new(Code::TooLarge, "a column is too large for a block"));
+        }
+        let code = ends.len() as u32;
+        bytes.extend_from_slice(word);
+        ends.push(bytes.len() as u32);
+        codes.insert_unique(hash, code, |&code| xxh3_64(word_at(bytes, ends, code as usize)));
+        Ok(code.into())
+    }
+}
+
+fn word_at<'a>(bytes: &'a [u8], ends: &[u32], code: usize) -> &'a [u8] {
+    let start = code.checked_sub(1).map_or(0, |before| ends[before]);
+    &bytes[start as usize..ends[code] as usize]
+}
+
+/// The codes of some values, with 0 under each NULL.
+pub struct Encoded {
+    pub codes: Vec<i64>,
+    pub nulls: Option<NullBuffer>,
+}
+
+pub struct CodeColumn {
+    pub carrier: DataType,
+    /// One for each row, with 0 under each NULL.
+    pub codes: Vec<i64>,
+    /// Whether each row is NULL. It is empty until one is.
+    pub is_null: Vec<bool>,
+    dictionary: Option<Dictionary>,
+}
+
+impl CodeColumn {
+    pub fn new(carrier: DataType, rows: usize) -> Self {
+        let dictionary = (carrier == DataType::Utf8).then(Dictionary::default);
+        Self { carrier, codes: vec![0; rows], is_null: Vec::new(), dictionary }
+    }
+
+    /// An unfilled column of the same length, in which equal values will get the same codes.
+    pub fn blank_copy(&self) -> Self {
+        let blank = Self::new(self.carrier.clone(), self.codes.len());
+        Self { dictionary: self.dictionary.clone(), ..blank }
+    }
+
+    /// Whether its codes are its values, as integers.
+    pub fn is_integer(&self) -> bool {
+        matches!(self.carrier, DataType::Int64 | DataType::Decimal128(..))
+            && self.dictionary.is_none()
+    }
+
+    pub fn text_at(&self, row: usize) -> Option<&[u8]> {
+        let dictionary = self.dictionary.as_ref().filter(|_| self.carrier == DataType::Utf8)?;
+        Some(dictionary.word(self.codes[row]))
+    }
+
+    pub fn is_null_at(&self, row: usize) -> bool {
+        self.is_null.get(row) == Some(&true)
+    }
+
+    /// The codes, with one for NULL that no value has.
+    pub fn comparable(&self) -> Cow<'_, [i64]> {
+        if self.is_null.is_empty() {
+            return Cow::Borrowed(&self.codes);
+        }
+        let greatest = self.codes.iter().max().copied().unwrap_or(0);
+        let unused = greatest.checked_add(1).unwrap_or_else(|| {
+            let used: HashSet<i64> = self.codes.iter().copied().collect();
+            (0..).find(|code| !used.contains(code)).expect("a block has fewer rows than codes")
+        });
+        let rows = self.codes.iter().zip(&self.is_null);
+        rows.map(|(&code, &is_null)| if is_null { unused } else { code }).collect()
+    }
+
+    /// The codes of a decoded column whose type is this one's carrier.
+    pub fn encode(&mut self, column: &Unpacked) -> Result<Encoded> {
+        let mut encoded = match &column.values {
+            Values::Ints(ints) => {
+                Encoded { codes: self.integer_codes(ints.pick(None))?, nulls: column.nulls.clone() }
+            }
+            Values::Words { words, codes } => {
+                let of_word = self.array_codes(words)?;
+                let look_up = |code: i64| of_word.get(code as usize).copied();
+                let codes = codes.pick(None).into_iter().map(look_up).collect::<Option<_>>();
+                let codes = codes.ok_or_else(|| corrupt("a code has no word"))?;
+                Encoded { codes, nulls: column.nulls.clone() }
+            }
+            Values::Array(array) => {
+                Encoded { codes: self.array_codes(array)?, nulls: array.nulls().cloned() }
+            }
+        };
+        encoded.nulls.take_if(|nulls| nulls.null_count() == 0);
+        if let Some(nulls) = &encoded.nulls {
+            (!nulls.inner()).set_indices().for_each(|row| encoded.codes[row] = 0);
+            self.is_null.resize(self.codes.len(), false);
+        }
+        Ok(encoded)
+    }
+
+    fn integer_codes(&mut self, values: Vec<i64>) -> Result<Vec<i64>> {
+        let Some(dictionary) = &mut self.dictionary else { return Ok(values) };
+        values.into_iter().map(|value| dictionary.code(&i128::from(value).to_le_bytes())).collect()
+    }
+
+    fn array_codes(&mut self, array: &dyn Array) -> Result<Vec<i64>> {
+        match array.data_type() {
+            DataType::Int64 => Ok(array.as_primitive::<Int64Type>().values().to_vec()),
+            DataType::Boolean => Ok(array.as_boolean().values().iter().map(i64::from).collect()),
+            DataType::Float64 => {
+                let values = array.as_primitive::<Float64Type>().values();
+                Ok(values.iter().map(|value| value.to_bits() as i64).collect())
+            }
+            DataType::Utf8 => {
+                let dictionary = self.dictionary.get_or_insert_default();
+                let words = array.as_string::<i32>().iter();
+                words.map(|word| dictionary.code(word.unwrap_or_default().as_bytes())).collect()
+            }
+            _ => {
+                let values = array.as_primitive::<Decimal128Type>().values();
+                let narrow = values.iter().map(|&value| i64::try_from(value).ok());
+                if let Some(narrow) = narrow.collect() {
+                    return self.integer_codes(narrow);
+                }
+                let dictionary = self.widen()?;
+                values.iter().map(|value| dictionary.code(&value.to_le_bytes())).collect()
+            }
+        }
+    }
+
+    /// Gives a column of decimals a dictionary. Zero comes first, so NULLs keep their code.
+    fn widen(&mut self) -> Result<&mut Dictionary> {
+        if self.dictionary.is_none() {
+            self.dictionary.insert(Dictionary::default()).code(&0i128.to_le_bytes())?;
+            let narrow = std::mem::take(&mut self.codes);
+            self.codes = self.integer_codes(narrow)?;
+        }
+        Ok(self.dictionary.get_or_insert_default())
+    }
+
+    /// Gives each row in `moves` the value at the matching position of `encoded`.
+    pub fn fill(&mut self, encoded: &Encoded, moves: impl Iterator<Item = (usize, usize)> + Clone) {
+        moves.clone().for_each(|(from, row)| self.codes[row] = encoded.codes[from]);
+        if let Some(nulls) = &encoded.nulls {
+            moves.for_each(|(from, row)| self.is_null[row] = nulls.is_null(from));
+        }
+    }
+
+    pub fn gather(&self, rows: &[u32]) -> Encoded {
+        let codes = rows.iter().map(|&row| self.codes[row as usize]).collect();
+        let are_valid = rows.iter().map(|&row| !self.is_null[row as usize]);
+        let nulls = (!self.is_null.is_empty()).then(|| NullBuffer::from_iter(are_valid));
+        Encoded { codes, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }
+    }
+
+    /// The values that some codes stand for.
+    pub fn decode(&self, Encoded { codes, nulls }: Encoded) -> Result<ArrayRef> {
+        let each = codes.iter().copied();
+        Ok(match (&self.carrier, &self.dictionary) {
+            (DataType::Int64, _) => Arc::new(Int64Array::new(codes.into(), nulls)),
+            (DataType::Boolean, _) => {
+                Arc::new(BooleanArray::new(each.map(|code| code != 0).collect(), nulls))
+            }
+            (DataType::Float64, _) => {
+                let values = each.map(|code| f64::from_bits(code as u64));
+                Arc::new(Float64Array::new(values.collect(), nulls))
+            }
+            (DataType::Utf8, Some(dictionary)) => Arc::new(spell_out(dictionary, &codes, nulls)?),
+            (carrier, dictionary) => {
+                let value = |code: i64| match dictionary {
+                    Some(wide) => i128::from_le_bytes(wide.word(code).as_chunks().0[0]),
+                    None => code.into(),
+                };
+                let decimals = Decimal128Array::new(each.map(value).collect(), nulls);
+                Arc::new(decimals.with_data_type(carrier.clone()))
+            }
+        })
+    }
+}
+
+fn spell_out(
+    dictionary: &Dictionary,
+    codes: &[i64],
+    nulls: Option<NullBuffer>,
+) -> Result<StringArray> {
+    let is_null = |row: usize| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+    let word = |row: usize| if is_null(row) { &[] } else { dictionary.word(codes[row]) };
+    let lengths = (0..codes.len()).map(|row| word(row).len());
+    let total_bytes = lengths.clone().sum();
+    crate::column::check_size(total_bytes)?;
+    let mut bytes = Vec::with_capacity(total_bytes);
+    (0..codes.len()).for_each(|row| bytes.extend_from_slice(word(row)));
+    let offsets = OffsetBuffer::from_lengths(lengths);
+    StringArray::try_new(offsets, bytes.into(), nulls).map_err(corrupt)
+}

@@ -1,0 +1,156 @@
+//! Which ticks each series of a tile has rows in.
+//!
+//! A series usually reports in every tick from its first to its last, but for a few. Then only that
+//! *band* and its gaps are stored. Otherwise the tick of each row is listed.
+
+use std::ops::Range;
+
+use tallyfold_model::Result;
+
+use crate::{Reader, Writer, corrupt};
+
+const BANDS: u8 = 0;
+const LISTED: u8 = 1;
+
+/// `ticks` has the tick of each row, and `starts` the first row of each series and then the end.
+pub fn write(ticks: &[u32], starts: &[u32]) -> Writer {
+    let runs = starts.array_windows().map(|&[start, end]| &ticks[start as usize..end as usize]);
+    write_bands(runs.clone(), ticks.len() / 2).unwrap_or_else(|| {
+        let steps = runs.flat_map(|run| {
+            let later = run.array_windows().map(|[before, tick]| tick - before);
+            run.first().copied().into_iter().chain(later)
+        });
+        let mut out = Writer::for_scans();
+        out.u8(LISTED);
+        out.ints(&Vec::from_iter(steps.map(i64::from)));
+        out
+    })
+}
+
+/// `None` if a series has two rows in one tick, or if there are over `most_gaps`.
+fn write_bands<'a>(runs: impl Iterator<Item = &'a [u32]>, most_gaps: usize) -> Option<Writer> {
+    let mut firsts = Vec::new();
+    let mut lengths = Vec::new();
+    let mut gaps = Vec::new();
+    for run in runs {
+        let first = run.first().or(firsts.last()).copied().unwrap_or(0);
+        firsts.push(first);
+        lengths.push(run.last().map_or(0, |last| last + 1 - first));
+        for &[before, tick] in run.array_windows() {
+            if tick != before + 1 {
+                if tick == before || gaps.len() > most_gaps {
+                    return None;
+                }
+                gaps.extend(before + 1 - first..tick - first);
+            }
+        }
+    }
+    let mut out = Writer::for_scans();
+    out.u8(BANDS);
+    [firsts, lengths, gaps].iter().for_each(|numbers| out.counts(numbers));
+    Some(out)
+}
+
+pub enum Presence {
+    Bands {
+        firsts: Vec<u32>,
+        lengths: Vec<u32>,
+        /// The ticks that are missing from each band, counted from its first.
+        gaps: Vec<u32>,
+        gap_starts: Vec<u32>,
+    },
+    Listed(Vec<u32>),
+}
+
+impl Presence {
+    pub fn read(part: &[u8], starts: &[u32], ticks: usize) -> Result<Self> {
+        let mut input = Reader::new(part);
+        match input.u8()? {
+            BANDS => Self::read_bands(&mut input, starts, ticks),
+            _ => Self::read_listed(&mut input, starts, ticks),
+        }
+    }
+
+    fn read_bands(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Self> {
+        let series = starts.len() - 1;
+        let firsts = input.counts(series, ticks - 1)?;
+        let lengths = input.counts(series, ticks)?;
+        let mut gap_starts = vec![0u32; series + 1];
+        for (at, &[start, end]) in starts.array_windows().enumerate() {
+            let gaps = lengths[at].checked_sub(end - start);
+            let gaps = gaps.filter(|_| (firsts[at] + lengths[at]) as usize <= ticks);
+            let total = gaps.and_then(|gaps| gaps.checked_add(gap_starts[at]));
+            gap_starts[at + 1] = total.ok_or_else(misfit)?;
+        }
+        let gaps = input.counts(gap_starts[series] as usize, ticks)?;
+        for (&[start, end], &length) in gap_starts.array_windows().zip(&lengths) {
+            let own = &gaps[start as usize..end as usize];
+            if !own.is_sorted_by(|a, b| a < b) || own.last().is_some_and(|&last| last >= length) {
+                return Err(misfit());
+            }
+        }
+        Ok(Self::Bands { firsts, lengths, gaps, gap_starts })
+    }
+
+    fn read_listed(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Self> {
+        let mut listed = input.counts(starts[starts.len() - 1] as usize, ticks)?;
+        for &[start, end] in starts.array_windows() {
+            let mut tick = 0u32;
+            for step in &mut listed[start as usize..end as usize] {
+                tick = tick.saturating_add(*step);
+                *step = tick;
+            }
+            if tick as usize >= ticks {
+                return Err(misfit());
+            }
+        }
+        Ok(Self::Listed(listed))
+    }
+
+    /// The ticks from a series' first through its last. `rows` are its rows, of which it must have some.
+    pub fn band(&self, series: usize, rows: &Range<u32>) -> Range<u32> {
+        match self {
+            Self::Bands { firsts, lengths, .. } => firsts[series]..firsts[series] + lengths[series],
+            Self::Listed(ticks) => ticks[rows.start as usize]..ticks[rows.end as usize - 1] + 1,
+        }
+    }
+
+    /// How many of a series' `rows` lie in ticks before this one.
+    pub fn rows_before(&self, series: usize, rows: &Range<u32>, tick: u32) -> u32 {
+        match self {
+            Self::Bands { firsts, lengths, gaps, gap_starts } => {
+                let within = tick.saturating_sub(firsts[series]).min(lengths[series]);
+                let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
+                within - own.iter().filter(|&&gap| gap < within).count() as u32
+            }
+            Self::Listed(ticks) => {
+                let own = &ticks[rows.start as usize..rows.end as usize];
+                own.partition_point(|&other| other < tick) as u32
+            }
+        }
+    }
+
+    /// Appends the tick of each of some `rows` of a series whose first row is `start`.
+    pub fn push_ticks(&self, series: usize, start: u32, rows: Range<u32>, out: &mut Vec<u32>) {
+        match self {
+            Self::Bands { firsts, gaps, gap_starts, .. } => {
+                let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
+                let end = rows.end - start;
+                let mut row = rows.start - start;
+                // The rows between one gap and the next have consecutive ticks.
+                for (passed, gap) in (0..).zip(own.iter().chain([&u32::MAX])) {
+                    let stop = (gap - passed).clamp(row, end);
+                    out.extend(firsts[series] + row + passed..firsts[series] + stop + passed);
+                    row = stop;
+                }
+            }
+            Self::Listed(ticks) => {
+                out.extend_from_slice(&ticks[rows.start as usize..rows.end as usize]);
+            }
+        }
+    }
+}
+
+fn misfit() -> tallyfold_model::Error {
+    corrupt("its ticks do not fit its tile")
+}

@@ -1,0 +1,202 @@
+//! Finds the series of a block: the columns that repeat together, and a good order for their tuples.
+//!
+//! The search is greedy, on the block's first rows. It begins with the column that saves most bits by
+//! itself, and takes in each other column that adds to the saving. An attribute of a meter adds no
+//! tuples, so it joins. A measurement multiplies them, so it stays out.
+
+use std::ops::Range;
+
+use hashbrown::HashTable;
+
+use super::ticks::Ticks;
+
+/// The sample has this many rows or this many batches, whichever is more.
+const SAMPLE_ROWS: usize = 8192;
+const SAMPLE_BATCHES: usize = 4;
+/// A row that is out of its usual order costs about this much besides the number of its series.
+const BREAK_BITS: f64 = 8.0;
+/// Series must save this share of all bits. Less is not worth giving up the order of the rows.
+const LEAST_SAVING: f64 = 1.0 / 8.0;
+
+/// A column that may describe series, with a distinct code for each distinct value.
+pub struct Candidate<'a> {
+    pub column: usize,
+    pub codes: &'a [i64],
+    /// The bits that a row takes if the column is stored for each row.
+    pub bits: f64,
+}
+
+pub struct Series {
+    /// The columns that all rows of a series agree in.
+    pub columns: Vec<usize>,
+    /// For each series, one of its rows.
+    pub first_rows: Vec<u32>,
+    /// For each row, its series.
+    pub of_row: Vec<u32>,
+}
+
+impl Series {
+    /// One series that has all the rows.
+    pub fn single(rows: usize) -> Self {
+        Self { columns: Vec::new(), first_rows: vec![0], of_row: vec![0; rows] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.first_rows.len()
+    }
+
+    /// The series of some batches, if they have any.
+    pub fn find(candidates: &[Candidate], batches: &[Range<usize>], ticks: &Ticks) -> Option<Self> {
+        let rows = batches.last()?.end;
+        let sample_end = batches.get(SAMPLE_BATCHES - 1).map_or(rows, |batch| batch.end);
+        let chosen = choose(candidates, sample_end.max(SAMPLE_ROWS).min(rows), ticks)?;
+        // A column that stood still in the sample may turn out to be a measurement.
+        [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
+            let numbering = Numbering::of(chosen, rows, rows * 3 / 4)?;
+            Some(numbering.into_series(chosen, ticks))
+        })
+    }
+}
+
+/// The columns that make series in the first `rows`, with the most telling one first.
+fn choose<'a>(
+    candidates: &'a [Candidate<'a>],
+    rows: usize,
+    ticks: &Ticks,
+) -> Option<Vec<&'a Candidate<'a>>> {
+    let most_tuples = rows * 3 / 4;
+    let alone = candidates.iter().filter_map(|candidate| {
+        let numbering = Numbering::of(&[candidate], rows, most_tuples)?;
+        Some((candidate, numbering))
+    });
+    let mut alone: Vec<_> = alone.collect();
+    let saving = |(candidate, numbering): &(&Candidate, Numbering)| numbering.saving(candidate.bits);
+    alone.sort_by(|one, other| saving(one).total_cmp(&saving(other)));
+    let seed = alone.iter().rposition(|(_, numbering)| numbering.is_matrix(ticks));
+    let (seed, mut best) = alone.remove(seed.or(alone.len().checked_sub(1))?);
+    let mut chosen = vec![seed];
+    let mut bits = seed.bits;
+    for (candidate, own) in alone.iter().rev() {
+        chosen.push(candidate);
+        let most = most_tuples.min(best.len().saturating_mul(own.len()));
+        let joint = Numbering::of(&chosen, rows, most);
+        match joint.filter(|joint| joint.is_better(candidate.bits, &best, bits, ticks)) {
+            Some(joint) => {
+                best = joint;
+                bits += candidate.bits;
+            }
+            None => drop(chosen.pop()),
+        }
+    }
+    let all_bits: f64 = candidates.iter().map(|candidate| candidate.bits).sum();
+    let is_worth_it = best.is_matrix(ticks) && best.saving(bits) > all_bits * LEAST_SAVING;
+    is_worth_it.then_some(chosen)
+}
+
+/// Distinct tuples in a ring, each after the one that it followed when it was first seen. A meter that
+/// was missing from its collector's first report thus still gets its usual place.
+struct Numbering {
+    /// For each row, its tuple's number. Tuples are numbered as they appear.
+    of_row: Vec<u32>,
+    first_rows: Vec<u32>,
+    next: Vec<u32>,
+    /// How many rows had a known tuple that was neither the last row's nor the one after it.
+    breaks: usize,
+}
+
+impl Numbering {
+    /// Numbers the tuples of the first `rows`, unless there are over `most` of them.
+    fn of(columns: &[&Candidate], rows: usize, most: usize) -> Option<Self> {
+        let columns: Vec<&[i64]> = columns.iter().map(|it| &it.codes[..rows]).collect();
+        let are_equal = |a: usize, b: u32| columns.iter().all(|it| it[a] == it[b as usize]);
+        let hash = |row: usize| columns.iter().fold(0, |hash, it| mix(hash ^ it[row] as u64));
+        let mut of_row = Vec::with_capacity(rows);
+        let mut first_rows = vec![0u32];
+        let mut next = vec![0u32];
+        let mut known = HashTable::new();
+        known.insert_unique(hash(0), 0u32, |_| hash(0));
+        let mut breaks = 0;
+        let mut last = 0u32;
+        for row in 0..rows {
+            let usual = next[last as usize];
+            let is_tuple = |number: &u32| are_equal(row, first_rows[*number as usize]);
+            if is_tuple(&usual) {
+                last = usual;
+            } else if let Some(&number) = known.find(hash(row), is_tuple) {
+                breaks += usize::from(number != last);
+                last = number;
+            } else if first_rows.len() < most {
+                let number = first_rows.len() as u32;
+                first_rows.push(row as u32);
+                next.push(usual);
+                next[last as usize] = number;
+                known.insert_unique(hash(row), number, |&it| hash(first_rows[it as usize] as usize));
+                last = number;
+            } else {
+                return None;
+            }
+            of_row.push(last);
+        }
+        Some(Self { of_row, first_rows, next, breaks })
+    }
+
+    fn len(&self) -> usize {
+        self.first_rows.len()
+    }
+
+    /// The bits that a row saves if columns which take `bits` are stored once for each tuple.
+    fn saving(&self, bits: f64) -> f64 {
+        let rows = self.of_row.len() as f64;
+        let number_bits = (self.len() as f64).log2();
+        let order_bits = self.breaks as f64 / rows * (number_bits + BREAK_BITS);
+        bits * (1.0 - self.len() as f64 / rows) - order_bits.min(number_bits)
+    }
+
+    /// Whether the tuples behave as series do: they come in a steady order, or once in each tick.
+    /// The visitors of a web site repeat too, but sorting by them would only scatter the other columns.
+    fn is_matrix(&self, ticks: &Ticks) -> bool {
+        let rows = self.of_row.len();
+        if self.breaks < rows / 4 {
+            return true;
+        }
+        let mut last_tick = vec![u32::MAX; self.len()];
+        let is_repeat = |(number, tick): &(&u32, &u32)| {
+            std::mem::replace(&mut last_tick[**number as usize], **tick) == **tick
+        };
+        self.of_row.iter().zip(&ticks.of_row).filter(is_repeat).count() < rows / 64
+    }
+
+    /// Whether this numbering, which has one more column of `more_bits`, is better than `before`.
+    fn is_better(&self, more_bits: f64, before: &Self, bits: f64, ticks: &Ticks) -> bool {
+        // A few series may change an attribute. Many more tuples are needed only to complete a key.
+        let is_attribute = self.len() <= before.len() + before.len() / 8;
+        let completes_key = || self.breaks <= before.breaks || !before.is_matrix(ticks);
+        (is_attribute || completes_key()) && self.saving(bits + more_bits) >= before.saving(bits)
+    }
+
+    fn into_series(self, chosen: &[&Candidate], ticks: &Ticks) -> Series {
+        let ring = std::iter::successors(Some(0), |&number| Some(self.next[number] as usize));
+        let mut places = vec![0u32; self.len()];
+        (0..self.len() as u32).zip(ring).for_each(|(place, number)| places[number] = place);
+        // Two neighbours that first appeared in different ticks may be the wrong way round.
+        for (row, &[before, number]) in self.of_row.array_windows().enumerate() {
+            let is_inverted = places[number as usize] + 1 == places[before as usize];
+            if is_inverted && ticks.of_row[row] == ticks.of_row[row + 1] {
+                places.swap(before as usize, number as usize);
+            }
+        }
+        let mut first_rows = vec![0; self.len()];
+        for (&place, row) in places.iter().zip(self.first_rows) {
+            first_rows[place as usize] = row;
+        }
+        let mut of_row = self.of_row;
+        of_row.iter_mut().for_each(|number| *number = places[*number as usize]);
+        Series { columns: chosen.iter().map(|it| it.column).collect(), first_rows, of_row }
+    }
+}
+
+/// Both halves of a wide product, so that every bit of the input reaches both ends of the hash.
+fn mix(bits: u64) -> u64 {
+    let product = u128::from(bits ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}

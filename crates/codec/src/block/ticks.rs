@@ -1,0 +1,132 @@
+//! Divides the rows of a block into ticks, and the ticks into tiles.
+//!
+//! Stored totals serve a query only if it wants the whole tile in one group. Windows and buckets begin
+//! at whole hours and days, so tiles do too. Hours with few rows, as late batches make them, are pooled.
+
+use super::Batches;
+
+const HOUR_MICROS: i64 = 3_600_000_000;
+/// The periods at whose starts a tile may begin.
+const PERIODS_MICROS: [i64; 3] = [HOUR_MICROS, 24 * HOUR_MICROS, 32 * 24 * HOUR_MICROS];
+/// Times with fewer rows than this each are not worth ticks of their own.
+const FEWEST_ROWS_PER_TICK: usize = 8;
+/// A period gets a tile of its own if it has this many rows, and this many for each series.
+const THICK_ROWS: usize = 8192;
+const THICK_ROWS_PER_SERIES: usize = 32;
+
+#[derive(Clone, Copy)]
+pub struct Tick {
+    pub batch: u32,
+    /// The time of its rows, or of the earliest if they differ.
+    pub time: i64,
+    pub rows: u32,
+    pub first_row: u32,
+}
+
+/// The ticks of a block, ordered by batch and then by time.
+pub struct Ticks {
+    pub all: Vec<Tick>,
+    pub of_row: Vec<u32>,
+}
+
+impl Ticks {
+    /// One tick for each batch.
+    pub fn by_batch(batches: &Batches) -> Self {
+        let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
+        for (batch, (outline, rows)) in (0..).zip(batches.outlines.iter().zip(&batches.ranges)) {
+            let time = outline.times.map_or(i64::MIN, |times| times.first);
+            let first_row = rows.start as u32;
+            ticks.all.push(Tick { batch, time, rows: rows.len() as u32, first_row });
+            ticks.of_row.resize(rows.end, batch);
+        }
+        ticks
+    }
+
+    /// One tick for each time in each batch, unless the times are irregular.
+    pub fn by_time(batches: &Batches, times: &[i64]) -> Option<Self> {
+        let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
+        let mut distinct = Vec::new();
+        for (batch, rows) in (0..).zip(&batches.ranges) {
+            let runs = times[rows.clone()].chunk_by(|a, b| a == b);
+            distinct.clear();
+            distinct.extend(runs.clone().map(|run| run[0]));
+            distinct.sort_unstable();
+            distinct.dedup();
+            let first = ticks.all.len();
+            if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > rows.end {
+                return None;
+            }
+            let empty = |&time| Tick { batch, time, rows: 0, first_row: 0 };
+            ticks.all.extend(distinct.iter().map(empty));
+            for run in runs {
+                let tick = first + distinct.partition_point(|&time| time < run[0]);
+                let row = ticks.of_row.len();
+                if ticks.all[tick].rows == 0 {
+                    ticks.all[tick].first_row = row as u32;
+                }
+                ticks.all[tick].rows += run.len() as u32;
+                ticks.of_row.resize(row + run.len(), tick as u32);
+            }
+        }
+        Some(ticks)
+    }
+
+    /// The tiles, each as its ticks in rising order. Only a tile of one tick has over `most_rows`.
+    pub fn tiles(&self, series: usize, most_rows: usize) -> Vec<Vec<u32>> {
+        let mut by_time: Vec<u32> = (0..self.all.len() as u32).collect();
+        by_time.sort_by_key(|&tick| self.all[tick as usize].time);
+        // Where a block is too short for any period to be thick, its main period still stands alone.
+        let thick_rows = (series * THICK_ROWS_PER_SERIES).min(self.of_row.len() / 3);
+        let cutter = Cutter { ticks: &self.all, thick_rows: thick_rows.max(THICK_ROWS), most_rows };
+        let mut tiles = Vec::new();
+        cutter.by_period(&by_time, &PERIODS_MICROS, &mut tiles);
+        tiles.iter_mut().for_each(|tile| tile.sort_unstable());
+        tiles
+    }
+}
+
+struct Cutter<'a> {
+    ticks: &'a [Tick],
+    thick_rows: usize,
+    most_rows: usize,
+}
+
+impl Cutter<'_> {
+    fn rows(&self, ticks: &[u32]) -> usize {
+        ticks.iter().map(|&tick| self.ticks[tick as usize].rows as usize).sum()
+    }
+
+    /// Gives each thick period its tiles, and cuts what lies between them by the next longer period.
+    fn by_period(&self, ticks: &[u32], periods: &[i64], tiles: &mut Vec<Vec<u32>>) {
+        let [period, longer @ ..] = periods else { return self.by_size(ticks, tiles) };
+        let period_of = |tick: &u32| self.ticks[*tick as usize].time.div_euclid(*period);
+        let mut thin = 0..0;
+        for together in ticks.chunk_by(|a, b| period_of(a) == period_of(b)) {
+            let end = thin.end + together.len();
+            if self.rows(together) >= self.thick_rows {
+                self.by_period(&ticks[thin], longer, tiles);
+                self.by_size(together, tiles);
+                thin = end..end;
+            } else {
+                thin.end = end;
+            }
+        }
+        self.by_period(&ticks[thin], longer, tiles);
+    }
+
+    /// Cuts ticks into the fewest tiles that are small enough, all of about one size.
+    fn by_size(&self, ticks: &[u32], tiles: &mut Vec<Vec<u32>>) {
+        let rows = self.rows(ticks);
+        let even_rows = rows.div_ceil(rows.div_ceil(self.most_rows).max(1));
+        let mut tile_rows = usize::MAX;
+        for &tick in ticks {
+            let more = self.rows(&[tick]);
+            if tile_rows >= even_rows || tile_rows + more > self.most_rows {
+                tiles.push(Vec::new());
+                tile_rows = 0;
+            }
+            tiles.last_mut().expect("a tile has been begun").push(tick);
+            tile_rows += more;
+        }
+    }
+}

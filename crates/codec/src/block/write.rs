@@ -1,0 +1,274 @@
+//! Writes a block: finds its series and ticks, transposes each tile, and reads it all back to compare.
+
+use std::{borrow::Cow, sync::Arc};
+
+use bytes::Bytes;
+use tallyfold_model::Result;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{
+    Batches, BlockReader, Level,
+    codes::{CodeColumn, Encoded},
+    head::{Body, ColumnHead, Head, Part, TileHead, Zone},
+    order, presence, runs,
+    series::{Candidate, Series},
+    ticks::Ticks,
+    totals::{StoredTotals, Total, Totals},
+};
+use crate::{Writer, column::carrier_byte, corrupt};
+
+/// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
+const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
+
+/// The bytes of a block.
+pub struct Block {
+    /// What a reader needs first.
+    pub head: Vec<u8>,
+    /// The parts that the head points to.
+    pub body: Bytes,
+    /// Each column that describes series, with the hashes of its values, for a key index.
+    pub keys: Vec<(usize, Vec<u64>)>,
+}
+
+/// The hash under which [`Block::keys`] lists an integer.
+pub fn hash_of_integer(column: usize, value: i64) -> u64 {
+    hash_of_text(column, &value.to_le_bytes())
+}
+
+/// The hash under which [`Block::keys`] lists a text.
+pub fn hash_of_text(column: usize, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, column as u64)
+}
+
+impl Block {
+    /// Codes batches that have all been filled in, as tiles of at most `tile_rows` where they allow.
+    /// The originals may be dropped once it succeeds: it has read the block back and compared.
+    pub fn write(batches: &Batches, tile_rows: usize) -> Result<Self> {
+        let block = Matrix::of(batches).write(tile_rows)?;
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone()))?;
+        let mut restored = batches.blank_copy();
+        let all: Vec<_> = (0..batches.ranges.len()).map(|batch| (batch, batch)).collect();
+        reader.restore(&all, &mut restored)?;
+        batches.equals(&restored).then_some(block).ok_or_else(|| corrupt("it does not come back"))
+    }
+}
+
+/// Some batches, with the series and the tick of each row and the level of each column.
+struct Matrix<'a> {
+    batches: &'a Batches,
+    series: Series,
+    ticks: Ticks,
+    levels: Vec<Level>,
+}
+
+/// The rows of one tile, as positions among the batches' rows.
+struct TileRows {
+    by_tick: Vec<u32>,
+    by_series: Vec<u32>,
+    tick_lengths: Vec<u32>,
+    series_lengths: Vec<u32>,
+    series_starts: Vec<u32>,
+    /// For each row of `by_series`, the position of its tick in the tile.
+    ticks: Vec<u32>,
+}
+
+impl<'a> Matrix<'a> {
+    fn of(batches: &'a Batches) -> Self {
+        let codes: Vec<Cow<[i64]>> = batches.columns.iter().map(CodeColumn::comparable).collect();
+        let is_constant = |codes: &[i64]| codes[1..] == codes[..codes.len() - 1];
+        let are_constant: Vec<bool> = codes.iter().map(|codes| is_constant(codes)).collect();
+        let time = batches.time_column();
+        let by_time = time.and_then(|time| Ticks::by_time(batches, &batches.columns[time].codes));
+        let ticks = by_time.unwrap_or_else(|| Ticks::by_batch(batches));
+
+        let varying = (0..codes.len()).filter(|&at| !are_constant[at] && Some(at) != time);
+        let candidates = varying.map(|at| Candidate::new(at, &codes[at]));
+        let found = Series::find(&Vec::from_iter(candidates), &batches.ranges, &ticks);
+        // Without series the rows keep their order, so a batch cannot be split by time.
+        let ticks = if found.is_some() { ticks } else { Ticks::by_batch(batches) };
+        let series = found.unwrap_or_else(|| Series::single(batches.rows()));
+
+        let follows_ticks = |codes: &[i64]| {
+            let firsts = Vec::from_iter(ticks.all.iter().map(|it| codes[it.first_row as usize]));
+            codes.iter().zip(&ticks.of_row).all(|(&code, &tick)| code == firsts[tick as usize])
+        };
+        let level = |at: usize| match () {
+            () if are_constant[at] => Level::Constant,
+            () if series.columns.contains(&at) => Level::Series,
+            () if follows_ticks(&codes[at]) => Level::Tick,
+            () => Level::Row,
+        };
+        let levels = (0..codes.len()).map(level).collect();
+        Self { batches, series, ticks, levels }
+    }
+
+    fn write(&self, tile_rows: usize) -> Result<Block> {
+        let Batches { columns, ranges, .. } = self.batches;
+        let mut body = Body::default();
+        let mut head = Head {
+            carriers: columns.iter().map(|column| carrier_byte(&column.carrier)).collect(),
+            levels: self.levels.clone(),
+            batches: ranges.len(),
+            series: self.series.len(),
+            ..Head::default()
+        };
+        let mut keys = Vec::new();
+        for (at, column) in columns.iter().enumerate() {
+            let rows = match self.levels[at] {
+                Level::Constant => &[0][..],
+                Level::Series => &self.series.first_rows,
+                Level::Tick | Level::Row => {
+                    head.shared.push(Part::default());
+                    continue;
+                }
+            };
+            head.shared.push(body.add(plain(column, column.gather(rows))?));
+            keys.extend(key_hashes(at, column, rows).map(|hashes| (at, hashes)));
+        }
+        let (sorted, orders) = order::sort(ranges, &self.ticks.of_row, &self.series.of_row);
+        head.orders = body.add(orders);
+
+        let tick_starts = starts_of(self.ticks.all.iter().map(|tick| tick.rows));
+        let rows_of_tick = |tick: u32| {
+            &sorted[tick_starts[tick as usize] as usize..tick_starts[tick as usize + 1] as usize]
+        };
+        let most_rows = match self.series.len() {
+            1 => tile_rows.min(MOST_ROWS_WITHOUT_SERIES),
+            _ => tile_rows,
+        };
+        for ticks in self.ticks.tiles(self.series.len(), most_rows) {
+            let rows = self.transpose(&Vec::from_iter(ticks.iter().copied().map(rows_of_tick)));
+            head.tiles.push(self.write_tile(&ticks, &rows, &mut body)?);
+        }
+        Ok(Block { head: head.write(), body: body.0.into(), keys })
+    }
+
+    /// Sorts the rows of some ticks by series, with a counting sort.
+    fn transpose(&self, ticks: &[&[u32]]) -> TileRows {
+        let by_tick = ticks.concat();
+        let series_of = |row: u32| self.series.of_row[row as usize] as usize;
+        let mut series_lengths = vec![0; self.series.len()];
+        by_tick.iter().for_each(|&row| series_lengths[series_of(row)] += 1);
+        let series_starts = starts_of(series_lengths.iter().copied());
+        let mut next = series_starts.clone();
+        let mut placed = vec![(0, 0); by_tick.len()];
+        for (tick, rows) in (0u32..).zip(ticks) {
+            for &row in *rows {
+                let place = &mut next[series_of(row)];
+                placed[*place as usize] = (row, tick);
+                *place += 1;
+            }
+        }
+        TileRows {
+            by_tick,
+            by_series: placed.iter().map(|&(row, _)| row).collect(),
+            tick_lengths: ticks.iter().map(|rows| rows.len() as u32).collect(),
+            series_lengths,
+            series_starts,
+            ticks: placed.iter().map(|&(_, tick)| tick).collect(),
+        }
+    }
+
+    fn write_tile(&self, ticks: &[u32], rows: &TileRows, body: &mut Body) -> Result<TileHead> {
+        let ticks = ticks.iter().map(|&tick| self.ticks.all[tick as usize]);
+        let counts = |counts: &[u32]| {
+            let mut out = Writer::for_scans();
+            if counts.len() > 1 {
+                out.counts(counts);
+            }
+            out
+        };
+        let presence = (ticks.len() > 1).then(|| presence::write(&rows.ticks, &rows.series_starts));
+        let mut tile = TileHead {
+            rows: rows.by_tick.len(),
+            batches: ticks.clone().map(|tick| tick.batch).collect(),
+            rows_by_tick: body.add(counts(&rows.tick_lengths)),
+            rows_by_series: body.add(counts(&rows.series_lengths)),
+            presence: body.add(presence.unwrap_or_default()),
+            columns: Vec::new(),
+        };
+        let first_rows: Vec<u32> = ticks.map(|tick| tick.first_row).collect();
+        for (column, level) in self.batches.columns.iter().zip(&self.levels) {
+            tile.columns.push(match level {
+                Level::Constant | Level::Series => ColumnHead::default(),
+                Level::Tick => write_plain(column, column.gather(&first_rows), body)?,
+                Level::Row if column.is_integer() => write_measure(column, rows, body)?,
+                Level::Row => write_plain(column, column.gather(&rows.by_series), body)?,
+            });
+        }
+        Ok(tile)
+    }
+}
+
+impl<'a> Candidate<'a> {
+    fn new(column: usize, codes: &'a [i64]) -> Self {
+        let bounds = Totals::of_runs(codes, None, &[codes.len() as u32], Total::Bounds);
+        let range = bounds.map_or(0, |it| it.greatest[0].abs_diff(it.least[0]));
+        // Doubles and hashes take fewer bits than their range suggests, and must not outweigh the rest.
+        Self { column, codes, bits: (range as f64 + 1.0).log2().min(32.0) }
+    }
+}
+
+/// The first position of each of some consecutive runs, and then the end of the last.
+pub(super) fn starts_of(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut end = 0u32;
+    let ends = lengths.map(|length| {
+        end = end.saturating_add(length);
+        end
+    });
+    std::iter::once(0).chain(ends).collect()
+}
+
+fn plain(column: &CodeColumn, values: Encoded) -> Result<Writer> {
+    let mut out = Writer::for_scans();
+    out.column(&column.decode(values)?).map(|()| out)
+}
+
+fn zone(values: &Encoded) -> Option<Zone> {
+    let length = [values.codes.len() as u32];
+    let bounds = Totals::of_runs(&values.codes, values.nulls.as_ref(), &length, Total::Bounds)?;
+    Some(Zone { values: bounds.least[0]..=bounds.greatest[0], has_nulls: values.nulls.is_some() })
+}
+
+fn write_plain(column: &CodeColumn, values: Encoded, body: &mut Body) -> Result<ColumnHead> {
+    let zone = column.is_integer().then(|| zone(&values)).flatten();
+    Ok(ColumnHead { zone, values: body.add(plain(column, values)?), ..ColumnHead::default() })
+}
+
+/// Writes an integer column that has a value for each row, with its totals.
+fn write_measure(column: &CodeColumn, rows: &TileRows, body: &mut Body) -> Result<ColumnHead> {
+    let totals = |values: &Encoded, lengths: &[u32]| {
+        StoredTotals::of(&values.codes, values.nulls.as_ref(), lengths)
+    };
+    let values = column.gather(&rows.by_series);
+    let by_series = totals(&values, &rows.series_lengths);
+    let by_tick = totals(&column.gather(&rows.by_tick), &rows.tick_lengths);
+    let bounds = by_series.as_ref().map(|it| (&it.bounds.least[..], &it.bounds.greatest[..]));
+    let has_series = rows.series_lengths.len() > 1;
+    let suits = |&bounds: &_| has_series && runs::suits(&values.codes, &rows.series_starts, bounds);
+    let mut head = match bounds.filter(suits) {
+        Some(bounds) => ColumnHead {
+            zone: zone(&values),
+            is_packed_by_series: true,
+            values: body.add(runs::write(&values, &rows.series_starts, bounds)),
+            ..ColumnHead::default()
+        },
+        None => write_plain(column, values, body)?,
+    };
+    head.by_series = by_series.map(|totals| totals.write(body)).unwrap_or_default();
+    head.by_tick = by_tick.map(|totals| totals.write(body)).unwrap_or_default();
+    Ok(head)
+}
+
+/// The distinct hashes of a column's values in some rows, if it is of a type that is indexed.
+fn key_hashes(at: usize, column: &CodeColumn, rows: &[u32]) -> Option<Vec<u64>> {
+    let rows = rows.iter().map(|&row| row as usize).filter(|&row| !column.is_null_at(row));
+    let hash = |row: usize| match column.is_integer() {
+        true => Some(hash_of_integer(at, column.codes[row])),
+        false => column.text_at(row).map(|text| hash_of_text(at, text)),
+    };
+    let mut hashes: Vec<u64> = rows.map(hash).collect::<Option<_>>()?;
+    hashes.sort_unstable();
+    hashes.dedup();
+    Some(hashes)
+}

@@ -1,0 +1,63 @@
+//! Rows of a tile, taken a series or a tick at a time.
+
+use std::sync::Arc;
+
+use tallyfold_model::Result;
+
+use super::{Evaluated, Expression, expression::Operand};
+use crate::{
+    block::{Axis, Level, TileReader, Total, Totals},
+    lazy::Rows,
+};
+
+/// Some series or some ticks. Each entry stands for at least one row.
+pub struct Entries {
+    pub(super) tile: Arc<TileReader>,
+    pub(super) axis: Axis,
+    /// Each entry's series or tick.
+    pub(super) places: Vec<u32>,
+    pub(super) counts: Vec<u32>,
+    /// Whether each entry has all the rows that its series or tick has in the tile.
+    pub(super) are_whole: bool,
+}
+
+impl Entries {
+    /// How many rows each entry stands for.
+    pub fn counts(&self) -> &[u32] {
+        &self.counts
+    }
+
+    /// Whether an expression has one value for all the rows of an entry.
+    pub fn can_evaluate(&self, expression: &Expression) -> bool {
+        matches!(
+            (expression.level(&self.tile.block.head.levels), self.axis),
+            (Level::Constant, _) | (Level::Series, Axis::Series) | (Level::Tick, Axis::Tick)
+        )
+    }
+
+    /// An expression's value for each entry. It must be one that they [can evaluate](Self::can_evaluate).
+    pub fn evaluate(&self, expression: &Expression) -> Result<Evaluated> {
+        assert!(self.can_evaluate(expression), "{expression:?} varies within an entry");
+        evaluate_coarse(&self.tile, expression, Some(&self.places), self.places.len())
+    }
+
+    /// The stored totals of a column for each entry, if there are such.
+    pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Totals> {
+        self.are_whole.then_some(())?;
+        Some(self.tile.totals(column, self.axis, wanted)?.pick(&self.places))
+    }
+}
+
+/// Evaluates an expression that is not of the rows' level, for some of its series or ticks.
+pub(super) fn evaluate_coarse(
+    tile: &TileReader,
+    expression: &Expression,
+    places: Rows,
+    count: usize,
+) -> Result<Evaluated> {
+    let operands = expression.columns().iter().map(|&column| {
+        let is_constant = tile.level(column) == Level::Constant;
+        Ok(Operand { values: tile.column(column)?, is_constant })
+    });
+    expression.evaluate(&operands.collect::<Result<Vec<_>>>()?, places, count)
+}

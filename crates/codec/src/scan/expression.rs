@@ -1,0 +1,189 @@
+//! A scalar expression, and its values in dictionary form.
+
+use std::{fmt, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, UInt32Array},
+    compute::take,
+};
+use tallyfold_model::{Code, Error, Result};
+
+use crate::{block::Level, lazy::Rows, unpacked::Unpacked};
+
+/// Given columns and their length, computes a column of that length.
+type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync;
+
+/// A value that is computed from some columns of a row.
+///
+/// It may be tried on values that no wanted row has. An error counts only if a wanted row causes it.
+#[derive(Clone)]
+pub struct Expression {
+    columns: Vec<usize>,
+    /// `None` for a column as it is.
+    function: Option<Arc<Function>>,
+    /// Whether equal inputs may give different values, as they do with `random()`.
+    is_volatile: bool,
+}
+
+impl fmt::Debug for Expression {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "an expression of columns {:?}", self.columns)
+    }
+}
+
+/// One of an expression's columns.
+pub(super) struct Operand<'a> {
+    pub values: &'a Unpacked,
+    pub is_constant: bool,
+}
+
+impl Expression {
+    /// The column at this position of the table.
+    pub fn column(column: usize) -> Self {
+        Self { columns: vec![column], function: None, is_volatile: false }
+    }
+
+    /// A function of the columns at these positions of the table.
+    pub fn new(
+        columns: Vec<usize>,
+        function: impl Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync + 'static,
+    ) -> Self {
+        Self { columns, function: Some(Arc::new(function)), is_volatile: false }
+    }
+
+    /// The same expression, computed anew for each row.
+    pub fn volatile(self) -> Self {
+        Self { is_volatile: true, ..self }
+    }
+
+    /// The positions of the columns that it reads.
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// The position of the column that it is, if it does nothing to it.
+    pub fn as_column(&self) -> Option<usize> {
+        self.function.is_none().then(|| self.columns[0])
+    }
+
+    /// Computes it from its columns.
+    pub fn apply(&self, mut columns: Vec<ArrayRef>, count: usize) -> Result<ArrayRef> {
+        let Some(function) = &self.function else { return Ok(columns.remove(0)) };
+        let values = function(columns, count)?;
+        assert_eq!(values.len(), count, "an expression gives one value for each row");
+        Ok(values)
+    }
+
+    pub(super) fn level(&self, levels: &[Level]) -> Level {
+        let least = if self.is_volatile { Level::Row } else { Level::Constant };
+        self.columns.iter().fold(least, |level, &column| level.with(levels[column]))
+    }
+
+    /// Its values for `count` picks from its operands.
+    pub(super) fn evaluate(
+        &self,
+        operands: &[Operand],
+        picks: Rows,
+        count: usize,
+    ) -> Result<Evaluated> {
+        let apply = |varying: Vec<ArrayRef>, count: usize| {
+            let mut varying = varying.into_iter();
+            let columns = operands.iter().map(|operand| match operand.is_constant {
+                true => operand.values.pick(Some(&vec![0; count])),
+                false => Ok(varying.next().expect("each varying operand has been given")),
+            });
+            self.apply(columns.collect::<Result<_>>()?, count)
+        };
+        let varying = operands.iter().filter(|operand| !operand.is_constant);
+        let varying = varying.map(|operand| operand.values.gather(picks));
+        let varying = varying.collect::<Result<Vec<_>>>()?;
+        match &varying[..] {
+            _ if self.is_volatile || count == 0 => {}
+            [] => return Ok(Evaluated { values: apply(Vec::new(), 1)?, codes: Codes::Same, count }),
+            [only] => {
+                if let Some((domain, codes)) = only.dictionary()?
+                    && let Ok(values) = apply(vec![domain.clone()], domain.len())
+                {
+                    return Ok(Evaluated { values, codes: Codes::Each(codes), count });
+                }
+            }
+            _ => {}
+        }
+        let columns = varying.into_iter().map(Unpacked::whole).collect::<Result<_>>()?;
+        Ok(Evaluated { values: apply(columns, count)?, codes: Codes::Own, count })
+    }
+}
+
+/// Where each entry or row finds its value.
+#[derive(Clone, Debug)]
+pub enum Codes {
+    /// All have the only value.
+    Same,
+    /// Each has the value at its own position.
+    Own,
+    /// Each has the value at the position that is listed for it.
+    Each(Vec<u32>),
+}
+
+/// An expression's value for each of some entries or rows. `values` may have repeats, and unused values.
+#[derive(Clone, Debug)]
+pub struct Evaluated {
+    /// The dictionary.
+    pub values: ArrayRef,
+    /// The position in it for each entry or row.
+    pub codes: Codes,
+    /// How many entries or rows there are.
+    pub count: usize,
+}
+
+impl Evaluated {
+    /// The position of one entry's value.
+    #[inline]
+    pub fn code(&self, entry: usize) -> u32 {
+        match &self.codes {
+            Codes::Same => 0,
+            Codes::Own => entry as u32,
+            Codes::Each(codes) => codes[entry],
+        }
+    }
+
+    /// The values of some entries, each as often as it is named.
+    pub fn pick(&self, entries: &[u32]) -> Self {
+        let codes = match &self.codes {
+            Codes::Same => Codes::Same,
+            Codes::Own => Codes::Each(entries.to_vec()),
+            Codes::Each(codes) => Codes::Each(entries.iter().map(|&at| codes[at as usize]).collect()),
+        };
+        Self { values: self.values.clone(), codes, count: entries.len() }
+    }
+
+    /// The same without the values that no entry has.
+    pub fn without_unused(self) -> Result<Self> {
+        let Codes::Each(mut codes) = self.codes else { return Ok(self) };
+        let mut new_codes = vec![u32::MAX; self.values.len()];
+        let mut used = Vec::new();
+        for code in &mut codes {
+            let new_code = &mut new_codes[*code as usize];
+            if *new_code == u32::MAX {
+                *new_code = used.len() as u32;
+                used.push(*code);
+            }
+            *code = *new_code;
+        }
+        Ok(Self { values: taken(&self.values, used)?, codes: Codes::Each(codes), count: self.count })
+    }
+
+    /// One value for each entry.
+    pub fn into_array(self) -> Result<ArrayRef> {
+        match self.codes {
+            Codes::Same => taken(&self.values, vec![0; self.count]),
+            Codes::Own => Ok(self.values),
+            Codes::Each(codes) => taken(&self.values, codes),
+        }
+    }
+}
+
+fn taken(values: &ArrayRef, positions: Vec<u32>) -> Result<ArrayRef> {
+    take(values, &UInt32Array::from(positions), None)
+        .map_err(|error| Error::new(Code::TooLarge, error.to_string()))
+}

@@ -1,0 +1,18 @@
+//! Scans a block, doing each piece of work at the coarsest level that it allows.
+//!
+//! A [`Condition`] on a series' attributes is decided once for each series, and one on time once for
+//! each tick. What passes is a [`Tile`]: runs of rows that have not been decoded yet. Its reader takes
+//! it as [`Entries`], which stand for whole runs and have stored totals, or as [`Slice`]s of rows.
+//! An [`Expression`] over a column with few values is computed once for each value.
+
+mod condition;
+mod entries;
+mod expression;
+mod slice;
+mod tile;
+
+pub use condition::Condition;
+pub use entries::Entries;
+pub use expression::{Codes, Evaluated, Expression};
+pub use slice::Slice;
+pub use tile::Tile;

@@ -1,0 +1,243 @@
+//! The rows of one tile that a scan has yet to take.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use arrow::array::ArrayRef;
+use tallyfold_model::Result;
+
+use super::{
+    Condition, Entries, Expression, Slice,
+    condition::truths,
+    entries::evaluate_coarse,
+    slice::Run,
+};
+use crate::{
+    block::{Axis, BlockReader, Level, TileReader, Total},
+    is_uniform,
+};
+
+/// What it costs to open a tile or to take a slice of it, whatever their size.
+const WORK_PER_VISIT: usize = 4096;
+
+/// The rows of a tile whose series and ticks have passed a scan's conditions.
+pub struct Tile {
+    reader: Arc<TileReader>,
+    /// The series that have passed, unless all have.
+    series: Option<Arc<[u32]>>,
+    /// The ticks that have passed, unless all have.
+    ticks: Option<Vec<u32>>,
+    /// The conditions that each row must still meet.
+    conditions: Vec<Condition>,
+    /// The rows that are left, once any have been taken.
+    runs: Option<VecDeque<Run>>,
+    rows_covered: usize,
+}
+
+impl Tile {
+    /// The tiles of a block that may have rows which meet all the conditions. If `is_wanted` is
+    /// given, it says of each of the block's batches whether to read it.
+    pub fn all_of(
+        block: &Arc<BlockReader>,
+        is_wanted: Option<&[bool]>,
+        conditions: &[Condition],
+    ) -> Result<Vec<Self>> {
+        let mut tiles = Vec::new();
+        for index in 0..block.head.tiles.len() {
+            tiles.extend(Self::open(TileReader::new(block, index), is_wanted, conditions)?);
+        }
+        let Some(first) = tiles.first() else { return Ok(tiles) };
+        let mut passes = vec![true; block.head.series];
+        let is_shared = |level| matches!(level, Level::Constant | Level::Series);
+        let shared = conditions.iter().filter(|it| is_shared(it.test.level(&block.head.levels)));
+        let is_decided: Vec<bool> =
+            shared.map(|condition| narrow(&first.reader, condition, &mut passes)).collect();
+        let series: Option<Arc<[u32]>> = passing(&passes).map(Into::into);
+        for tile in &mut tiles {
+            let mut is_decided = is_decided.iter();
+            tile.series = series.clone();
+            tile.conditions.retain(|condition| {
+                !is_shared(condition.test.level(&block.head.levels))
+                    || is_decided.next() == Some(&false)
+            });
+        }
+        Ok(tiles)
+    }
+
+    /// Applies the zone maps and the conditions on ticks. It is `None` if no row is left.
+    fn open(
+        reader: TileReader,
+        is_wanted: Option<&[bool]>,
+        conditions: &[Condition],
+    ) -> Result<Option<Self>> {
+        let head = reader.head();
+        let mut left = Vec::new();
+        for condition in conditions {
+            let column = condition.test.columns().first().map(|&column| &head.columns[column]);
+            match column.and_then(|column| condition.decide(column.zone.as_ref()?)) {
+                Some(false) => return Ok(None),
+                Some(true) => {}
+                None => left.push(condition.clone()),
+            }
+        }
+        let is_read = |&batch: &u32| is_wanted.is_none_or(|is_wanted| is_wanted[batch as usize]);
+        let mut passes: Vec<bool> = head.batches.iter().map(is_read).collect();
+        // A tile of unwanted batches may be damaged, so none of it is read.
+        if !passes.contains(&true) {
+            return Ok(None);
+        }
+        left.retain(|condition| {
+            condition.test.level(&reader.block.head.levels) != Level::Tick
+                || !narrow(&reader, condition, &mut passes)
+        });
+        let ticks = passing(&passes);
+        let rows_covered = match &ticks {
+            None => head.rows,
+            Some(ticks) if ticks.is_empty() => return Ok(None),
+            Some(ticks) => {
+                let lengths = reader.lengths(Axis::Tick)?;
+                ticks.iter().map(|&tick| lengths[tick as usize] as usize).sum()
+            }
+        };
+        let reader = Arc::new(reader);
+        Ok(Some(Self { reader, series: None, ticks, conditions: left, runs: None, rows_covered }))
+    }
+
+    /// How many rows it stands for, with those that fail a condition on anything but their tick.
+    /// Only the first call counts them, and later ones give 0.
+    pub fn take_rows_covered(&mut self) -> usize {
+        std::mem::take(&mut self.rows_covered)
+    }
+
+    /// About how much has been done with it since the last call, counted in decoded integers.
+    /// A scan paces itself by this, since a tile may take microseconds or milliseconds.
+    pub fn take_work(&mut self) -> usize {
+        WORK_PER_VISIT + self.reader.take_work()
+    }
+
+    /// How many series it has at most.
+    pub fn series(&self) -> usize {
+        self.series.as_ref().map_or(self.reader.block.head.series, |series| series.len())
+    }
+
+    /// Whether all its rows have been taken.
+    pub fn is_finished(&self) -> bool {
+        self.runs.as_ref().is_some_and(VecDeque::is_empty)
+            || self.series.as_ref().is_some_and(|series| series.is_empty())
+    }
+
+    /// Drops the rows that are left.
+    pub fn finish(&mut self) {
+        self.runs = Some(VecDeque::new());
+    }
+
+    /// What an expression's value depends on in this tile.
+    pub fn level(&self, expression: &Expression) -> Level {
+        expression.level(&self.reader.block.head.levels)
+    }
+
+    /// An expression's value, as an array of one, if all rows are seen to have the same.
+    pub fn only_value(&self, expression: &Expression) -> Option<ArrayRef> {
+        let count = match self.level(expression) {
+            Level::Constant => 1,
+            Level::Tick => self.ticks.as_ref().map_or(self.reader.head().batches.len(), Vec::len),
+            Level::Series | Level::Row => return None,
+        };
+        let evaluated = evaluate_coarse(&self.reader, expression, self.ticks.as_deref(), count);
+        let values = evaluated.and_then(|it| it.without_unused()).ok()?.values;
+        (values.len() == 1 || is_uniform(&values)).then(|| values.slice(0, 1))
+    }
+
+    /// All its rows as whole ticks, if they are that. They are not taken by this.
+    pub fn whole_ticks(&self) -> Result<Option<Entries>> {
+        if self.series.is_some() || self.runs.is_some() || !self.conditions.is_empty() {
+            return Ok(None);
+        }
+        let lengths = self.reader.lengths(Axis::Tick)?;
+        let mut places = self.ticks.clone().unwrap_or_else(|| (0..lengths.len() as u32).collect());
+        places.retain(|&tick| lengths[tick as usize] > 0);
+        let counts = places.iter().map(|&tick| lengths[tick as usize]).collect();
+        let tile = self.reader.clone();
+        Ok(Some(Entries { tile, axis: Axis::Tick, places, counts, are_whole: true }))
+    }
+
+    /// Whether a slice's entries are known without decoding any row.
+    pub fn has_only_coarse_conditions(&self) -> bool {
+        self.conditions.is_empty()
+    }
+
+    /// Whether the entries of a slice of all its rows would have these totals stored.
+    pub fn has_stored_totals(&self, column: usize, wanted: Total) -> bool {
+        let are_whole = self.ticks.is_none() && self.conditions.is_empty();
+        are_whole && self.reader.has_totals(column, Axis::Series, wanted)
+    }
+
+    /// Takes at most so many rows, and returns those of them that meet the conditions.
+    pub fn next_slice(&mut self, most_rows: usize) -> Result<Slice> {
+        let mut left = match self.runs.take() {
+            Some(runs) => runs,
+            None => self.all_runs()?.into(),
+        };
+        let mut room = most_rows.max(1);
+        let fits = |run: &&Run| room.checked_sub(run.rows.len()).map(|rest| room = rest).is_some();
+        let whole = left.iter().take_while(fits).count();
+        let runs = match whole {
+            _ if whole == left.len() => std::mem::take(&mut left).into(),
+            0 => vec![left[0].split_off_front(room)],
+            _ => left.drain(..whole).collect(),
+        };
+        self.runs = Some(left);
+        Slice::new(self.reader.clone(), runs, &self.conditions)
+    }
+
+    /// Takes some rows, and returns values among which each of them has its own in a column.
+    pub fn next_values(&mut self, column: usize, most_values: usize) -> Result<ArrayRef> {
+        let column = Expression::column(column);
+        let is_coarse = matches!(self.level(&column), Level::Constant | Level::Series);
+        let takes_all = is_coarse && self.conditions.is_empty() && self.series() <= most_values;
+        let slice = self.next_slice(if takes_all { usize::MAX } else { most_values })?;
+        let values = if is_coarse { slice.entries().evaluate(&column) } else { slice.evaluate(&column) };
+        Ok(values?.without_unused()?.values)
+    }
+
+    fn all_runs(&self) -> Result<Vec<Run>> {
+        let starts = self.reader.series_starts()?;
+        let whole =
+            |series: u32| Run { series, rows: starts[series as usize]..starts[series as usize + 1] };
+        let mut runs: Vec<Run> = match &self.series {
+            Some(series) => series.iter().copied().map(whole).collect(),
+            None => (0..starts.len() as u32 - 1).map(whole).collect(),
+        };
+        runs.retain(|run| !run.rows.is_empty());
+        let Some(ticks) = &self.ticks else { return Ok(runs) };
+
+        let presence = self.reader.presence()?;
+        let stretches = ticks.chunk_by(|a, b| a + 1 == *b);
+        let stretches: Vec<Range<u32>> = stretches.map(|it| it[0]..it[it.len() - 1] + 1).collect();
+        let mut cut = Vec::with_capacity(runs.len());
+        for Run { series, rows } in runs {
+            let band = presence.band(series as usize, &rows);
+            let row_of = |tick| rows.start + presence.rows_before(series as usize, &rows, tick);
+            let first = stretches.partition_point(|stretch| stretch.end <= band.start);
+            let met = stretches[first..].iter().take_while(|stretch| stretch.start < band.end);
+            let parts = met.map(|it| Run { series, rows: row_of(it.start)..row_of(it.end) });
+            cut.extend(parts.filter(|part| !part.rows.is_empty()));
+        }
+        Ok(cut)
+    }
+}
+
+/// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.
+/// It cannot if the test fails on any of them, for that one may have no row that gets so far.
+fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bool {
+    let Ok(tested) = evaluate_coarse(reader, &condition.test, None, passes.len()) else {
+        return false;
+    };
+    passes.iter_mut().zip(truths(&tested)).for_each(|(passes, is_true)| *passes &= is_true);
+    true
+}
+
+/// The positions that pass, unless all do.
+fn passing(passes: &[bool]) -> Option<Vec<u32>> {
+    let positions = (0..).zip(passes).filter_map(|(position, passes)| passes.then_some(position));
+    passes.contains(&false).then(|| positions.collect())
+}

@@ -1,0 +1,91 @@
+//! What the writer makes of batches, and that they come back.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use tallyfold_codec::{BlockReader, Expression, Level, Tile, Total};
+
+use crate::readings::*;
+
+fn tiles(batches: &[RecordBatch]) -> Vec<Tile> {
+    Tile::all_of(&open(&write(batches, 1 << 19).unwrap(), &batches[0]), None, &[]).unwrap()
+}
+
+fn levels(shape: Shape) -> [Level; 4] {
+    let tile = tiles(&shape.batches(0)).remove(0);
+    [METER, TARIFF, TIME, WH].map(|column| tile.level(&Expression::column(column)))
+}
+
+#[test]
+fn any_batches_come_back_as_they_were_sent() {
+    for seed in 0..150 {
+        let batches = Shape::any(seed).batches(seed);
+        let block = write(&batches, [50, 3000, 1 << 19][seed as usize % 3]).unwrap();
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
+        let chosen = Vec::from_iter((0..batches.len()).rev().step_by(1 + seed as usize % 4));
+        let mut room = room_for(chosen.iter().map(|&at| &batches[at]));
+        reader.restore(&Vec::from_iter(chosen.iter().copied().zip(0..)), &mut room).unwrap();
+        for (at, &from) in chosen.iter().enumerate() {
+            assert!(room.copy(at).unwrap() == copy_of(&batches[from]), "{:?}", Shape::any(seed));
+        }
+    }
+}
+
+#[test]
+fn series_are_found_in_any_order_and_through_churn_and_nulls() {
+    use Level::{Row, Series, Tick};
+    let steady = Shape::STEADY;
+    for shape in [
+        steady,
+        Shape { order: Order::Shuffled, ..steady },
+        Shape { order: Order::ByMeter, rounds: 24, batches_each: 4, ..steady },
+        Shape { has_churn: true, late_share: 0.05, null_share: 0.1, ..steady },
+        Shape { producers: 5, meters_each: 40, ..steady },
+        Shape { missing_share: 0.6, ..steady },
+    ] {
+        assert_eq!(levels(shape), [Series, Series, Tick, Row], "{shape:?}");
+    }
+    assert_eq!(levels(Shape { has_own_times: true, ..steady }), [Series, Series, Row, Row]);
+}
+
+#[test]
+fn visitors_are_not_series() {
+    let log = Shape { order: Order::Drawn, has_own_times: true, ..Shape::STEADY };
+    assert_eq!(levels(log), [Level::Row; 4]);
+}
+
+#[test]
+fn each_busy_hour_is_a_tile_with_totals_and_late_batches_share_one() {
+    let batches = Shape { late_share: 0.05, ..Shape::STEADY }.batches(1);
+    let hour = Expression::new(vec![TIME], |times, _| {
+        let hours = arrow::compute::cast(&times[0], &arrow::datatypes::DataType::Int64).unwrap();
+        Ok(arrow::compute::kernels::numeric::div(&hours, &arrow::array::Int64Array::new_scalar(HOUR)).unwrap())
+    });
+    let describe = |tile: &Tile| {
+        (tile.only_value(&hour).is_some(), tile.has_stored_totals(WH, Total::Squares))
+    };
+    let described = Vec::from_iter(tiles(&batches).iter().map(describe));
+    assert_eq!(described, [(false, false), (true, true), (true, true)]);
+}
+
+#[test]
+fn a_reading_takes_little_more_than_its_bits() {
+    let batches = Shape::STEADY.batches(0);
+    let narrow = batches.iter().map(|rows| rows.project(&[0, 1, 2, 3, 4, 5, TIME, WH]).unwrap());
+    let block = write(&Vec::from_iter(narrow), 1 << 19).unwrap();
+    let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+    let each = (block.head.len() + block.body.len()) as f64 / rows as f64;
+    assert!(each < 2.1, "{each} bytes for 13 bits");
+}
+
+#[test]
+fn batches_that_are_unlike_or_huge_are_refused() {
+    let rows = Shape::STEADY.batches(0).remove(0);
+    for other in [vec![0], Vec::from_iter((0..COLUMNS).rev())] {
+        assert!(write(&[rows.clone(), rows.project(&other).unwrap()], 99).is_err());
+    }
+    assert!(room_for([&rows]).fill_from_copy(0, &copy_of(&rows.slice(0, 9))).is_err());
+    let words = (0..65).map(|number| format!("{number}{}", "x".repeat(1 << 20)));
+    let text: ArrayRef = Arc::new(StringArray::from_iter_values(words));
+    assert!(write(&[RecordBatch::try_from_iter([("", text)]).unwrap()], 99).is_err());
+}

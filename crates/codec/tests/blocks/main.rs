@@ -1,0 +1,7 @@
+//! A block gives back any batches exactly, a scan gives just the rows that pass, and no bytes make
+//! either of them panic.
+
+mod damage;
+mod layout;
+mod readings;
+mod scans;

@@ -1,0 +1,248 @@
+//! Folds a tile into groups, at the coarsest grain that the keys and the arguments allow.
+//!
+//! | if the keys depend on | one entry is | and a sum comes from |
+//! | --- | --- | --- |
+//! | time alone | a tick | the tile's stored totals |
+//! | the series alone | a run of one series | the stored totals, or a loop over the run's integers |
+//! | anything else | a row | narrow accumulators, one for each distinct key in the slice |
+//!
+//! A key that is the same throughout a tile, as its hour usually is, depends on nothing. Exact states
+//! are touched once for each entry or distinct key. Any argument that is not a plain integer column is
+//! computed as an Arrow array and added row by row.
+
+use std::cell::LazyCell;
+
+use arrow::array::{Array, ArrayRef};
+use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
+use tallyfold_model::Result;
+use tallyfold_summary::Kind;
+
+use super::{Cells, StateColumn, local_groups::LocalGroups};
+
+/// Turns values into the numbers under which a state keeps them.
+pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
+
+/// One state, and what it is given.
+pub struct Argument<'a> {
+    pub kind: Kind,
+    pub value: &'a Expression,
+    pub numbering: Option<Numbering<'a>>,
+}
+
+/// A grouping, in the form in which it is applied to tiles.
+pub struct TileFold<'a> {
+    pub keys: &'a [Expression],
+    pub arguments: Vec<Argument<'a>>,
+    /// The columns that a tail keeps of the rows of small groups.
+    pub tail_columns: &'a [usize],
+}
+
+enum Key<'a> {
+    /// All rows of the tile have this value.
+    Fixed(ArrayRef),
+    Varying(&'a Expression),
+}
+
+/// What a state needs of some entries, where that is less than their rows.
+enum Digest {
+    Totals(Totals),
+    /// One value for each entry, for a state that ignores repeats.
+    Values(ArrayRef),
+}
+
+impl TileFold<'_> {
+    /// Takes some or all of a tile's rows, and begins at most `most_groups` groups with them.
+    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_groups: usize) -> Result<()> {
+        let key = |key| tile.only_value(key).map_or(Key::Varying(key), Key::Fixed);
+        let keys: Vec<Key> = self.keys.iter().map(key).collect();
+        let level = keys.iter().fold(Level::Constant, |level, key| match key {
+            Key::Fixed(_) => level,
+            Key::Varying(key) => level.with(tile.level(key)),
+        });
+        if matches!(level, Level::Constant | Level::Tick)
+            && let Some(ticks) = tile.whole_ticks()?.filter(|it| it.counts().len() <= most_groups)
+            && self.add_ticks(cells, &keys, &ticks)?
+        {
+            tile.finish();
+            return Ok(());
+        }
+        if matches!(level, Level::Tick | Level::Row) {
+            return self.add_rows(cells, &keys, &tile.next_slice(most_groups)?);
+        }
+        let needs_no_rows = tile.has_only_coarse_conditions()
+            && tile.series() <= most_groups
+            && self.arguments.iter().all(|argument| argument.needs_no_rows(tile));
+        let most_rows = if needs_no_rows { usize::MAX } else { most_groups };
+        self.add_runs(cells, &keys, &tile.next_slice(most_rows)?)
+    }
+
+    /// Says whether it could, which is if no state and no tail needs the rows.
+    fn add_ticks(&self, cells: &mut Cells, keys: &[Key], ticks: &Entries) -> Result<bool> {
+        let mut digests = Vec::new();
+        for argument in &self.arguments {
+            let stored = |column, wanted| Ok(ticks.stored_totals(column, wanted));
+            let Some(digest) = argument.digest(ticks, stored)? else { return Ok(false) };
+            digests.push(digest);
+        }
+        let count = ticks.counts().len();
+        let groups = groups_of(cells, keys, count, |key| ticks.evaluate(key))?.of_each();
+        if cells.tail().is_some_and(|tail| tail.would_keep(&groups, ticks.counts())) {
+            return Ok(false);
+        }
+        cells.count_in_tail(&groups, ticks.counts());
+        let states = cells.states_mut().iter_mut().zip(digests);
+        states.into_iter().try_for_each(|(state, digest)| digest.add_to(state, &groups))?;
+        Ok(true)
+    }
+
+    fn add_runs(&self, cells: &mut Cells, keys: &[Key], slice: &Slice) -> Result<()> {
+        if slice.rows() == 0 {
+            return Ok(());
+        }
+        let runs = slice.entries();
+        let groups = groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?.of_each();
+        let group_of_row = LazyCell::new(|| slice.spread(groups.iter().copied()));
+        for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
+            if let Some(digest) = argument.digest(runs, |at, wanted| slice.totals(at, wanted))? {
+                digest.add_to(state, &groups)?;
+            } else if let StateColumn::Summaries(states) = state
+                && let Some(column) = argument.value.as_column()
+                && let Some((integers, None)) = slice.integers(column)?
+            {
+                states.add_runs(&groups, runs.counts(), integers);
+            } else {
+                state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?;
+            }
+        }
+        if cells.count_in_tail(&groups, runs.counts()) {
+            self.keep_small_rows(cells, slice, &group_of_row)?;
+        }
+        Ok(())
+    }
+
+    fn add_rows(&self, cells: &mut Cells, keys: &[Key], slice: &Slice) -> Result<()> {
+        if slice.rows() == 0 {
+            return Ok(());
+        }
+        let local = groups_of(cells, keys, slice.rows(), |key| slice.evaluate(key))?;
+        let group_of_row = LazyCell::new(|| local.of_each());
+        for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
+            match argument.digest_of_rows(slice, &local)? {
+                Some(digest) => digest.add_to(state, &local.groups)?,
+                None => state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?,
+            }
+        }
+        if cells.count_in_tail(&local.groups, &local.sizes) {
+            self.keep_small_rows(cells, slice, &group_of_row)?;
+        }
+        Ok(())
+    }
+
+    fn keep_small_rows(&self, cells: &mut Cells, slice: &Slice, groups: &[usize]) -> Result<()> {
+        cells.keep_in_tail(groups, |rows| {
+            self.tail_columns.iter().map(|&column| slice.column(column, Some(rows))).collect()
+        })
+    }
+}
+
+/// The groups of `count` entries or rows.
+fn groups_of(
+    cells: &mut Cells,
+    keys: &[Key],
+    count: usize,
+    evaluate: impl Fn(&Expression) -> Result<Evaluated>,
+) -> Result<LocalGroups> {
+    let values = keys.iter().map(|key| match key {
+        Key::Fixed(value) => Ok(Evaluated { values: value.clone(), codes: Codes::Same, count }),
+        Key::Varying(key) => evaluate(key),
+    });
+    LocalGroups::new(cells, values.collect::<Result<_>>()?)
+}
+
+impl Argument<'_> {
+    /// The column whose totals would do for this state, and which of them.
+    fn totals_wanted(&self) -> Option<(usize, Total)> {
+        let wanted = match self.kind {
+            Kind::Count | Kind::Sum => Total::Sum,
+            Kind::Moments => Total::Squares,
+            Kind::Min | Kind::Max => Total::Bounds,
+            _ => return None,
+        };
+        Some((self.value.as_column()?, wanted))
+    }
+
+    /// Whether one value for each entry would do for this state.
+    fn takes_entries(&self) -> bool {
+        self.kind == Kind::Count || self.kind.ignores_repeats()
+    }
+
+    fn needs_no_rows(&self, tile: &Tile) -> bool {
+        let is_coarse = matches!(tile.level(self.value), Level::Constant | Level::Series);
+        is_coarse && self.takes_entries()
+            || self.totals_wanted().is_some_and(|(at, wanted)| tile.has_stored_totals(at, wanted))
+    }
+
+    fn digest(
+        &self,
+        entries: &Entries,
+        totals: impl Fn(usize, Total) -> Result<Option<Totals>>,
+    ) -> Result<Option<Digest>> {
+        if !self.takes_entries() || !entries.can_evaluate(self.value) {
+            let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
+            return Ok(totals(column, wanted)?.map(Digest::Totals));
+        }
+        let values = entries.evaluate(self.value)?;
+        if self.kind != Kind::Count {
+            return self.array(values).map(|values| Some(Digest::Values(values)));
+        }
+        let mut counts = entries.counts().to_vec();
+        if let Some(nulls) = values.values.logical_nulls() {
+            let is_null = |entry: &usize| nulls.is_null(values.code(*entry) as usize);
+            (0..counts.len()).filter(is_null).for_each(|entry| counts[entry] = 0);
+        }
+        Ok(Some(Digest::Totals(Totals { counts, ..Totals::default() })))
+    }
+
+    /// What the state needs of each local group, if that is less than its rows.
+    fn digest_of_rows(&self, slice: &Slice, local: &LocalGroups) -> Result<Option<Digest>> {
+        if self.kind == Kind::Count && slice.entries().can_evaluate(self.value) {
+            let values = slice.entries().evaluate(self.value)?.values;
+            if values.logical_null_count() == 0 {
+                let totals = Totals { counts: local.sizes.clone(), ..Totals::default() };
+                return Ok(Some(Digest::Totals(totals)));
+            }
+        }
+        let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
+        let Some((integers, nulls)) = slice.integers(column)? else { return Ok(None) };
+        let sets = (&local.of_entry[..], &local.sizes[..]);
+        Ok(Totals::of_sets(integers, nulls, sets, wanted).map(Digest::Totals))
+    }
+
+    /// The values as the state takes them.
+    fn array(&self, values: Evaluated) -> Result<ArrayRef> {
+        let Some(numbering) = self.numbering else { return values.into_array() };
+        // Only a value that some row has is sure to have a number.
+        let values = values.without_unused()?;
+        Evaluated { values: numbering(&values.values)?, ..values }.into_array()
+    }
+}
+
+impl Digest {
+    fn add_to(self, state: &mut StateColumn, groups: &[usize]) -> Result<()> {
+        match (self, state) {
+            (Self::Values(values), state) => return state.add(groups, &values),
+            (Self::Totals(totals), StateColumn::Summaries(states)) => match states.kind() {
+                Kind::Min | Kind::Max => {
+                    let is_min = states.kind() == Kind::Min;
+                    let ends = if is_min { totals.least } else { totals.greatest };
+                    let lengths: Vec<u32> = totals.counts.iter().map(|&count| count.min(1)).collect();
+                    let ends = ends.iter().zip(&lengths).filter(|(_, length)| **length > 0);
+                    states.add_runs(groups, &lengths, &Vec::from_iter(ends.map(|(&end, _)| end)));
+                }
+                _ => states.add_totals(groups, &totals),
+            },
+            (Self::Totals(_), StateColumn::Members(_)) => unreachable!("members have no totals"),
+        }
+        Ok(())
+    }
+}

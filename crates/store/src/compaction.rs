@@ -1,0 +1,212 @@
+//! Writes the batches of a span as one segment, wherever they lie now.
+//!
+//! A flush, a merge of segments and the mending of a damaged one are all this act. It goes a unit at
+//! a time, so its memory does not depend on the size of the segment.
+//!
+//! Only the coding has a low priority. A thread that waits long for a core must not be inside the
+//! file system, where it would hold up the syncs of every process on the machine.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tallyfold_codec::{Batches, Block, BlockReader, Reader};
+use tallyfold_model::{Floor, Result, Span};
+
+use crate::{
+    batch::{Batch, Listing},
+    folder::{Folder, Selected},
+    log::Place,
+    segment::{self, CodedUnit, Contents, Segment, SegmentWriter},
+    selection::Selection,
+    source::{Source, copy_of, outline_of},
+};
+
+/// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
+const NARROW_COLUMNS: usize = 8;
+const NARROW_BYTES: u32 = 16;
+
+/// Where a batch lies.
+enum Origin {
+    Log(Place),
+    Segment { source: usize, unit: usize, place: usize },
+}
+
+/// A unit of an old segment, in memory.
+#[derive(Clone)]
+enum Loaded {
+    Block(Arc<BlockReader>),
+    Copies(Arc<[Bytes]>),
+}
+
+/// A batch for a new unit, in memory.
+enum Input {
+    Copy(Bytes),
+    InBlock(Arc<BlockReader>, usize),
+}
+
+struct Compaction {
+    folder: Arc<Folder>,
+    sources: Vec<Arc<Source>>,
+    contents: Contents,
+    /// For each batch of the listing.
+    origins: Vec<Origin>,
+    units: Vec<Vec<u32>>,
+    /// The last unit that was read from each source. The next new unit often needs the same.
+    loaded: Mutex<BTreeMap<usize, (usize, Loaded)>>,
+}
+
+/// Makes a segment of a span durable, and leaves it to the caller to put it to use.
+pub async fn write_segment(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Segment> {
+    let host = &folder.around.host;
+    let planner = folder.clone();
+    let begin = move || {
+        let job = Compaction::plan(&planner, span, floor)?;
+        let path = Segment::path(&planner.path, span);
+        let unit_sizes = job.units.iter().map(Vec::len);
+        let writer = SegmentWriter::create(&planner.around.host, &path, &job.contents, unit_sizes)?;
+        Result::<_>::Ok((Arc::new(job), writer))
+    };
+    let (job, mut writer) = host.io(begin).await?;
+    let units = stream::iter(0..job.units.len()).map(|unit| job.clone().make_unit(unit).boxed());
+    let mut units = units.buffered(folder.around.config.blocks_at_once).boxed();
+    while let Some(unit) = units.try_next().await? {
+        if folder.removed.is_cancelled() {
+            return Err(folder.overtaken());
+        }
+        writer = host.io(move || writer.append(unit).map(|()| writer)).await?;
+    }
+    host.io(move || writer.finish()).await
+}
+
+impl Compaction {
+    fn plan(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Self> {
+        let mut selection = Selection::everything(span, floor);
+        let Selected { segments, logged } = folder.select(&mut selection)?;
+        let sources = segments.iter().map(|segment| Source::open(folder, segment));
+        let sources = sources.collect::<Result<Vec<_>>>()?;
+        let mut members = Vec::new();
+        for (source, open) in sources.iter().enumerate() {
+            for (unit, reader) in open.units()?.iter().enumerate() {
+                let batches = open.contents()?.stored(reader.places.clone()).enumerate();
+                let taken = batches.filter(|(_, (batch, _))| selection.takes_stored(batch));
+                members.extend(taken.map(|(place, (batch, weight))| {
+                    (batch.clone(), weight, Origin::Segment { source, unit, place })
+                }));
+            }
+        }
+        let first = logged.iter().find(|(batch, _)| batch.rows > 0);
+        let first = first.map(|(batch, place)| folder.read_committed(batch, place)).transpose()?;
+        let columns = first.and_then(|copy| Reader::new(&copy).column_count().ok()).unwrap_or(0);
+        members.extend(logged.into_iter().map(|(batch, place)| {
+            let by_columns = batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS) as u32);
+            let weight = batch.rows.max(by_columns).max(place.copy_bytes() / NARROW_BYTES);
+            (batch, weight, Origin::Log(place))
+        }));
+        members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
+
+        let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) = members.into_iter().collect();
+        let units = segment::units(&batches, &weights, folder.around.config.block_rows);
+        let listing = Listing { span, batches };
+        let contents = Contents { listing, weights, stored_order: units.concat() };
+        let loaded = Mutex::default();
+        Ok(Self { folder: folder.clone(), sources, contents, origins, units, loaded })
+    }
+
+    async fn make_unit(self: Arc<Self>, unit: usize) -> Result<CodedUnit> {
+        let host = self.folder.around.host.clone();
+        let loader = self.clone();
+        let inputs = host.io(move || loader.load(unit)).await?;
+        let coder = self.clone();
+        let coded = host.chore(move || coder.code(unit, &inputs)).await;
+        // Blocks are decoded from memory, where damage is reported to nobody.
+        if coded.is_err() {
+            let check = |it: &Arc<Source>| drop(it.report_damage(true));
+            host.io(move || self.sources.iter().for_each(check)).await;
+        }
+        coded
+    }
+
+    fn batch(&self, at: u32) -> &Batch {
+        &self.contents.listing.batches[at as usize]
+    }
+
+    /// Reads all that a new unit is made of.
+    fn load(&self, unit: usize) -> Result<Vec<Input>> {
+        let mut needed: BTreeMap<(usize, usize), Loaded> = BTreeMap::new();
+        let inputs = self.units[unit].iter().map(|&at| match self.origins[at as usize] {
+            Origin::Log(ref place) => self.folder.read_committed(self.batch(at), place).map(Input::Copy),
+            Origin::Segment { source, unit, place } => {
+                if !needed.contains_key(&(source, unit)) {
+                    needed.insert((source, unit), self.load_unit(source, unit)?);
+                }
+                Ok(match &needed[&(source, unit)] {
+                    Loaded::Block(block) => Input::InBlock(block.clone(), place),
+                    Loaded::Copies(copies) => Input::Copy(copies[place].clone()),
+                })
+            }
+        });
+        inputs.collect()
+    }
+
+    fn load_unit(&self, source: usize, unit: usize) -> Result<Loaded> {
+        if let Some((_, loaded)) = self.loaded.lock().get(&source).filter(|it| it.0 == unit) {
+            return Ok(loaded.clone());
+        }
+        let open = &self.sources[source];
+        let reader = &open.units()?[unit];
+        let loaded = if reader.is_block() {
+            // Of a file that has been cut short, the parts that are left are read one by one.
+            let (head, on_disk) = open.block(reader)?;
+            let body = reader.body().map_or(on_disk, |body| Arc::new(body));
+            Loaded::Block(BlockReader::untyped(&head, body)?)
+        } else {
+            Loaded::Copies(open.copies(reader)?.into())
+        };
+        self.loaded.lock().insert(source, (unit, loaded.clone()));
+        Ok(loaded)
+    }
+
+    /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
+    /// lone batch that would gain nothing.
+    fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
+        let members = &self.units[unit];
+        let tile_rows = self.folder.around.config.tile_rows;
+        let block = self.decode(members, inputs).and_then(|all| Block::write(&all, tile_rows));
+        let copies = || {
+            let copy = |(at, input): (usize, &Input)| match input {
+                Input::Copy(copy) => Ok(copy.clone()),
+                Input::InBlock(..) => copy_of(&self.decode(&members[at..=at], &inputs[at..=at])?, 0),
+            };
+            inputs.iter().enumerate().map(copy).collect::<Result<Vec<_>>>()
+        };
+        match block {
+            Ok(block) if members.len() > 1 => Ok(CodedUnit::Block(block)),
+            Ok(block) => {
+                let copies = copies()?;
+                let is_smaller = 2 * block.head.len() + block.body.len() < copies[0].len();
+                Ok(if is_smaller { CodedUnit::Block(block) } else { CodedUnit::Copies(copies) })
+            }
+            Err(_) => copies().map(CodedUnit::Copies),
+        }
+    }
+
+    fn decode(&self, members: &[u32], inputs: &[Input]) -> Result<Batches> {
+        let mut batches = Batches::new(members.iter().map(|&at| outline_of(self.batch(at))).collect())?;
+        let mut blocks: Vec<(&Arc<BlockReader>, Vec<(usize, usize)>)> = Vec::new();
+        for (at, input) in inputs.iter().enumerate() {
+            match input {
+                Input::Copy(copy) => batches.fill_from_copy(at, copy)?,
+                Input::InBlock(block, place) => {
+                    match blocks.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, block)) {
+                        Some((_, pairs)) => pairs.push((*place, at)),
+                        None => blocks.push((block, vec![(*place, at)])),
+                    }
+                }
+            }
+        }
+        blocks.iter().try_for_each(|(block, pairs)| block.restore(pairs, &mut batches))?;
+        Ok(batches)
+    }
+}

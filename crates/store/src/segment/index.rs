@@ -1,0 +1,202 @@
+//! The three frames of a segment's index: its outline, its directory and its contents.
+//!
+//! What is known only after the units are coded is written in fixed widths. The index thus has its
+//! size from the start, and the units can be written behind the room for it, one at a time.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Attempt, Error, Extent, Floor, Result, Snapshot, Span, WriterId};
+
+use crate::{
+    batch::{Batch, Listing},
+    frame::{Framing, OVERHEAD_BYTES},
+};
+
+/// The version of a segment's frames.
+const FORMAT: u8 = 3;
+
+/// A segment's frames are valid in any folder of their shard, so its file can be copied to a replica.
+pub fn framing(path: &str) -> Framing {
+    let (folder, name) = path.rsplit_once('/').unwrap_or_default();
+    let (shard, _generation) = folder.rsplit_once('-').unwrap_or_default();
+    Framing::new(&format!("{shard}/{name}"), FORMAT)
+}
+
+/// What a node remembers of a segment. Its size does not depend on the number of batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub span: Span,
+    pub extent: Extent,
+    pub batches: u64,
+    /// The sum of its batches' weights. See [`Contents::weights`].
+    pub weight: u64,
+    /// The snapshot of its last batch.
+    pub last_snapshot: Snapshot,
+    /// Under a floor above the first of these some batch has expired, and above the second all have.
+    pub first_expiry: Floor,
+    pub last_expiry: Floor,
+    /// For each writer, the first and the last serial among the attempts that it holds.
+    serials: BTreeMap<WriterId, (u64, u64)>,
+    directory_bytes: u32,
+    contents_bytes: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub size_bytes: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub key_index_buckets: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub key_index_checksum: u32,
+}
+
+impl Outline {
+    /// Whether an attempt may be among its batches.
+    pub fn may_hold(&self, attempt: Attempt) -> bool {
+        let serials = self.serials.get(&attempt.writer);
+        serials.is_some_and(|&(first, last)| (first..=last).contains(&attempt.serial))
+    }
+
+    /// Where the directory and the contents lie in an index whose outline takes so much.
+    pub fn frames_after(&self, outline_bytes: u64) -> [Range<u64>; 2] {
+        let middle = outline_bytes + u64::from(self.directory_bytes);
+        [outline_bytes..middle, middle..middle + u64::from(self.contents_bytes)]
+    }
+}
+
+/// An entry of the directory: some batches that are stored together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unit {
+    pub batches: u32,
+    /// The snapshots of its first and of its last batch.
+    pub snapshots: (Snapshot, Snapshot),
+    pub extent: Extent,
+    pub storage: UnitStorage,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct UnitStorage {
+    #[serde(with = "postcard::fixint::le")]
+    pub size_bytes: u32,
+    /// The length of a block's head, or 0 if the unit is made of copies.
+    #[serde(with = "postcard::fixint::le")]
+    pub head_bytes: u32,
+    /// The checksum of the head, or of all the copies.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+    /// A bit for each of the first columns, set if the key index has all the unit's values in it.
+    #[serde(with = "postcard::fixint::le")]
+    pub indexed_columns: u32,
+}
+
+/// The batches of a segment.
+pub struct Contents {
+    pub listing: Listing,
+    /// For each batch, about the memory that coding it takes, in rows of a narrow table.
+    pub weights: Vec<u32>,
+    /// The positions of the batches in `listing`, in the order in which the units hold them.
+    pub stored_order: Vec<u32>,
+}
+
+impl Contents {
+    fn write(&self) -> Vec<u8> {
+        let mut out = Writer::for_scans();
+        self.listing.write(&mut out);
+        let batches = self.listing.batches.iter().zip(&self.weights);
+        out.counts(&Vec::from_iter(batches.map(|(batch, weight)| weight.saturating_sub(batch.rows))));
+        out.counts(&self.stored_order);
+        out.into_bytes()
+    }
+
+    pub fn read(bytes: &[u8]) -> Result<Self> {
+        let mut input = Reader::new(bytes);
+        let listing = Listing::read(&mut input)?;
+        let count = listing.batches.len();
+        let excess = input.counts(count, u32::MAX as usize)?;
+        let weights = listing.batches.iter().zip(excess).map(|(it, more)| it.rows.saturating_add(more));
+        let weights = weights.collect();
+        let stored_order = input.counts(count, count.saturating_sub(1))?;
+        input.finish().map(|()| Self { listing, weights, stored_order })
+    }
+
+    /// The batches at some places of the stored order, each with its weight.
+    pub fn stored(&self, places: Range<usize>) -> impl Iterator<Item = (&Batch, u32)> {
+        let positions = self.stored_order[places].iter().map(|&at| at as usize);
+        positions.map(|at| (&self.listing.batches[at], self.weights[at]))
+    }
+}
+
+/// An index while its segment is written.
+pub struct Index {
+    pub outline: Outline,
+    pub directory: Vec<Unit>,
+    contents: Vec<u8>,
+}
+
+impl Index {
+    /// `unit_sizes` says how many batches of the stored order each unit has.
+    pub fn new(contents: &Contents, unit_sizes: impl Iterator<Item = usize>) -> Self {
+        let mut end = 0;
+        let directory = unit_sizes.map(|size| {
+            end += size;
+            let batches = || contents.stored(end - size..end).map(|(batch, _)| batch);
+            let snapshots = || batches().map(|batch| batch.id.snapshot);
+            Unit {
+                batches: size as u32,
+                snapshots: snapshots().min().zip(snapshots().max()).unwrap_or_default(),
+                extent: extent_of(batches()),
+                storage: UnitStorage::default(),
+            }
+        });
+        let directory: Vec<Unit> = directory.collect();
+        let Listing { span, batches } = &contents.listing;
+        let expiries = batches.iter().map(|it| Floor(it.times.map_or(i64::MAX, |times| times.last)));
+        let mut serials = BTreeMap::new();
+        for Attempt { writer, serial } in batches.iter().map(|batch| batch.id.attempt) {
+            let (first, last) = serials.entry(writer).or_insert((serial, serial));
+            *first = serial.min(*first);
+            *last = serial.max(*last);
+        }
+        let written_contents = contents.write();
+        let outline = Outline {
+            span: *span,
+            extent: extent_of(batches.iter()),
+            batches: batches.len() as u64,
+            weight: contents.weights.iter().map(|&weight| u64::from(weight)).sum(),
+            last_snapshot: batches.last().map_or(span.after, |batch| batch.id.snapshot),
+            first_expiry: expiries.clone().min().unwrap_or(Floor::NONE),
+            last_expiry: expiries.max().unwrap_or(Floor::NONE),
+            serials,
+            directory_bytes: (OVERHEAD_BYTES + serialize(&directory).len()) as u32,
+            contents_bytes: (OVERHEAD_BYTES + written_contents.len()) as u32,
+            size_bytes: 0,
+            key_index_buckets: 0,
+            key_index_checksum: 0,
+        };
+        Self { outline, directory, contents: written_contents }
+    }
+
+    pub fn write(&self, framing: Framing) -> Vec<u8> {
+        let mut out = Vec::new();
+        for payload in [&serialize(&self.outline), &serialize(&self.directory), &self.contents] {
+            framing.append(&mut out, 0, &[payload]);
+        }
+        out
+    }
+}
+
+fn extent_of<'a>(batches: impl Iterator<Item = &'a Batch>) -> Extent {
+    let mut extent = Extent::default();
+    for batch in batches {
+        extent.include(&Extent { times: batch.times, ..Extent::default() });
+        extent.keys.include(&batch.keys);
+    }
+    extent
+}
+
+fn serialize(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can be serialized")
+}
+
+pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| Error::corrupt("a segment's index is malformed"))
+}

@@ -1,0 +1,131 @@
+//! Writes a segment a unit at a time, so that its size does not bound the memory that it takes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crc32c::crc32c;
+use tallyfold_codec::{Block, Writer};
+use tallyfold_host::{File, Host};
+use tallyfold_model::Result;
+
+use super::{
+    Contents, Segment,
+    index::{self, Index, UnitStorage},
+    key_index,
+};
+
+/// Units are gathered until they take this much, and then written.
+const WRITE_BYTES: usize = 4 << 20;
+/// The draft is synced after this much, so that no one sync keeps the disk from the log for long.
+const SYNC_BYTES: u64 = 16 << 20;
+
+pub enum CodedUnit {
+    Block(Block),
+    Copies(Vec<Bytes>),
+}
+
+pub struct SegmentWriter {
+    host: Host,
+    path: String,
+    draft: Arc<dyn File>,
+    index: Index,
+    units_written: usize,
+    /// Each hash of the key index, with its unit.
+    keys: Vec<(u64, u32)>,
+    /// What follows the first `written_bytes` of the file. At first it is the room for the index.
+    pending: Vec<u8>,
+    written_bytes: u64,
+    synced_bytes: u64,
+}
+
+impl SegmentWriter {
+    pub fn draft_path(path: &str) -> String {
+        format!("{path}.draft")
+    }
+
+    /// `unit_sizes` says how many batches of the stored order each unit will have.
+    pub fn create(
+        host: &Host,
+        path: &str,
+        contents: &Contents,
+        unit_sizes: impl Iterator<Item = usize>,
+    ) -> Result<Self> {
+        let index = Index::new(contents, unit_sizes);
+        Ok(Self {
+            host: host.clone(),
+            path: path.into(),
+            draft: host.create(&Self::draft_path(path))?,
+            pending: vec![0; index.write(index::framing(path)).len()],
+            index,
+            units_written: 0,
+            keys: Vec::new(),
+            written_bytes: 0,
+            synced_bytes: 0,
+        })
+    }
+
+    pub fn append(&mut self, unit: CodedUnit) -> Result<()> {
+        let start = self.pending.len();
+        let mut storage = UnitStorage::default();
+        match unit {
+            CodedUnit::Block(Block { head, body, keys }) => {
+                [&head[..], &body, &head].iter().for_each(|it| self.pending.extend_from_slice(it));
+                storage.head_bytes = head.len() as u32;
+                storage.checksum = crc32c(&head);
+                for (column, hashes) in keys.into_iter().filter(|it| it.0 < u32::BITS as usize) {
+                    storage.indexed_columns |= 1 << column;
+                    self.keys.extend(hashes.iter().map(|&hash| (hash, self.units_written as u32)));
+                }
+            }
+            CodedUnit::Copies(copies) => {
+                let mut out = Writer::new();
+                copies.iter().for_each(|copy| out.bytes(copy));
+                self.pending.extend(out.into_bytes());
+                storage.checksum = crc32c(&self.pending[start..]);
+            }
+        }
+        storage.size_bytes = (self.pending.len() - start) as u32;
+        self.index.directory[self.units_written].storage = storage;
+        self.units_written += 1;
+        if self.pending.len() >= WRITE_BYTES {
+            self.write_pending()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the segment durable under its name. All units must have been appended.
+    pub fn finish(mut self) -> Result<Segment> {
+        let framing = index::framing(&self.path);
+        let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
+        self.pending.extend_from_slice(&key_index);
+        let index_bytes = self.index.write(framing).len();
+        let outline = &mut self.index.outline;
+        outline.key_index_buckets = buckets;
+        outline.key_index_checksum = crc32c(&key_index);
+        outline.size_bytes =
+            self.written_bytes + (self.pending.len() + index_bytes + size_of::<u32>()) as u64;
+        let index = self.index.write(framing);
+        self.pending.extend_from_slice(&index);
+        self.pending.extend((index_bytes as u32).to_le_bytes());
+        match self.written_bytes {
+            0 => self.pending[..index_bytes].copy_from_slice(&index),
+            _ => self.draft.write_at(0, &index)?,
+        }
+        self.draft.write_at(self.written_bytes, &self.pending)?;
+        self.draft.sync()?;
+        self.host.rename(&Self::draft_path(&self.path), &self.path)?;
+        self.host.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+        Ok(Segment::new(self.path, self.index.outline))
+    }
+
+    fn write_pending(&mut self) -> Result<()> {
+        self.draft.write_at(self.written_bytes, &self.pending)?;
+        self.written_bytes += self.pending.len() as u64;
+        self.pending.clear();
+        if self.written_bytes - self.synced_bytes >= SYNC_BYTES {
+            self.draft.sync()?;
+            self.synced_bytes = self.written_bytes;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! Which batches a read is about, and what the zone maps of segments and units say to that.
+
+use std::collections::BTreeSet;
+
+use tallyfold_model::{Extent, Floor, KeySet, Snapshot, Span, TimeSpan};
+
+use crate::{
+    batch::{Batch, Position},
+    segment::{Outline, Unit},
+};
+
+pub struct Selection {
+    /// Exactly the batches of these snapshots count, apart from those below `floor`.
+    pub span: Span,
+    /// The account's floor when the read was planned. If that has risen since, the read fails.
+    pub floor: Floor,
+    /// Batches with none of these times, or with none of these keys, may be left out.
+    pub times: Option<TimeSpan>,
+    pub keys: KeySet,
+    /// The batches that are damaged in their segments, and are read from the log instead.
+    pub repaired: BTreeSet<Position>,
+}
+
+impl Selection {
+    pub fn everything(span: Span, floor: Floor) -> Self {
+        Self { span, floor, times: None, keys: KeySet::Any, repaired: BTreeSet::new() }
+    }
+
+    fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
+        let in_time = |wanted: TimeSpan| times.is_some_and(|times| times.overlaps(wanted));
+        self.times.is_none_or(in_time) && self.keys.overlaps(keys)
+    }
+
+    pub fn takes(&self, batch: &Batch) -> bool {
+        self.span.contains(batch.id.snapshot)
+            && !self.floor.is_above(batch.times)
+            && self.touches(batch.times, &batch.keys)
+    }
+
+    /// Whether a batch is to be read from its segment.
+    pub fn takes_stored(&self, batch: &Batch) -> bool {
+        self.takes(batch) && !self.repaired.contains(&batch.id.position())
+    }
+
+    pub fn touches_segment(&self, outline: &Outline) -> bool {
+        self.span.after < outline.last_snapshot && self.touches_extent(&outline.extent)
+    }
+
+    pub fn touches_unit(&self, unit: &Unit) -> bool {
+        let (first, last): (Snapshot, Snapshot) = unit.snapshots;
+        self.span.after < last && first <= self.span.through && self.touches_extent(&unit.extent)
+    }
+
+    /// Whether all the batches of a unit are seen to count, without a look at each.
+    pub fn covers_unit(&self, unit: &Unit) -> bool {
+        self.span.contains(unit.snapshots.0)
+            && self.span.contains(unit.snapshots.1)
+            && unit.extent.times.is_none_or(|times| self.floor.0 <= times.first)
+            && self.repaired.is_empty()
+    }
+
+    fn touches_extent(&self, extent: &Extent) -> bool {
+        self.touches(extent.times, &extent.keys)
+    }
+}
