@@ -57,8 +57,8 @@ struct Compaction {
     loaded: Mutex<BTreeMap<usize, (usize, Loaded)>>,
 }
 
-/// Makes a segment of a span durable, and leaves it to the caller to put it to use.
-pub async fn write_segment(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Segment> {
+/// Writes all the units of a span's segment, and leaves it to the caller to finish it.
+pub async fn write_units(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<SegmentWriter> {
     let host = &folder.around.host;
     let planner = folder.clone();
     let begin = move || {
@@ -77,7 +77,7 @@ pub async fn write_segment(folder: &Arc<Folder>, span: Span, floor: Floor) -> Re
         }
         writer = host.io(move || writer.append(unit).map(|()| writer)).await?;
     }
-    host.io(move || writer.finish()).await
+    Ok(writer)
 }
 
 impl Compaction {

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use crate::{
     StoreConfig,
     batch::CopyName,
-    compaction::write_segment,
+    compaction::write_units,
     folder::{Folder, Surroundings},
     lull::Lull,
     segment::{Segment, SegmentWriter},
@@ -124,9 +124,10 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
-    let written = write_segment(folder, span, floor).await;
+    let writer = write_units(folder, span, floor).await;
     let folder = folder.clone();
     let put_to_use = move || {
+        let written = writer.and_then(SegmentWriter::finish);
         folder.install(written.inspect_err(|_| folder.abandon(span))?);
         Ok(true)
     };
