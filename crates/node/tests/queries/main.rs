@@ -12,6 +12,7 @@
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `shedding` gives a rollup too little memory.
+//! - `tiles::*` holds random queries over series tiles to the same over their rows.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
 //! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
@@ -32,6 +33,7 @@ mod script;
 mod shedding;
 mod shortcuts;
 mod shuffles;
+mod tiles;
 
 use std::ops::Range;
 

@@ -1,0 +1,163 @@
+//! Tiles give the answers that their rows give, whichever grain a query is folded at.
+//!
+//! The rows come from a formula. Asked over the formula itself, a query is answered by DataFusion at
+//! the gateway, which knows nothing of series, ticks or stored totals.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tallyfold_query::{Question, ScanConfig};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Setup, text};
+
+const TABLE: &str = "CREATE TABLE readings (meter BIGINT, feeder INT, tariff TEXT, district TEXT, \
+    ts TIMESTAMP, kwh DECIMAL(12,3), pulses BIGINT, volts DOUBLE PRECISION, state TEXT) \
+    WITH (time_column = 'ts', cluster_by = 'district')";
+const HEADER: &str = "meter,feeder,tariff,district,ts,kwh,pulses,volts,state";
+
+/// Two producers of 200 meters, a reading a minute for 100 minutes. Every 17th batch is a day late, some
+/// readings are missing or NULL, and some meters change their tariff.
+const FORMULA: &str = "SELECT m * m * 7919 AS meter, (m / 30)::int AS feeder, \
+    CASE WHEN m % 41 = 0 THEN NULL ELSE 't' || (m + (m % 50 = 0 AND t > 70)::int) % 5 END AS tariff, \
+    'd' || m / 200 AS district, \
+    to_timestamp(1798754400 + t * 60 - (t % 17 = 5)::int * 86400) AS ts, \
+    CASE WHEN h % 53 > 0 THEN (h % (100 + m * 3) - 20)::decimal(9,0) * 0.001 END::decimal(12,3) AS kwh, \
+    h % 1000 * 3000000 AS pulses, (h % 997)::double precision / 8 AS volts, 's' || h % 3 AS state, \
+    m / 200 AS producer, t AS seq \
+    FROM (SELECT n % 400 AS m, n / 400 AS t, n * n % 1000003 AS h \
+          FROM generate_series(0, 39999) n) numbers WHERE h % 47 > 0";
+
+const FILTERS: &[&str] = &[
+    "true",
+    "tariff = 't2'",
+    "tariff IS NULL OR feeder < 3",
+    "meter = 7919 * 49",
+    "meter IN (0, 7919 * 40000, 5)",
+    "feeder = 9",
+    "district = 'd1'",
+    "ts >= '2026-12-31 23:00:00'",
+    "ts BETWEEN '2026-12-31 22:10:00' AND '2026-12-31 23:20:30'",
+    "extract(minute FROM ts)::int % 3 = 0",
+    "kwh > 0.150",
+    "kwh < 99 AND pulses >= 0",
+    "state <> 's1'",
+    "kwh * 1000 > feeder * 20",
+];
+const KEYS: &[&str] = &[
+    "tariff",
+    "feeder",
+    "meter",
+    "feeder % 4",
+    "district",
+    "ts",
+    "date_trunc('hour', ts)",
+    "date_trunc('day', ts)",
+    "state",
+    "kwh > 0.2",
+    "pulses / 300000000",
+    "tariff || state",
+];
+const AGGREGATES: &[&str] = &[
+    "count(*)",
+    "count(kwh)",
+    "count(tariff)",
+    "sum(kwh)",
+    "avg(pulses)",
+    "var_samp(kwh)",
+    "var_pop(pulses)",
+    "min(kwh)",
+    "max(pulses)",
+    "max(ts)",
+    "min(tariff)",
+    "sum(feeder)",
+    "sum(volts)",
+    "count(DISTINCT meter)",
+    "count(DISTINCT kwh)",
+    "count(DISTINCT meter) FILTER (WHERE kwh > 0.3)",
+    "sum(kwh) FILTER (WHERE tariff = 't1')",
+    "percentile_disc(0.9) WITHIN GROUP (ORDER BY kwh)",
+];
+
+const SETUPS: &[Setup] = &[
+    Setup { name: "one_segment", nodes: 1, sites: 1, tune: |_| {} },
+    Setup {
+        name: "merged_and_forked",
+        nodes: 1,
+        sites: 1,
+        tune: |it| {
+            it.store.segment_batches = 22;
+            it.store.merge_fan_in = 4;
+            it.query.scans = ScanConfig::EAGER;
+        },
+    },
+    Setup { name: "two_partitions", nodes: 2, sites: 1, tune: |it| it.store.tile_rows = 3000 },
+];
+
+async fn filled(setup: &'static Setup) -> Cluster {
+    let cluster = Cluster::start(setup).await;
+    cluster.ask(TABLE, None).await.unwrap();
+    let mut batches: BTreeMap<(u64, String), String> = BTreeMap::new();
+    let rows = cluster.ask(&format!("{FORMULA} ORDER BY seq, meter"), None).await.unwrap().rows;
+    for row in rows {
+        let [values @ .., producer, seq] = &row[..] else { unreachable!() };
+        let fields = values.iter().map(|value| text(value).replace("NULL", ""));
+        let csv = batches.entry((seq.as_u64().unwrap(), text(producer))).or_insert(HEADER.into());
+        *csv += &format!("\n{}", Vec::from_iter(fields).join(","));
+    }
+    for ((seq, producer), csv) in batches {
+        cluster.save("readings", &producer, seq, &csv).await.unwrap();
+    }
+    sleep(Duration::from_secs(30)).await;
+    cluster
+}
+
+fn any_query(random: &mut SmallRng) -> String {
+    let mut some = |all: &[&'static str], counts: std::ops::RangeInclusive<usize>| {
+        let count = random.random_range(counts);
+        Vec::from_iter(all.sample(random, count).copied())
+    };
+    let keys = some(KEYS, 0..=2);
+    let columns = [keys.clone(), some(AGGREGATES, 1..=3)].concat().into_iter().enumerate();
+    let columns = Vec::from_iter(columns.map(|(at, column)| format!("{column} AS c{at}")));
+    let filter = [some(FILTERS, 0..=2), vec!["true"]].concat().join(") AND (");
+    let positions = ["", " GROUP BY 1 ORDER BY 1", " GROUP BY 1, 2 ORDER BY 1, 2"][keys.len()];
+    format!("SELECT {} FROM readings WHERE ({filter}){positions}", columns.join(", "))
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_query_over_tiles_gives_what_it_gives_over_their_rows() {
+    let mut clusters = Vec::new();
+    for setup in SETUPS {
+        clusters.push(filled(setup).await);
+    }
+    let random = &mut SmallRng::seed_from_u64(0);
+    for _ in 0..200 {
+        let sql = any_query(random);
+        let over_rows = format!("WITH readings AS ({FORMULA}) {sql}");
+        let expected = clusters[0].ask(&over_rows, None).await.unwrap().rows;
+        for cluster in &clusters {
+            let found = cluster.put(Question { cache: false, ..Question::new(&sql) }).await;
+            assert!(found.unwrap().rows == expected, "{sql} on {}", cluster.setup.name);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn totals_by_series_or_by_time_and_one_meter_read_little_of_the_disk() {
+    let cluster = filled(&SETUPS[0]).await;
+    let read_bytes = async |sql: &str| {
+        let before = cluster.read_bytes();
+        cluster.put(Question { cache: false, ..Question::new(sql) }).await.unwrap();
+        cluster.read_bytes() - before
+    };
+    let all = read_bytes("SELECT tariff, sum(kwh) FROM readings WHERE kwh > 0 GROUP BY 1").await;
+    for (sql, share) in [
+        ("SELECT tariff, sum(kwh) FROM readings GROUP BY 1", 4),
+        ("SELECT ts, var_samp(kwh) FROM readings GROUP BY 1", 8),
+        ("SELECT sum(kwh) FROM readings WHERE meter = 5", 30),
+    ] {
+        let bytes = read_bytes(sql).await;
+        assert!(bytes * share < all, "{sql} reads {bytes} of {all}");
+    }
+}
