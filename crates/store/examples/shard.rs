@@ -1,7 +1,7 @@
 //! Times one shard of meter readings on a real disk, for each shape of traffic: coding, saving,
-//! settling, starting and scanning.
+//! compaction, starting, and reading whole columns into Arrow.
 //!
-//! `cargo run --release -p tallyfold-store --example shard`
+//! `cargo run --release -p tallyfold-store --example shard [-- PART OF A NAME]`
 
 #[path = "../tests/store/meters.rs"]
 mod meters;
@@ -16,18 +16,23 @@ use tallyfold_store::{Scan, Store, StoreConfig};
 
 const SHARD: Shard = Shard { table: TableId(1), partition: PartitionId(0) };
 
+/// A store that takes less CPU than this in a few seconds has nothing left to do.
+const IDLE: Duration = Duration::from_millis(20);
+
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     for (name, traffic, batches) in [
         ("live", Traffic::LIVE, 8192),
         ("live, 250 collectors", Traffic { collectors: 250, ..Traffic::LIVE }, 8192),
-        ("live, 2,000 rows", Traffic { meters_each: 2000, ..Traffic::LIVE }, 1800),
+        ("live, 2,000 rows", Traffic { meters_each: 2000, collectors: 25, ..Traffic::LIVE }, 25_600),
         ("history", Traffic::HISTORY, 800),
         ("scattered", Traffic::SCATTERED, 8000),
         ("shuffled", Traffic::SHUFFLED, 8192),
     ] {
-        println!("{name}");
-        measure(traffic, batches).await?;
+        if std::env::args().nth(1).is_none_or(|wanted| name.contains(&wanted)) {
+            println!("{name}");
+            measure(traffic, batches).await?;
+        }
     }
     Ok(())
 }
@@ -58,8 +63,14 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     );
     let (all, before) = (Span::through(Snapshot(batches as u64)), time_on_cores()?);
     store.follow(SHARD, all, &entries)?;
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    println!("  settling and merging: {:.0} ns a row", nanos(time_on_cores()? - before));
+    let mut worked = Duration::ZERO;
+    while worked == Duration::ZERO || time_on_cores()? - before > worked + IDLE {
+        worked = time_on_cores()? - before;
+        tokio::time::sleep(Duration::from_secs(4)).await;
+    }
+    let (flushed, rewritten) = store.written_bytes();
+    let amplification = (flushed + rewritten) as f64 / flushed as f64;
+    println!("  flushes and merges: {:.0} ns a row, written {amplification:.2} times", nanos(worked));
     host.stop();
 
     let (host, began) = (Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?), Instant::now());

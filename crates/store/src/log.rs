@@ -23,8 +23,8 @@ const COPY: u8 = 1;
 const LISTING: u8 = 2;
 /// The most that a frame and a name add to a copy.
 const RECORD_OVERHEAD_BYTES: u32 = 50;
-/// A file is read whole at start-up, so it must not grow without end.
-const FULL_FILE_BYTES: u64 = 32 << 20;
+/// A file is well below the size of a flush, so that a flush leaves most of its files with no live copy.
+const FULL_FILE_BYTES: u64 = 4 << 20;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -211,6 +211,13 @@ impl Log {
         }
         self.end = Some(end + out.len() as u64);
         Ok(places)
+    }
+
+    /// The files that were closed because they were full.
+    pub fn full_files(&self) -> impl Iterator<Item = (&Arc<LogFile>, u64)> {
+        let closed = &self.files[..self.files.len().saturating_sub(1)];
+        let sized = closed.iter().filter_map(|log| Some((log, log.file.size().ok()?)));
+        sized.filter(|&(_, size_bytes)| size_bytes >= FULL_FILE_BYTES)
     }
 
     /// Makes the next append begin a new file, and returns all the others.

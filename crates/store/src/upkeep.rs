@@ -5,6 +5,7 @@
 //! once the account names no copy in it.
 
 use std::{
+    collections::HashSet,
     io::ErrorKind,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -19,6 +20,7 @@ use crate::{
     batch::CopyName,
     compaction::write_units,
     folder::{Folder, Surroundings},
+    log::LogFile,
     lull::Lull,
     segment::{Segment, SegmentWriter},
 };
@@ -186,8 +188,40 @@ impl Folder {
         }
     }
 
+    /// Deletes the full files of the log that have no live copy. Under a steady load that frees nearly
+    /// all of it, and nothing has to be moved.
+    fn delete_dead_log_files(&self) -> Result<()> {
+        let log = self.log.lock();
+        let mut dead: Vec<_> = log.full_files().map(|(file, bytes)| (file.clone(), bytes)).collect();
+        let mut holdings = self.holdings.lock();
+        let live: HashSet<_> = holdings.copies().values().map(|it| Arc::as_ptr(&it.file)).collect();
+        dead.retain(|(file, _)| !live.contains(&Arc::as_ptr(file)));
+        if dead.is_empty() {
+            return Ok(());
+        }
+        holdings.recorded = Snapshot::EMPTY;
+        drop((holdings, log));
+        // A killed process may have left a segment whose name is not yet durable.
+        self.sync_names()?;
+        let recorded = self.append(&[]);
+        for (file, size_bytes) in dead {
+            self.delete_log_file(&file)?;
+            let mut holdings = self.holdings.lock();
+            let freed_bytes = size_bytes + self.around.config.clutter_bytes();
+            holdings.dead_bytes = holdings.dead_bytes.saturating_sub(freed_bytes);
+        }
+        recorded
+    }
+
+    fn delete_log_file(&self, file: &Arc<LogFile>) -> Result<()> {
+        self.delete(&file.path)?;
+        self.log.lock().files.retain(|other| !Arc::ptr_eq(other, file));
+        Ok(())
+    }
+
     /// Writes the latest entries; and if a third of the log is dead, moves the rest to a new file.
     fn tidy_log(self: &Arc<Self>) -> Result<()> {
+        self.delete_dead_log_files()?;
         let (live_bytes, dead_bytes) = {
             let holdings = self.holdings.lock();
             (holdings.live_bytes(), holdings.dead_bytes)
@@ -216,8 +250,7 @@ impl Folder {
         for file in old_files {
             if !self.holdings.lock().copies().values().any(|place| Arc::ptr_eq(&place.file, &file))
             {
-                self.delete(&file.path)?;
-                self.log.lock().files.retain(|other| !Arc::ptr_eq(other, &file));
+                self.delete_log_file(&file)?;
             }
         }
         moved.inspect(|()| self.holdings.lock().dead_bytes = 0)

@@ -64,6 +64,8 @@ pub struct Holdings {
     claims: BTreeMap<CopyName, Snapshot>,
     lacking: BTreeSet<Position>,
     copies: BTreeMap<CopyName, Place>,
+    /// The copies that no loose batch needs.
+    unclaimed: BTreeSet<CopyName>,
     cursor: Snapshot,
     /// Batches below it have expired, and are in none of the fields above.
     floor: Floor,
@@ -122,14 +124,13 @@ impl Holdings {
         let settled_bytes = sizes.fold(0, u64::saturating_add);
         let (counted, uncounted) = self.count(self.cursor);
         let uncounted = uncounted.iter().map(|segment| segment.outline.batches);
-        let claimed_copies = self.loose.len() - self.lacking.len();
         Status {
             cursor: self.cursor,
             followed: self.followed(),
             batches: uncounted.fold(counted, u64::saturating_add),
             segments: self.segments.len() as u64,
             lacking: self.lacking.len() as u64,
-            uncommitted: (self.copies.len() - claimed_copies) as u64,
+            uncommitted: self.unclaimed.len() as u64,
             disk_bytes: settled_bytes.saturating_add(self.live_bytes() + self.dead_bytes),
         }
     }
@@ -204,6 +205,7 @@ impl Holdings {
         if !self.copies.contains_key(&batch.id.copy_name()) {
             self.lacking.insert(batch.id.position());
         }
+        self.unclaimed.remove(&batch.id.copy_name());
         self.claims.insert(batch.id.copy_name(), batch.id.snapshot);
         self.loose.insert(batch.id.position(), batch);
     }
@@ -232,13 +234,15 @@ impl Holdings {
     pub fn add_copy(&mut self, name: CopyName, place: Place) {
         self.drop_copy(name);
         self.copies.insert(name, place);
-        if let Some(&snapshot) = self.claims.get(&name) {
-            self.lacking.remove(&(snapshot, name.0));
-        }
+        match self.claims.get(&name) {
+            Some(&snapshot) => self.lacking.remove(&(snapshot, name.0)),
+            None => self.unclaimed.insert(name),
+        };
     }
 
     pub fn drop_copy(&mut self, name: CopyName) {
         let Some(place) = self.copies.remove(&name) else { return };
+        self.unclaimed.remove(&name);
         self.dead_bytes += u64::from(place.length);
         self.lacking.extend(self.claims.get(&name).map(|&snapshot| (snapshot, name.0)));
     }
@@ -250,8 +254,7 @@ impl Holdings {
         if self.cursor < as_of {
             return false;
         }
-        let unclaimed = self.copies.keys().filter(|name| !self.claims.contains_key(name));
-        let fenced: Vec<_> = unclaimed.filter(|name| is_fenced(name.0)).copied().collect();
+        let fenced: Vec<_> = self.unclaimed.iter().filter(|name| is_fenced(name.0)).copied().collect();
         fenced.iter().for_each(|&name| self.drop_copy(name));
         !fenced.is_empty()
     }
