@@ -1,11 +1,18 @@
 //! The batches of a block, decoded and laid end to end. A block is written from this, and read into it.
+//!
+//! A column is spelled out for each row only if it must be. One that came with a value for each series
+//! or tick of another block keeps just those values, and the rows point to them. So merging blocks of
+//! meter readings moves one column, and not six.
 
-use std::ops::Range;
+use std::{borrow::Cow, cell::LazyCell, ops::Range};
 
 use arrow::datatypes::DataType;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
 
-use super::{MOST_BLOCK_ROWS, codes::CodeColumn};
+use super::{
+    Level, MOST_BLOCK_ROWS,
+    codes::{CodeColumn, Encoded},
+};
 use crate::{Reader, Writer, corrupt};
 
 /// What the owner of a batch knows of it without decoding it.
@@ -23,6 +30,42 @@ pub struct Batches {
     pub(super) ranges: Vec<Range<usize>>,
     /// There are none until the first batch has shown their types.
     pub(super) columns: Vec<CodeColumn>,
+    /// For each row, where the columns of [`Level::Series`] have its value, and those of [`Level::Tick`].
+    pub(super) by_series: Index,
+    pub(super) by_tick: Index,
+}
+
+pub(super) struct Index {
+    pub of_row: Vec<u32>,
+    /// How many values each column of its level has.
+    pub length: usize,
+}
+
+/// One column, in which rows have the same code just if they have the same value.
+pub(super) struct Comparable<'a> {
+    pub codes: Cow<'a, [i64]>,
+    pub index: Option<&'a [u32]>,
+}
+
+impl Comparable<'_> {
+    #[inline(always)]
+    pub fn get(&self, row: usize) -> i64 {
+        self.codes[self.index.map_or(row, |index| index[row] as usize)]
+    }
+
+    pub fn slice(&self, rows: Range<usize>) -> Cow<'_, [i64]> {
+        match self.index {
+            Some(index) => index[rows].iter().map(|&at| self.codes[at as usize]).collect(),
+            None => Cow::Borrowed(&self.codes[rows]),
+        }
+    }
+
+    pub fn is_constant(&self) -> bool {
+        let first = self.get(0);
+        let rows = self.index.unwrap_or_default().iter().map(|&at| self.codes[at as usize]);
+        self.codes.iter().all(|&code| code == first)
+            || self.index.is_some() && rows.into_iter().all(|code| code == first)
+    }
 }
 
 impl Batches {
@@ -38,7 +81,8 @@ impl Batches {
         if end > MOST_BLOCK_ROWS || end == 0 || ranges.iter().any(Range::is_empty) {
             return Err(Error::new(Code::TooLarge, "these batches do not fit a block"));
         }
-        Ok(Self { outlines, ranges, columns: Vec::new() })
+        let index = || Index { of_row: vec![0; end], length: 0 };
+        Ok(Self { outlines, ranges, columns: Vec::new(), by_series: index(), by_tick: index() })
     }
 
     pub(super) fn rows(&self) -> usize {
@@ -52,68 +96,150 @@ impl Batches {
         if coded.rows != rows.len() {
             return Err(corrupt("its length is wrong"));
         }
-        let columns = self.columns_of(&coded.carriers()?)?;
-        for (at, column) in columns.iter_mut().enumerate() {
-            let encoded = column.encode(&coded.unpack(at, &column.carrier)?)?;
-            column.fill(&encoded, rows.clone().enumerate());
+        self.expect_columns(&coded.carriers()?)?;
+        for at in 0..self.columns.len() {
+            let values = coded.unpack(at, &self.columns[at].carrier)?;
+            if values.is_constant() {
+                let value = self.columns[at].encode(&values.gather(Some(&[0]))?)?;
+                self.add_constant(at, &value, (1, 1), rows.clone());
+            } else {
+                let values = self.columns[at].encode(&values)?;
+                self.spread_to_rows(at).scatter(&values, rows.clone());
+            }
+        }
+        for index in [&mut self.by_series, &mut self.by_tick] {
+            index.of_row[rows.clone()].fill(index.length as u32);
+            index.length += 1;
         }
         Ok(())
+    }
+
+    /// Gives a column one value in some rows, which come with so many series and so many ticks.
+    pub(super) fn add_constant(
+        &mut self,
+        column: usize,
+        value: &Encoded,
+        (series, ticks): (usize, usize),
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
+    ) {
+        let column = &mut self.columns[column];
+        match column.level {
+            Level::Series => column.append(&value.repeated(series)),
+            Level::Row => column.scatter(&value.repeated(rows.len()), rows),
+            Level::Constant | Level::Tick => {
+                column.level = Level::Tick;
+                column.append(&value.repeated(ticks));
+            }
+        }
+    }
+
+    /// A column, with a code for each row from now on.
+    pub(super) fn spread_to_rows(&mut self, column: usize) -> &mut CodeColumn {
+        let rows = self.rows();
+        let column = &mut self.columns[column];
+        match column.level {
+            Level::Constant => column.spread_to_rows(rows, None),
+            Level::Series => column.spread_to_rows(rows, Some(&self.by_series.of_row)),
+            Level::Tick => column.spread_to_rows(rows, Some(&self.by_tick.of_row)),
+            Level::Row => {}
+        }
+        column
+    }
+
+    fn index_of(&self, column: usize) -> Option<&[u32]> {
+        match self.columns[column].level {
+            Level::Series => Some(&self.by_series.of_row),
+            Level::Tick => Some(&self.by_tick.of_row),
+            Level::Constant | Level::Row => None,
+        }
+    }
+
+    pub(super) fn comparable(&self, column: usize) -> Comparable<'_> {
+        Comparable { codes: self.columns[column].comparable(), index: self.index_of(column) }
+    }
+
+    /// A column's values in some rows.
+    pub(super) fn gather(&self, column: usize, rows: &[u32]) -> Encoded {
+        let rows = rows.iter().map(|&row| row as usize);
+        match self.index_of(column) {
+            Some(index) => self.columns[column].gather(rows.map(|row| index[row] as usize)),
+            None => self.columns[column].gather(rows),
+        }
     }
 
     /// A batch as [`Writer::rows`] writes it.
     pub fn copy(&self, batch: usize) -> Result<Vec<u8>> {
         let rows: Vec<u32> = self.ranges[batch].clone().map(|row| row as u32).collect();
-        let arrays = self.columns.iter().map(|column| column.decode(column.gather(&rows)));
+        let arrays = self.columns.iter().enumerate().map(|(at, it)| it.decode(self.gather(at, &rows)));
         let mut out = Writer::new();
         out.columns(rows.len(), &arrays.collect::<Result<Vec<_>>>()?)?;
         Ok(out.into_bytes())
     }
 
-    /// The columns, which must have these types.
-    pub(super) fn columns_of(&mut self, carriers: &[DataType]) -> Result<&mut [CodeColumn]> {
+    /// Checks that the next rows have the same columns as those before.
+    pub(super) fn expect_columns(&mut self, carriers: &[DataType]) -> Result<()> {
         if self.columns.is_empty() {
-            let rows = self.rows();
-            Reader::new(&[]).afford(rows * carriers.len(), size_of::<i64>())?;
-            let columns = carriers.iter().map(|carrier| CodeColumn::new(carrier.clone(), rows));
-            self.columns = columns.collect();
+            Reader::new(&[]).afford(self.rows() * carriers.len(), size_of::<i64>())?;
+            self.columns = carriers.iter().cloned().map(CodeColumn::new).collect();
         }
-        if !self.columns.iter().map(|column| &column.carrier).eq(carriers) {
-            return Err(corrupt("the batches of a block have different columns"));
-        }
-        Ok(&mut self.columns)
+        let are_alike = self.columns.iter().map(|column| &column.carrier).eq(carriers);
+        are_alike.then_some(()).ok_or_else(|| corrupt("the batches of a block have different columns"))
     }
 
     /// The column from which the batches' times were taken. A block is given no schema to name it.
     pub(super) fn time_column(&self) -> Option<usize> {
         let timed = self.outlines.iter().zip(&self.ranges);
-        let timed = timed.filter_map(|(outline, rows)| Some((outline.times?, rows)));
-        self.columns.iter().position(|column| {
-            let has_these_times = |(times, rows): (TimeSpan, &Range<usize>)| {
-                let present = rows.clone().filter(|&row| !column.is_null_at(row));
-                let values = present.map(|row| column.codes[row]);
-                values.clone().min() == Some(times.first) && values.max() == Some(times.last)
+        let mut timed = timed.filter_map(|(outline, rows)| Some((outline.times?, rows)));
+        let ends: Vec<_> = timed.next().into_iter().chain(timed.next_back()).collect();
+        (0..self.columns.len()).find(|&column| {
+            let has_these_times = |(times, rows): &(TimeSpan, &Range<usize>)| {
+                let values = self.gather(column, &Vec::from_iter(rows.start as u32..rows.end as u32));
+                let is_valid = |row: &usize| values.nulls.as_ref().is_none_or(|it| it.is_valid(*row));
+                let present = (0..rows.len()).filter(is_valid).map(|row| values.codes[row]);
+                present.clone().min() == Some(times.first) && present.max() == Some(times.last)
             };
-            let mut ends = timed.clone().take(1).chain(timed.clone().next_back()).peekable();
-            column.is_integer() && ends.peek().is_some() && ends.all(has_these_times)
+            self.columns[column].is_integer() && !ends.is_empty() && ends.iter().all(has_these_times)
         })
     }
 
     /// Unfilled room for the same batches.
-    pub(super) fn blank_copy(&self) -> Self {
-        Self {
-            outlines: self.outlines.clone(),
-            ranges: self.ranges.clone(),
-            columns: self.columns.iter().map(CodeColumn::blank_copy).collect(),
-        }
+    pub(super) fn blank_copy(&self) -> Result<Self> {
+        let columns = self.columns.iter().map(CodeColumn::blank_copy).collect();
+        Ok(Self { columns, ..Self::new(self.outlines.clone())? })
     }
 
     /// Whether a filled [`Self::blank_copy`] has the same rows.
     pub(super) fn equals(&self, copy: &Self) -> bool {
-        let mut pairs = self.columns.iter().zip(&copy.columns);
-        pairs.all(|(ours, theirs)| {
-            let mut nullable = 0..ours.is_null.len().max(theirs.is_null.len());
-            ours.codes == theirs.codes
-                && nullable.all(|row| ours.is_null_at(row) == theirs.is_null_at(row))
+        // Rows that point to the same two values as an earlier row need not be compared again.
+        let by_series = LazyCell::new(|| distinct_pairs(&self.by_series, &copy.by_series));
+        let by_tick = LazyCell::new(|| distinct_pairs(&self.by_tick, &copy.by_tick));
+        self.columns.iter().zip(&copy.columns).enumerate().all(|(at, (ours, theirs))| {
+            let are_equal = |(our, their): (usize, usize)| {
+                ours.codes[our] == theirs.codes[their] && ours.is_null_at(our) == theirs.is_null_at(their)
+            };
+            let position = |index: Option<&[u32]>, row| index.map_or(row, |it| it[row] as usize);
+            let (our_index, their_index) = (self.index_of(at), copy.index_of(at));
+            match (ours.level, theirs.level) {
+                (Level::Series, Level::Series) => by_series.iter().copied().all(are_equal),
+                (Level::Tick, Level::Tick) => by_tick.iter().copied().all(are_equal),
+                (Level::Row, Level::Row) if !ours.has_nulls() && !theirs.has_nulls() => {
+                    ours.codes == theirs.codes
+                }
+                _ => (0..self.rows()).all(|row| are_equal((position(our_index, row), position(their_index, row)))),
+            }
         })
     }
+}
+
+/// The pairs of positions that rows have in two indexes. A pair may be listed more than once.
+fn distinct_pairs(ours: &Index, theirs: &Index) -> Vec<(usize, usize)> {
+    let mut partners = vec![u32::MAX; ours.length];
+    let mut pairs = Vec::new();
+    for (&our, &their) in ours.of_row.iter().zip(&theirs.of_row) {
+        if partners[our as usize] != their {
+            partners[our as usize] = their;
+            pairs.push((our as usize, their as usize));
+        }
+    }
+    pairs
 }

@@ -17,6 +17,7 @@ use hashbrown::{HashSet, HashTable};
 use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Level;
 use crate::{
     corrupt,
     unpacked::{Unpacked, Values},
@@ -65,25 +66,34 @@ pub struct Encoded {
     pub nulls: Option<NullBuffer>,
 }
 
+impl Encoded {
+    pub fn repeated(&self, count: usize) -> Self {
+        let nulls = self.nulls.as_ref().map(|_| NullBuffer::new_null(count));
+        Self { codes: vec![self.codes[0]; count], nulls }
+    }
+}
+
 pub struct CodeColumn {
     pub carrier: DataType,
-    /// One for each row, with 0 under each NULL.
+    /// Whether there is a code for each row, or for each series or tick of the blocks that were read.
+    pub level: Level,
+    /// With 0 under each NULL.
     pub codes: Vec<i64>,
-    /// Whether each row is NULL. It is empty until one is.
-    pub is_null: Vec<bool>,
+    /// Whether each code stands for NULL. It is empty until one does.
+    is_null: Vec<bool>,
     dictionary: Option<Dictionary>,
 }
 
 impl CodeColumn {
-    pub fn new(carrier: DataType, rows: usize) -> Self {
+    /// A column with no codes, whose level is [`Level::Constant`] until it is given some.
+    pub fn new(carrier: DataType) -> Self {
         let dictionary = (carrier == DataType::Utf8).then(Dictionary::default);
-        Self { carrier, codes: vec![0; rows], is_null: Vec::new(), dictionary }
+        Self { carrier, level: Level::Constant, codes: Vec::new(), is_null: Vec::new(), dictionary }
     }
 
-    /// An unfilled column of the same length, in which equal values will get the same codes.
+    /// A column with no codes, in which equal values will get the same codes as here.
     pub fn blank_copy(&self) -> Self {
-        let blank = Self::new(self.carrier.clone(), self.codes.len());
-        Self { dictionary: self.dictionary.clone(), ..blank }
+        Self { dictionary: self.dictionary.clone(), ..Self::new(self.carrier.clone()) }
     }
 
     /// Whether its codes are its values, as integers.
@@ -92,13 +102,17 @@ impl CodeColumn {
             && self.dictionary.is_none()
     }
 
-    pub fn text_at(&self, row: usize) -> Option<&[u8]> {
+    pub fn text_of(&self, code: i64) -> Option<&[u8]> {
         let dictionary = self.dictionary.as_ref().filter(|_| self.carrier == DataType::Utf8)?;
-        Some(dictionary.word(self.codes[row]))
+        Some(dictionary.word(code))
     }
 
-    pub fn is_null_at(&self, row: usize) -> bool {
-        self.is_null.get(row) == Some(&true)
+    pub fn has_nulls(&self) -> bool {
+        !self.is_null.is_empty()
+    }
+
+    pub fn is_null_at(&self, position: usize) -> bool {
+        self.is_null.get(position) == Some(&true)
     }
 
     /// The codes, with one for NULL that no value has.
@@ -135,7 +149,6 @@ impl CodeColumn {
         encoded.nulls.take_if(|nulls| nulls.null_count() == 0);
         if let Some(nulls) = &encoded.nulls {
             (!nulls.inner()).set_indices().for_each(|row| encoded.codes[row] = 0);
-            self.is_null.resize(self.codes.len(), false);
         }
         Ok(encoded)
     }
@@ -180,18 +193,45 @@ impl CodeColumn {
         Ok(self.dictionary.get_or_insert_default())
     }
 
-    /// Gives each row in `moves` the value at the matching position of `encoded`.
-    pub fn fill(&mut self, encoded: &Encoded, moves: impl Iterator<Item = (usize, usize)> + Clone) {
-        moves.clone().for_each(|(from, row)| self.codes[row] = encoded.codes[from]);
-        if let Some(nulls) = &encoded.nulls {
-            moves.for_each(|(from, row)| self.is_null[row] = nulls.is_null(from));
+    pub fn append(&mut self, encoded: &Encoded) {
+        let start = self.codes.len();
+        self.codes.extend_from_slice(&encoded.codes);
+        if encoded.nulls.is_some() || self.has_nulls() {
+            self.is_null.resize(self.codes.len(), false);
+            self.mark_nulls(encoded, start..self.codes.len());
         }
     }
 
-    pub fn gather(&self, rows: &[u32]) -> Encoded {
-        let codes = rows.iter().map(|&row| self.codes[row as usize]).collect();
-        let are_valid = rows.iter().map(|&row| !self.is_null[row as usize]);
-        let nulls = (!self.is_null.is_empty()).then(|| NullBuffer::from_iter(are_valid));
+    /// Puts each value at the position that is given for it.
+    pub fn scatter(&mut self, encoded: &Encoded, positions: impl Iterator<Item = usize> + Clone) {
+        positions.clone().zip(&encoded.codes).for_each(|(position, &code)| self.codes[position] = code);
+        if encoded.nulls.is_some() || self.has_nulls() {
+            self.is_null.resize(self.codes.len(), false);
+            self.mark_nulls(encoded, positions);
+        }
+    }
+
+    fn mark_nulls(&mut self, encoded: &Encoded, positions: impl Iterator<Item = usize>) {
+        for (at, position) in positions.enumerate() {
+            self.is_null[position] = encoded.nulls.as_ref().is_some_and(|nulls| nulls.is_null(at));
+        }
+    }
+
+    /// Gives it a code for each of so many rows: the one at the position that `index` has for the row.
+    pub fn spread_to_rows(&mut self, rows: usize, index: Option<&[u32]>) {
+        let spread = match index {
+            Some(index) => self.gather(index.iter().map(|&position| position as usize)),
+            None => Encoded { codes: vec![0; rows], nulls: None },
+        };
+        self.is_null = spread.nulls.iter().flatten().map(|is_valid| !is_valid).collect();
+        self.codes = spread.codes;
+        self.level = Level::Row;
+    }
+
+    pub fn gather(&self, positions: impl Iterator<Item = usize> + Clone) -> Encoded {
+        let codes = positions.clone().map(|position| self.codes[position]).collect();
+        let are_valid = positions.map(|position| !self.is_null[position]);
+        let nulls = self.has_nulls().then(|| NullBuffer::from_iter(are_valid));
         Encoded { codes, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }
     }
 

@@ -52,6 +52,10 @@ impl<'a> Order<'a> {
         (0..batches).map(|_| input.bytes().map(Self)).collect()
     }
 
+    pub fn is_by_tick(self) -> bool {
+        self.0 == BY_TICK
+    }
+
     /// Given the series of the batch's sorted rows, says where each row stood, unless none has moved.
     pub fn positions(self, series: &[u32]) -> Result<Option<Vec<u32>>> {
         match self.0 {

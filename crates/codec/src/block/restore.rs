@@ -1,6 +1,6 @@
 //! Turns tiles back into batches, each with its rows in the order in which they were sent.
 
-use std::{iter, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use tallyfold_model::Result;
 
@@ -10,97 +10,138 @@ use crate::{
     scan::{Slice, Tile},
 };
 
-/// The wanted rows of one tile, with the place of each among the wanted batches' sorted rows.
+/// The wanted rows of one tile, with the place that each is to have.
 struct Placed {
     slice: Slice,
     places: Vec<u32>,
+}
+
+impl Placed {
+    fn places(&self) -> impl Iterator<Item = usize> + Clone {
+        self.places.iter().map(|&place| place as usize)
+    }
 }
 
 impl BlockReader {
     /// For each pair, fills the second batch of `into` from the first batch of this block.
     /// The block must have been opened with [`Self::untyped`].
     pub fn restore(self: &Arc<Self>, pairs: &[(usize, usize)], into: &mut Batches) -> Result<()> {
-        let starts = starts_of(pairs.iter().map(|&(_, to)| into.ranges[to].len() as u32));
-        let (tiles, series) = self.place_rows(pairs, &starts)?;
+        into.expect_columns(&self.types)?;
+        let ranges = pairs.iter().map(|&(from, to)| (from, into.ranges[to].clone()));
+        let ranges: Vec<_> = ranges.map(|(from, it)| (from, it.start as u32..it.end as u32)).collect();
+        let mut tiles = self.place_by_tick(&ranges)?;
+        self.put_in_order(&ranges, &mut tiles)?;
 
-        let orders = self.read(&self.head.orders)?;
-        let orders = Order::of_each(&orders, self.head.batches)?;
-        let mut targets = Vec::with_capacity(series.len());
-        for (&(from, to), &[start, end]) in pairs.iter().zip(starts.array_windows()) {
-            let first = into.ranges[to].start as u32;
-            match orders[from].positions(&series[start as usize..end as usize])? {
-                Some(positions) => targets.extend(positions.iter().map(|at| first + at)),
-                None => targets.extend(first..first + (end - start)),
+        let used = tiles.iter().flat_map(|tile| tile.slice.series());
+        let first_series = used.clone().min().copied().unwrap_or(0);
+        let series: Vec<u32> = (first_series..=used.max().copied().unwrap_or(0)).collect();
+        let ticks = tiles.iter().map(|tile| tile.slice.tile().head().batches.len());
+        let tick_starts = starts_of(ticks.map(|ticks| ticks as u32));
+        let ticks = tick_starts[tiles.len()] as usize;
+        for (at, &level) in self.head.levels.iter().enumerate() {
+            let column = &mut into.columns[at];
+            let keeps_level = column.level == level || column.level == Level::Constant;
+            match level {
+                Level::Constant if column.level != Level::Row => {
+                    let value = column.encode(self.shared_column(at)?)?;
+                    into.add_constant(at, &value, (series.len(), ticks), 0..0);
+                }
+                Level::Series if keeps_level => {
+                    let values = column.encode(&self.shared_column(at)?.gather(Some(&series))?)?;
+                    column.level = level;
+                    column.append(&values);
+                }
+                Level::Tick if keeps_level => {
+                    column.level = level;
+                    for tile in &tiles {
+                        let values = column.encode(tile.slice.tile().column(at)?)?;
+                        column.append(&values);
+                    }
+                }
+                _ => {
+                    let column = into.spread_to_rows(at);
+                    for tile in &tiles {
+                        let values = column.encode(&tile.slice.decode(at)?)?;
+                        column.scatter(&values, tile.places());
+                    }
+                }
             }
         }
 
-        let target = |place: &u32| targets[*place as usize] as usize;
-        let all_targets = targets.iter().map(|&row| row as usize);
-        for (at, column) in into.columns_of(&self.types)?.iter_mut().enumerate() {
-            let level = self.head.levels[at];
-            if level.is_shared_by_tiles() {
-                let values = column.encode(self.shared_column(at)?)?;
-                let of_series = series.iter().map(|&series| series as usize);
-                match level {
-                    Level::Constant => column.fill(&values, iter::repeat(0).zip(all_targets.clone())),
-                    _ => column.fill(&values, of_series.zip(all_targets.clone())),
-                }
-                continue;
-            }
-            for Placed { slice, places } in &tiles {
-                let targets = places.iter().map(target);
-                if level == Level::Tick {
-                    let values = column.encode(slice.tile().column(at)?)?;
-                    let ticks = slice.ticks()?.iter().map(|&tick| tick as usize);
-                    column.fill(&values, ticks.zip(targets));
-                } else {
-                    let values = column.encode(&slice.decode(at)?)?;
-                    column.fill(&values, targets.enumerate());
-                }
+        let Batches { by_series, by_tick, .. } = into;
+        for (tile, first_tick) in tiles.iter().zip(tick_starts) {
+            let rows = tile.slice.series_of_rows().into_iter().zip(tile.slice.ticks()?);
+            for (place, (series, tick)) in tile.places().zip(rows) {
+                by_series.of_row[place] = by_series.length as u32 + (series - first_series);
+                by_tick.of_row[place] = by_tick.length as u32 + first_tick + tick;
             }
         }
+        by_series.length += series.len();
+        by_tick.length += ticks;
         Ok(())
     }
 
-    /// Lays the wanted batches end to end from `starts`, each by tick and then by series.
-    /// Returns their rows in each tile, and the series at each place.
-    fn place_rows(
-        self: &Arc<Self>,
-        pairs: &[(usize, usize)],
-        starts: &[u32],
-    ) -> Result<(Vec<Placed>, Vec<u32>)> {
+    /// Gives the rows of each wanted batch the places in its range, by tick and then by series.
+    fn place_by_tick(self: &Arc<Self>, ranges: &[(usize, Range<u32>)]) -> Result<Vec<Placed>> {
         let misfit = || corrupt("a batch has another number of rows than it should");
         let mut free = vec![None; self.head.batches];
-        for (&(from, _), &[start, end]) in pairs.iter().zip(starts.array_windows()) {
-            *free.get_mut(from).ok_or_else(misfit)? = Some(start..end);
+        for (batch, range) in ranges {
+            *free.get_mut(*batch).ok_or_else(misfit)? = Some(range.clone());
         }
         let is_wanted: Vec<bool> = free.iter().map(Option::is_some).collect();
-        let mut series = vec![0; starts[pairs.len()] as usize];
         let mut tiles = Vec::new();
         // Tiles are in order of time, and so are the ticks of one batch within a tile.
         for mut tile in Tile::all_of(self, Some(&is_wanted), &[])? {
             let slice = tile.next_slice(usize::MAX)?;
             let ticks = slice.tile().head().batches.iter().zip(slice.tile().lengths(Axis::Tick)?);
-            let mut room = Vec::new();
+            let mut next = Vec::new();
+            let mut ends = Vec::new();
             for (&batch, &rows) in ticks {
-                room.push(match &mut free[batch as usize] {
+                let own = match &mut free[batch as usize] {
                     Some(free) if free.len() < rows as usize => return Err(misfit()),
                     Some(free) => {
                         free.start += rows;
                         free.start - rows..free.start
                     }
                     None => 0..0,
-                });
+                };
+                next.push(own.start);
+                ends.push(own.end);
             }
-            let mut places = vec![0; slice.rows()];
-            let rows = slice.ticks()?.iter().zip(slice.series_of_rows());
-            for (place, (&tick, its_series)) in places.iter_mut().zip(rows) {
-                *place = room[tick as usize].next().ok_or_else(misfit)?;
-                series[*place as usize] = its_series;
+            let places = Vec::from_iter(slice.ticks()?.iter().map(|&tick| {
+                next[tick as usize] += 1;
+                next[tick as usize] - 1
+            }));
+            if next != ends {
+                return Err(misfit());
             }
             tiles.push(Placed { slice, places });
         }
-        let placed: usize = tiles.iter().map(|tile| tile.places.len()).sum();
-        (placed == series.len()).then_some((tiles, series)).ok_or_else(misfit)
+        free.iter().flatten().all(Range::is_empty).then_some(tiles).ok_or_else(misfit)
+    }
+
+    /// Moves the rows of the batches that were sent in another order than by tick.
+    fn put_in_order(&self, ranges: &[(usize, Range<u32>)], tiles: &mut [Placed]) -> Result<()> {
+        let orders = self.read(&self.head.orders)?;
+        let orders = Order::of_each(&orders, self.head.batches)?;
+        if ranges.iter().all(|(batch, _)| orders[*batch].is_by_tick()) {
+            return Ok(());
+        }
+        let first = ranges.iter().map(|(_, range)| range.start).min().unwrap_or(0);
+        let end = ranges.iter().map(|(_, range)| range.end).max().unwrap_or(0);
+        let mut series = vec![0; (end - first) as usize];
+        for tile in tiles.iter() {
+            let rows = tile.places().zip(tile.slice.series_of_rows());
+            rows.for_each(|(place, its_series)| series[place - first as usize] = its_series);
+        }
+        let mut moved: Vec<u32> = (first..end).collect();
+        for (batch, range) in ranges {
+            let own = (range.start - first) as usize..(range.end - first) as usize;
+            let positions = orders[*batch].positions(&series[own.clone()])?.into_iter().flatten();
+            moved[own].iter_mut().zip(positions).for_each(|(place, at)| *place = range.start + at);
+        }
+        let places = tiles.iter_mut().flat_map(|tile| &mut tile.places);
+        places.for_each(|place| *place = moved[(*place - first) as usize]);
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use hashbrown::HashTable;
 
-use super::ticks::Ticks;
+use super::{batches::Comparable, ticks::Ticks};
 
 /// The sample has this many rows or this many batches, whichever is more.
 const SAMPLE_ROWS: usize = 8192;
@@ -18,12 +18,21 @@ const BREAK_BITS: f64 = 8.0;
 /// Series must save this share of all bits. Less is not worth giving up the order of the rows.
 const LEAST_SAVING: f64 = 1.0 / 8.0;
 
-/// A column that may describe series, with a distinct code for each distinct value.
-pub struct Candidate<'a> {
-    pub column: usize,
-    pub codes: &'a [i64],
+/// A column that may describe series.
+struct Candidate<'a> {
+    column: usize,
+    codes: &'a Comparable<'a>,
     /// The bits that a row takes if the column is stored for each row.
-    pub bits: f64,
+    bits: f64,
+}
+
+impl<'a> Candidate<'a> {
+    fn new((column, codes): (usize, &'a Comparable<'a>), sample_rows: usize) -> Self {
+        let sample = codes.slice(0..sample_rows);
+        let range = sample.iter().max().zip(sample.iter().min()).map_or(0, |(a, b)| a.abs_diff(*b));
+        // Doubles and hashes take fewer bits than their range suggests, and must not outweigh the rest.
+        Self { column, codes, bits: (range as f64 + 1.0).log2().min(32.0) }
+    }
 }
 
 pub struct Series {
@@ -45,11 +54,17 @@ impl Series {
         self.first_rows.len()
     }
 
-    /// The series of some batches, if they have any.
-    pub fn find(candidates: &[Candidate], batches: &[Range<usize>], ticks: &Ticks) -> Option<Self> {
+    /// The series of some batches, if they have any. Each of `columns` is given with its position.
+    pub fn find<'a>(
+        columns: impl Iterator<Item = (usize, &'a Comparable<'a>)>,
+        batches: &[Range<usize>],
+        ticks: &Ticks,
+    ) -> Option<Self> {
         let rows = batches.last()?.end;
         let sample_end = batches.get(SAMPLE_BATCHES - 1).map_or(rows, |batch| batch.end);
-        let chosen = choose(candidates, sample_end.max(SAMPLE_ROWS).min(rows), ticks)?;
+        let sample_rows = sample_end.max(SAMPLE_ROWS).min(rows);
+        let candidates: Vec<_> = columns.map(|it| Candidate::new(it, sample_rows)).collect();
+        let chosen = choose(&candidates, sample_rows, ticks)?;
         // A column that stood still in the sample may turn out to be a measurement.
         [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
             let numbering = Numbering::of(chosen, rows, rows * 3 / 4)?;
@@ -107,37 +122,43 @@ struct Numbering {
 impl Numbering {
     /// Numbers the tuples of the first `rows`, unless there are over `most` of them.
     fn of(columns: &[&Candidate], rows: usize, most: usize) -> Option<Self> {
-        let columns: Vec<&[i64]> = columns.iter().map(|it| &it.codes[..rows]).collect();
-        let are_equal = |a: usize, b: u32| columns.iter().all(|it| it[a] == it[b as usize]);
-        let hash = |row: usize| columns.iter().fold(0, |hash, it| mix(hash ^ it[row] as u64));
-        let mut of_row = Vec::with_capacity(rows);
-        let mut first_rows = vec![0u32];
-        let mut next = vec![0u32];
-        let mut known = HashTable::new();
-        known.insert_unique(hash(0), 0u32, |_| hash(0));
-        let mut breaks = 0;
-        let mut last = 0u32;
+        let columns: Vec<&Comparable> = columns.iter().map(|it| it.codes).collect();
+        let mut numbering = Self {
+            of_row: Vec::with_capacity(rows),
+            first_rows: Vec::new(),
+            next: Vec::new(),
+            breaks: 0,
+        };
+        let mut tuples = Tuples { columns: &columns, codes: Vec::new(), numbers: HashTable::new() };
+        // Rows that point to the same values have the same tuple, which spares nearly all comparisons.
+        let index = columns[0].index.filter(|&index| {
+            columns.iter().all(|it| it.index.is_some_and(|other| std::ptr::eq(index, other)))
+        });
+        let mut by_position = vec![u32::MAX; index.map_or(0, |_| columns[0].codes.len())];
+        let mut last = 0;
         for row in 0..rows {
-            let usual = next[last as usize];
-            let is_tuple = |number: &u32| are_equal(row, first_rows[*number as usize]);
-            if is_tuple(&usual) {
-                last = usual;
-            } else if let Some(&number) = known.find(hash(row), is_tuple) {
-                breaks += usize::from(number != last);
-                last = number;
-            } else if first_rows.len() < most {
-                let number = first_rows.len() as u32;
-                first_rows.push(row as u32);
-                next.push(usual);
-                next[last as usize] = number;
-                known.insert_unique(hash(row), number, |&it| hash(first_rows[it as usize] as usize));
-                last = number;
+            let usual = numbering.next.get(last as usize).copied();
+            let remembered = index.map(|index| &mut by_position[index[row] as usize]);
+            let number = match remembered {
+                Some(number) if *number != u32::MAX => *number,
+                Some(number) => {
+                    *number = tuples.number(row, usual);
+                    *number
+                }
+                None => tuples.number(row, usual),
+            };
+            if number as usize == numbering.len() {
+                (numbering.len() < most).then_some(())?;
+                numbering.first_rows.push(row as u32);
+                numbering.next.push(usual.unwrap_or(0));
+                numbering.next[last as usize] = number;
             } else {
-                return None;
+                numbering.breaks += usize::from((Some(number) != usual) & (number != last));
             }
-            of_row.push(last);
+            numbering.of_row.push(number);
+            last = number;
         }
-        Some(Self { of_row, first_rows, next, breaks })
+        Some(numbering)
     }
 
     fn len(&self) -> usize {
@@ -193,6 +214,46 @@ impl Numbering {
         of_row.iter_mut().for_each(|number| *number = places[*number as usize]);
         Series { columns: chosen.iter().map(|it| it.column).collect(), first_rows, of_row }
     }
+}
+
+/// The distinct tuples of some columns, numbered as they appear.
+struct Tuples<'a> {
+    columns: &'a [&'a Comparable<'a>],
+    /// Each tuple's codes, one tuple after another.
+    codes: Vec<i64>,
+    numbers: HashTable<u32>,
+}
+
+impl Tuples<'_> {
+    /// The number of a row's tuple. It is fast if that is the `likely` one.
+    #[inline(always)]
+    fn number(&mut self, row: usize, likely: Option<u32>) -> u32 {
+        likely.filter(|&number| self.is_tuple_of(number, row)).unwrap_or_else(|| self.look_up(row))
+    }
+
+    #[inline(always)]
+    fn is_tuple_of(&self, number: u32, row: usize) -> bool {
+        let tuple = &self.codes[number as usize * self.columns.len()..];
+        self.columns.iter().zip(tuple).all(|(column, &code)| column.get(row) == code)
+    }
+
+    fn look_up(&mut self, row: usize) -> u32 {
+        let width = self.columns.len();
+        let hash = hash_of(self.columns.iter().map(|column| column.get(row)));
+        if let Some(&number) = self.numbers.find(hash, |&number| self.is_tuple_of(number, row)) {
+            return number;
+        }
+        let number = self.numbers.len() as u32;
+        self.codes.extend(self.columns.iter().map(|column| column.get(row)));
+        let codes = &self.codes;
+        let rehash = |&it: &u32| hash_of(codes[it as usize * width..][..width].iter().copied());
+        self.numbers.insert_unique(hash, number, rehash);
+        number
+    }
+}
+
+fn hash_of(codes: impl Iterator<Item = i64>) -> u64 {
+    codes.fold(0, |hash, code| mix(hash ^ code as u64))
 }
 
 /// Both halves of a wide product, so that every bit of the input reaches both ends of the hash.

@@ -3,7 +3,7 @@
 //! Stored totals serve a query only if it wants the whole tile in one group. Windows and buckets begin
 //! at whole hours and days, so tiles do too. Hours with few rows, as late batches make them, are pooled.
 
-use super::Batches;
+use super::{Batches, batches::Comparable};
 
 const HOUR_MICROS: i64 = 3_600_000_000;
 /// The periods at whose starts a tile may begin.
@@ -43,13 +43,17 @@ impl Ticks {
     }
 
     /// One tick for each time in each batch, unless the times are irregular.
-    pub fn by_time(batches: &Batches, times: &[i64]) -> Option<Self> {
+    pub fn by_time(batches: &Batches, times: &Comparable) -> Option<Self> {
         let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
         let mut distinct = Vec::new();
         for (batch, rows) in (0..).zip(&batches.ranges) {
-            let runs = times[rows.clone()].chunk_by(|a, b| a == b);
+            let times = times.slice(rows.clone());
+            let runs: Vec<&[i64]> = match times[1..] == times[..times.len() - 1] {
+                true => vec![&times],
+                false => times.chunk_by(|a, b| a == b).collect(),
+            };
             distinct.clear();
-            distinct.extend(runs.clone().map(|run| run[0]));
+            distinct.extend(runs.iter().map(|run| run[0]));
             distinct.sort_unstable();
             distinct.dedup();
             let first = ticks.all.len();

@@ -1,6 +1,6 @@
 //! Writes a block: finds its series and ticks, transposes each tile, and reads it all back to compare.
 
-use std::{borrow::Cow, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tallyfold_model::Result;
@@ -8,10 +8,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Batches, BlockReader, Level,
+    batches::Comparable,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
     order, presence, runs,
-    series::{Candidate, Series},
+    series::Series,
     ticks::Ticks,
     totals::{StoredTotals, Total, Totals},
 };
@@ -46,7 +47,7 @@ impl Block {
     pub fn write(batches: &Batches, tile_rows: usize) -> Result<Self> {
         let block = Matrix::of(batches).write(tile_rows)?;
         let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone()))?;
-        let mut restored = batches.blank_copy();
+        let mut restored = batches.blank_copy()?;
         let all: Vec<_> = (0..batches.ranges.len()).map(|batch| (batch, batch)).collect();
         reader.restore(&all, &mut restored)?;
         batches.equals(&restored).then_some(block).ok_or_else(|| corrupt("it does not come back"))
@@ -74,28 +75,28 @@ struct TileRows {
 
 impl<'a> Matrix<'a> {
     fn of(batches: &'a Batches) -> Self {
-        let codes: Vec<Cow<[i64]>> = batches.columns.iter().map(CodeColumn::comparable).collect();
-        let is_constant = |codes: &[i64]| codes[1..] == codes[..codes.len() - 1];
-        let are_constant: Vec<bool> = codes.iter().map(|codes| is_constant(codes)).collect();
+        let codes: Vec<_> = (0..batches.columns.len()).map(|at| batches.comparable(at)).collect();
+        let are_constant: Vec<bool> = codes.iter().map(Comparable::is_constant).collect();
         let time = batches.time_column();
-        let by_time = time.and_then(|time| Ticks::by_time(batches, &batches.columns[time].codes));
+        let by_time = time.and_then(|time| Ticks::by_time(batches, &codes[time]));
+        let is_time_regular = by_time.is_some();
         let ticks = by_time.unwrap_or_else(|| Ticks::by_batch(batches));
 
-        let varying = (0..codes.len()).filter(|&at| !are_constant[at] && Some(at) != time);
-        let candidates = varying.map(|at| Candidate::new(at, &codes[at]));
-        let found = Series::find(&Vec::from_iter(candidates), &batches.ranges, &ticks);
+        let varying = codes.iter().enumerate().filter(|&(at, _)| !are_constant[at] && Some(at) != time);
+        let found = Series::find(varying, &batches.ranges, &ticks);
+        let time_of_ticks = time.filter(|_| is_time_regular && found.is_some());
         // Without series the rows keep their order, so a batch cannot be split by time.
         let ticks = if found.is_some() { ticks } else { Ticks::by_batch(batches) };
         let series = found.unwrap_or_else(|| Series::single(batches.rows()));
 
-        let follows_ticks = |codes: &[i64]| {
-            let firsts = Vec::from_iter(ticks.all.iter().map(|it| codes[it.first_row as usize]));
-            codes.iter().zip(&ticks.of_row).all(|(&code, &tick)| code == firsts[tick as usize])
+        let follows_ticks = |codes: &Comparable| {
+            let firsts = Vec::from_iter(ticks.all.iter().map(|it| codes.get(it.first_row as usize)));
+            ticks.of_row.iter().enumerate().all(|(row, &tick)| codes.get(row) == firsts[tick as usize])
         };
         let level = |at: usize| match () {
             () if are_constant[at] => Level::Constant,
             () if series.columns.contains(&at) => Level::Series,
-            () if follows_ticks(&codes[at]) => Level::Tick,
+            () if Some(at) == time_of_ticks || follows_ticks(&codes[at]) => Level::Tick,
             () => Level::Row,
         };
         let levels = (0..codes.len()).map(level).collect();
@@ -122,8 +123,9 @@ impl<'a> Matrix<'a> {
                     continue;
                 }
             };
-            head.shared.push(body.add(plain(column, column.gather(rows))?));
-            keys.extend(key_hashes(at, column, rows).map(|hashes| (at, hashes)));
+            let values = self.batches.gather(at, rows);
+            keys.extend(key_hashes(at, column, &values).map(|hashes| (at, hashes)));
+            head.shared.push(body.add(plain(column, values)?));
         }
         let (sorted, orders) = order::sort(ranges, &self.ticks.of_row, &self.series.of_row);
         head.orders = body.add(orders);
@@ -151,21 +153,23 @@ impl<'a> Matrix<'a> {
         by_tick.iter().for_each(|&row| series_lengths[series_of(row)] += 1);
         let series_starts = starts_of(series_lengths.iter().copied());
         let mut next = series_starts.clone();
-        let mut placed = vec![(0, 0); by_tick.len()];
+        let mut by_series = vec![0; by_tick.len()];
+        let mut tick_of_row = vec![0; by_tick.len()];
         for (tick, rows) in (0u32..).zip(ticks) {
             for &row in *rows {
                 let place = &mut next[series_of(row)];
-                placed[*place as usize] = (row, tick);
+                by_series[*place as usize] = row;
+                tick_of_row[*place as usize] = tick;
                 *place += 1;
             }
         }
         TileRows {
             by_tick,
-            by_series: placed.iter().map(|&(row, _)| row).collect(),
+            by_series,
             tick_lengths: ticks.iter().map(|rows| rows.len() as u32).collect(),
             series_lengths,
             series_starts,
-            ticks: placed.iter().map(|&(_, tick)| tick).collect(),
+            ticks: tick_of_row,
         }
     }
 
@@ -188,24 +192,16 @@ impl<'a> Matrix<'a> {
             columns: Vec::new(),
         };
         let first_rows: Vec<u32> = ticks.map(|tick| tick.first_row).collect();
-        for (column, level) in self.batches.columns.iter().zip(&self.levels) {
-            tile.columns.push(match level {
+        for (at, column) in self.batches.columns.iter().enumerate() {
+            let gather = |rows: &[u32]| self.batches.gather(at, rows);
+            tile.columns.push(match self.levels[at] {
                 Level::Constant | Level::Series => ColumnHead::default(),
-                Level::Tick => write_plain(column, column.gather(&first_rows), body)?,
-                Level::Row if column.is_integer() => write_measure(column, rows, body)?,
-                Level::Row => write_plain(column, column.gather(&rows.by_series), body)?,
+                Level::Tick => write_plain(column, gather(&first_rows), body)?,
+                Level::Row if column.is_integer() => write_measure(column, rows, gather, body)?,
+                Level::Row => write_plain(column, gather(&rows.by_series), body)?,
             });
         }
         Ok(tile)
-    }
-}
-
-impl<'a> Candidate<'a> {
-    fn new(column: usize, codes: &'a [i64]) -> Self {
-        let bounds = Totals::of_runs(codes, None, &[codes.len() as u32], Total::Bounds);
-        let range = bounds.map_or(0, |it| it.greatest[0].abs_diff(it.least[0]));
-        // Doubles and hashes take fewer bits than their range suggests, and must not outweigh the rest.
-        Self { column, codes, bits: (range as f64 + 1.0).log2().min(32.0) }
     }
 }
 
@@ -236,13 +232,13 @@ fn write_plain(column: &CodeColumn, values: Encoded, body: &mut Body) -> Result<
 }
 
 /// Writes an integer column that has a value for each row, with its totals.
-fn write_measure(column: &CodeColumn, rows: &TileRows, body: &mut Body) -> Result<ColumnHead> {
+fn write_measure(column: &CodeColumn, rows: &TileRows, gather: impl Fn(&[u32]) -> Encoded, body: &mut Body) -> Result<ColumnHead> {
     let totals = |values: &Encoded, lengths: &[u32]| {
         StoredTotals::of(&values.codes, values.nulls.as_ref(), lengths)
     };
-    let values = column.gather(&rows.by_series);
+    let values = gather(&rows.by_series);
     let by_series = totals(&values, &rows.series_lengths);
-    let by_tick = totals(&column.gather(&rows.by_tick), &rows.tick_lengths);
+    let by_tick = totals(&gather(&rows.by_tick), &rows.tick_lengths);
     let bounds = by_series.as_ref().map(|it| (&it.bounds.least[..], &it.bounds.greatest[..]));
     let has_series = rows.series_lengths.len() > 1;
     let suits = |&bounds: &_| has_series && runs::suits(&values.codes, &rows.series_starts, bounds);
@@ -260,15 +256,15 @@ fn write_measure(column: &CodeColumn, rows: &TileRows, body: &mut Body) -> Resul
     Ok(head)
 }
 
-/// The distinct hashes of a column's values in some rows, if it is of a type that is indexed.
-fn key_hashes(at: usize, column: &CodeColumn, rows: &[u32]) -> Option<Vec<u64>> {
-    let rows = rows.iter().map(|&row| row as usize).filter(|&row| !column.is_null_at(row));
-    let hash = |row: usize| match column.is_integer() {
-        true => Some(hash_of_integer(at, column.codes[row])),
-        false => column.text_at(row).map(|text| hash_of_text(at, text)),
+/// The distinct hashes of some values of a column, if it is of a type that is indexed.
+fn key_hashes(at: usize, column: &CodeColumn, values: &Encoded) -> Option<Vec<u64>> {
+    let is_valid = |row: usize| values.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+    let mut codes: Vec<i64> = (0..).zip(&values.codes).filter(|it| is_valid(it.0)).map(|it| *it.1).collect();
+    codes.sort_unstable();
+    codes.dedup();
+    let hash = |code: i64| match column.is_integer() {
+        true => Some(hash_of_integer(at, code)),
+        false => column.text_of(code).map(|text| hash_of_text(at, text)),
     };
-    let mut hashes: Vec<u64> = rows.map(hash).collect::<Option<_>>()?;
-    hashes.sort_unstable();
-    hashes.dedup();
-    Some(hashes)
+    codes.into_iter().map(hash).collect()
 }

@@ -155,6 +155,11 @@ impl Slice {
         &self.entries.tile
     }
 
+    /// The series of each entry.
+    pub(crate) fn series(&self) -> &[u32] {
+        &self.entries.places
+    }
+
     /// The series of each row that was taken.
     pub(crate) fn series_of_rows(&self) -> Vec<u32> {
         let mut series = Vec::with_capacity(self.rows);

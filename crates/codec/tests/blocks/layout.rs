@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use tallyfold_codec::{BlockReader, Expression, Level, Tile, Total};
+use tallyfold_codec::{Block, BlockReader, Expression, Level, Tile, Total};
 
 use crate::readings::*;
 
@@ -28,6 +28,29 @@ fn any_batches_come_back_as_they_were_sent() {
         for (at, &from) in chosen.iter().enumerate() {
             assert!(room.copy(at).unwrap() == copy_of(&batches[from]), "{:?}", Shape::any(seed));
         }
+    }
+}
+
+#[test]
+fn batches_from_blocks_of_any_shape_and_from_copies_make_one_block() {
+    for seed in 0..60 {
+        let sources = [seed, seed, seed + 1, seed].map(|shape| Shape::any(shape).batches(seed));
+        let all = sources.concat();
+        let mut room = room_for(&all);
+        let mut first = 0;
+        for (nth, batches) in (seed..).zip(&sources) {
+            let pairs = Vec::from_iter((0..batches.len()).zip(first..));
+            first += batches.len();
+            if nth % 5 == 0 {
+                pairs.iter().for_each(|&(_, at)| room.fill_from_copy(at, &copy_of(&all[at])).unwrap());
+                continue;
+            }
+            let block = write(batches, 3000).unwrap();
+            let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
+            pairs.chunks(7).for_each(|some| reader.restore(some, &mut room).unwrap());
+        }
+        assert!((0..all.len()).all(|at| room.copy(at).unwrap() == copy_of(&all[at])), "seed {seed}");
+        Block::write(&room, 1 << 19).unwrap();
     }
 }
 
