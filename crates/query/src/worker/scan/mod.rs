@@ -48,7 +48,7 @@ impl ScanConfig {
 
     /// The first step is shorter, since all the workers of a machine take it at once and at full priority.
     fn first_work(&self) -> u64 {
-        self.step_work / 10
+        self.step_work / 40
     }
 }
 
