@@ -6,7 +6,7 @@
 use arrow::{
     array::{Array, ArrayData, ArrayRef, AsArray, StringArray},
     array::{make_array, new_empty_array, new_null_array},
-    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
+    buffer::{Buffer, NullBuffer, OffsetBuffer},
     compute::{cast, filter},
     datatypes::{ArrowNativeType, DataType},
 };
@@ -173,7 +173,7 @@ impl Reader<'_> {
                 NO_NULLS if shape == Shape::Other => return finished(self.ipc(data_type, rows)?),
                 NO_NULLS => None,
                 SOME_NULLS if shape != Shape::Other => {
-                    Some(NullBuffer::new(bits(&self.ints(rows)?)))
+                    Some(NullBuffer::new(self.lazy_ints(rows)?.into_bits()))
                 }
                 ONLY_NULLS if shape != Shape::Other => {
                     return finished(new_null_array(data_type, rows));
@@ -191,7 +191,9 @@ impl Reader<'_> {
             None => Values::Ints(ints),
         };
         let values = match shape {
-            Shape::Bits => array(bits(&spread(self.ints(count)?, &nulls)).into_inner())?,
+            Shape::Bits => {
+                array(Ints::Plain(spread(self.ints(count)?, &nulls)).into_bits().into_inner())?
+            }
             Shape::Signed { .. } | Shape::Unsigned { .. } => spread_ints(self.lazy_ints(count)?),
             Shape::Doubles => array(spread(self.floats(count)?, &nulls).into())?,
             Shape::Wide => match self.halves(count)? {
@@ -209,15 +211,16 @@ impl Reader<'_> {
     }
 }
 
-fn bits(ints: &[i64]) -> BooleanBuffer {
-    BooleanBuffer::collect_bool(ints.len(), |row| ints[row] != 0)
-}
-
 /// Puts values back in their rows, with zeros under the NULLs.
 pub(crate) fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
     let Some(nulls) = nulls else { return values };
     let mut rows = vec![T::default(); nulls.len()];
-    nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);
+    let mut rest = &values[..];
+    for (start, end) in nulls.valid_slices() {
+        let run;
+        (run, rest) = rest.split_at(end - start);
+        rows[start..end].copy_from_slice(run);
+    }
     rows
 }
 

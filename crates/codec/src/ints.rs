@@ -4,8 +4,10 @@
 //! Three turn a column into simpler ones, which are then coded in turn: runs, differences, and
 //! multiples of a common step. Hourly timestamps in microseconds thus shrink to a start, a step and
 //! a constant. pco, which models the distribution, competes once the column is long enough to pay
-//! for its header and its tables. So do `bins`, in a column that will be scanned.
+//! for its header and its tables. So do `bins`, in a column that will be scanned. A tile favours
+//! speed further, and may also number a few distinct values.
 
+use hashbrown::HashSet;
 use pco::{
     ChunkConfig, DEFAULT_COMPRESSION_LEVEL,
     standalone::{simple_compress, simple_decompress_into},
@@ -19,6 +21,7 @@ use crate::{
     corrupt,
     lazy::Ints,
     packing::{self, Packed},
+    unpacked::narrowed,
 };
 
 /// Tags up to this one mean bit packing, in that many bits.
@@ -30,6 +33,7 @@ const DIFFERENCES: u8 = 68;
 const MULTIPLES: u8 = 69;
 const PCO: u8 = 70;
 const BINS: u8 = 71;
+const DICTIONARY: u8 = 72;
 
 /// How many times over a column may be turned into simpler ones.
 const DEEPEST: u8 = 3;
@@ -39,12 +43,22 @@ const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
 /// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
 const PCO_LEVEL_FOR_SCANS: usize = 4;
+/// In a tile, a model of the distribution must save this many bits a value to be worth its decoding.
+const MODELLING_BITS: usize = 6;
+/// In a tile, a column with no more distinct values than this may be stored as their codes.
+const MOST_DICTIONARY_VALUES: usize = 256;
 
 impl Writer {
     /// A whole column. Its length is not written.
     pub fn ints(&mut self, values: &[i64]) {
         let start = self.len();
         self.plain_ints(values, DEEPEST);
+        if self.for_tiles {
+            self.try_dictionary(values, start);
+            if !is_worth_modelling(values, self.len() - start) {
+                return;
+            }
+        }
         let enough = if self.for_scans { PCO_FROM_VALUES_FOR_SCANS } else { PCO_FROM_VALUES };
         // A column that is down to a few bytes, or to a bit a row, has little left for pco to find.
         let little_bytes = if self.for_scans { values.len() / 8 } else { PCO_FROM_VALUES / 2 };
@@ -63,6 +77,29 @@ impl Writer {
                 writer.bytes(&coded);
             });
         }
+    }
+
+    /// A few values that lie far apart, as status codes do, take fewer bits by their ranks.
+    fn try_dictionary(&mut self, values: &[i64], start: usize) {
+        if (self.len() - start) * 8 < 4 * values.len() || values.len() < 4 * MOST_DICTIONARY_VALUES
+        {
+            return;
+        }
+        let mut distinct = HashSet::new();
+        for &value in values {
+            if distinct.insert(value) && distinct.len() > MOST_DICTIONARY_VALUES {
+                return;
+            }
+        }
+        let mut distinct = Vec::from_iter(distinct);
+        distinct.sort_unstable();
+        let rank = |value: &i64| distinct.partition_point(|other| other < value) as i64;
+        self.keep_shorter(start, |writer| {
+            writer.u8(DICTIONARY);
+            writer.varint(distinct.len() as u64);
+            writer.plain_ints(&distinct, DEEPEST - 1);
+            writer.plain_ints(&Vec::from_iter(values.iter().map(rank)), DEEPEST - 1);
+        });
     }
 
     /// As [`Self::ints`], but only in the codings that are fast to write and to read.
@@ -190,6 +227,16 @@ fn common_step(values: &[i64], min: i64) -> u64 {
     step
 }
 
+/// Whether pco, judged by a sample, would be far smaller than a coding that takes `plain_bytes`.
+fn is_worth_modelling(values: &[i64], plain_bytes: usize) -> bool {
+    let Some(sample) = values.get(..PCO_FROM_VALUES_FOR_SCANS) else { return false };
+    let plain_bits = plain_bytes * 8 / values.len();
+    let config = ChunkConfig::default().with_compression_level(PCO_LEVEL_FOR_SCANS);
+    let bits = |modelled: Vec<u8>| modelled.len() * 8 / sample.len();
+    plain_bits > MODELLING_BITS
+        && simple_compress(sample, &config).is_ok_and(|it| bits(it) + MODELLING_BITS <= plain_bits)
+}
+
 impl Reader<'_> {
     /// The inverse of [`Writer::ints`].
     pub fn ints(&mut self, count: usize) -> Result<Vec<i64>> {
@@ -198,13 +245,8 @@ impl Reader<'_> {
 
     /// The inverse of [`Writer::counts`], for values of which none is over `most`.
     pub fn counts(&mut self, count: usize, most: usize) -> Result<Vec<u32>> {
-        let values = self.ints(count)?;
-        let most = most.min(u32::MAX as usize) as i64;
-        // The sign bit is set by a value that is negative, and by one that is over `most`.
-        if values.iter().fold(0, |signs, &value| signs | value | most.wrapping_sub(value)) < 0 {
-            return Err(corrupt("a count is out of its range"));
-        }
-        Ok(values.iter().map(|&value| value as u32).collect())
+        let end = most.min(u32::MAX as usize) as u64 + 1;
+        narrowed(&self.ints(count)?, 0, end).ok_or_else(|| corrupt("a count is out of its range"))
     }
 
     pub(crate) fn lazy_ints(&mut self, count: usize) -> Result<Ints> {
@@ -241,6 +283,14 @@ impl Reader<'_> {
                 let (base, step) = (self.signed()?, self.varint()? as i64);
                 let multiples = self.coded_ints(count, depth - 1)?;
                 return Ok(multiples.map(|times| base.wrapping_add(times.wrapping_mul(step))));
+            }
+            DICTIONARY if depth > 0 => {
+                let distinct = Some(self.count()?).filter(|&it| it <= MOST_DICTIONARY_VALUES);
+                let distinct = distinct.ok_or_else(|| corrupt("its dictionary is too long"))?;
+                let mut of_code = [0; MOST_DICTIONARY_VALUES];
+                of_code[..distinct].copy_from_slice(&self.nested_ints(distinct, depth - 1)?);
+                let codes = self.coded_ints(count, depth - 1)?;
+                return Ok(codes.map(|code| of_code[code as usize % MOST_DICTIONARY_VALUES]));
             }
             PCO => {
                 let mut values = vec![0; count];

@@ -1,5 +1,7 @@
 //! A column of integers that is decoded only as far as it takes to find any one of them.
 
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
+
 use crate::{bins::Binned, packing::Packed};
 
 /// Some rows of a column, in any order and as often as they are named; or `None` for all.
@@ -32,6 +34,17 @@ impl Ints {
                 values
             }
         }
+    }
+
+    /// Whether each value is other than 0.
+    pub fn into_bits(self) -> BooleanBuffer {
+        let Self::Runs(runs) = self else {
+            let values = self.into_vec();
+            return BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0);
+        };
+        let mut bits = BooleanBufferBuilder::new(runs.last().map_or(0, |&(_, end)| end));
+        runs.iter().for_each(|&(value, end)| bits.append_n(end - bits.len(), value != 0));
+        bits.finish()
     }
 
     /// Changes each value. Runs stay runs.

@@ -2,12 +2,14 @@
 //!
 //! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
 
-use std::{array, ops::Range};
+use std::array;
+
+use multiversion::multiversion;
 
 /// Eight values of up to 32 bits, and room to load a whole word at the last of them.
 pub const WINDOW_BYTES: usize = 40;
-/// The widest values that have code of their own.
-pub const WIDEST_FAST: u8 = 32;
+/// One load yields at most this many values.
+const MOST_LANES: usize = 8;
 
 /// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
 /// it starts, so one load gets it; wider ones take whole words for the same reason.
@@ -130,41 +132,56 @@ impl Packed {
     }
 
     pub fn all(&self) -> Vec<i64> {
-        if self.width > WIDEST_FAST.into() {
-            return (0..self.count).map(|row| self.get(row)).collect();
+        let stretch =
+            Stretch { bit: 0, count: self.count, width: self.width as u8, base: self.base };
+        unpack(&self.bits.0, &[stretch])
+    }
+}
+
+/// Some packed values that lie side by side.
+pub struct Stretch {
+    /// Where the first of them starts. For a width of 64 it is the start of a byte.
+    pub bit: usize,
+    pub count: usize,
+    pub width: u8,
+    pub base: i64,
+}
+
+/// The values of some stretches. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them.
+///
+/// The width is not a constant here. Neighbouring series differ in it, so a jump to code for each
+/// width would be mispredicted, and a vector shift takes a count for each lane at no cost.
+#[multiversion(targets = "simd")]
+pub fn unpack(bytes: &[u8], stretches: &[Stretch]) -> Vec<i64> {
+    let count = stretches.iter().map(|stretch| stretch.count).sum();
+    let mut values = vec![0; count + MOST_LANES];
+    let mut start = 0;
+    for stretch in stretches {
+        let out = &mut values[start..];
+        match stretch.width {
+            ..=7 => unpack_lanes::<MOST_LANES>(bytes, stretch, out),
+            8..=14 => unpack_lanes::<4>(bytes, stretch, out),
+            15..=28 => unpack_lanes::<2>(bytes, stretch, out),
+            _ => unpack_lanes::<1>(bytes, stretch, out),
         }
-        let mut values = Vec::with_capacity(self.count + 8);
-        unpack(&self.bits.0, self.width as u8, self.base, 0..self.count, &mut values);
-        values
+        start += stretch.count;
     }
+    values.truncate(count);
+    values
 }
 
-/// Appends some of the packed values. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them,
-/// and the width must be at most [`WIDEST_FAST`].
-pub fn unpack(bytes: &[u8], width: u8, base: i64, rows: Range<usize>, out: &mut Vec<i64>) {
-    let end = out.len() + rows.len();
-    if by_width!(width, unpack_eights(bytes, base, rows, out)).is_none() {
-        out.resize(end, base);
+/// Takes `LANES` values from each word that it loads, so it may write a few too many.
+#[inline(always)]
+fn unpack_lanes<const LANES: usize>(bytes: &[u8], stretch: &Stretch, out: &mut [i64]) {
+    let width = usize::from(stretch.width);
+    let mask = u64::MAX.unbounded_shr(64 - u32::from(stretch.width));
+    let shifts: [u64; LANES] = array::from_fn(|lane| (lane * width) as u64);
+    let mut bit = stretch.bit;
+    for lanes in out[..stretch.count.next_multiple_of(LANES)].as_chunks_mut::<LANES>().0 {
+        let word = word(bytes, bit);
+        *lanes = shifts.map(|shift| stretch.base.wrapping_add((word >> shift & mask) as i64));
+        bit += LANES * width;
     }
-    out.truncate(end);
-}
-
-/// It may append up to seven values too many.
-fn unpack_eights<const WIDTH: usize>(
-    bytes: &[u8],
-    base: i64,
-    rows: Range<usize>,
-    out: &mut Vec<i64>,
-) {
-    let eight = |at: usize| -> [i64; 8] {
-        // Within a window of fixed size the compiler needs no bounds checks.
-        let window = &bytes[at * WIDTH..][..WINDOW_BYTES];
-        array::from_fn(|lane| base.wrapping_add((word(window, lane * WIDTH) % (1 << WIDTH)) as i64))
-    };
-    if !rows.start.is_multiple_of(8) {
-        out.extend_from_slice(&eight(rows.start / 8)[rows.start % 8..]);
-    }
-    out.extend((rows.start.div_ceil(8)..rows.end.div_ceil(8)).flat_map(eight));
 }
 
 #[cfg(test)]

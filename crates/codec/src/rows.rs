@@ -10,7 +10,12 @@ use arrow::{
 };
 use tallyfold_model::{Error, Result};
 
-use crate::{Reader, Writer, column::{carrier, check_size}, corrupt, unpacked::Unpacked};
+use crate::{
+    Reader, Writer,
+    column::{carrier, check_size},
+    corrupt,
+    unpacked::Unpacked,
+};
 
 const VERSION: u8 = 2;
 
@@ -87,7 +92,12 @@ impl<'a> Reader<'a> {
     /// The columns of some rows whose schema is not known, each in a type that can carry it.
     pub fn untyped_columns(&mut self) -> Result<Vec<ArrayRef>> {
         let coded = self.coded_rows()?;
-        coded.carriers()?.iter().enumerate().map(|(at, carrier)| coded.decode(at, carrier)).collect()
+        coded
+            .carriers()?
+            .iter()
+            .enumerate()
+            .map(|(at, carrier)| coded.decode(at, carrier))
+            .collect()
     }
 
     /// How many columns some rows have.
@@ -107,11 +117,7 @@ impl<'a> Reader<'a> {
 }
 
 /// A batch that keeps its length even if it has no columns.
-fn batch_of(
-    schema: SchemaRef,
-    columns: Vec<ArrayRef>,
-    rows: usize,
-) -> Result<RecordBatch> {
+fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema, columns, &options).map_err(corrupt)
 }

@@ -10,6 +10,8 @@ pub struct Writer {
     pub(crate) out: Vec<u8>,
     /// Whether these bytes will be decoded many times, so that speed is worth a few of them.
     pub(crate) for_scans: bool,
+    /// Whether it is worth several bits a value.
+    pub(crate) for_tiles: bool,
 }
 
 impl Writer {
@@ -20,7 +22,12 @@ impl Writer {
 
     /// An empty buffer for bytes that stay on their node, where speed is worth a few of them.
     pub fn for_scans() -> Self {
-        Self { out: Vec::new(), for_scans: true }
+        Self { for_scans: true, ..Self::default() }
+    }
+
+    /// An empty buffer for a column of a tile, which every scan of it decodes whole.
+    pub(crate) fn for_tiles() -> Self {
+        Self { for_tiles: true, ..Self::for_scans() }
     }
 
     /// The bytes written so far.

@@ -99,6 +99,28 @@ impl Unpacked {
         }
     }
 
+    /// Whether it is as [`Self::gather`] leaves a column.
+    pub fn is_plain(&self) -> bool {
+        match &self.values {
+            Values::Ints(ints) | Values::Words { codes: ints, .. } => {
+                matches!(ints, Ints::Plain(_))
+            }
+            Values::Array(_) => true,
+        }
+    }
+
+    /// The same column, in which any row is found at once.
+    pub fn into_plain(self) -> Self {
+        let values = match self.values {
+            Values::Ints(ints) => Values::Ints(Ints::Plain(ints.into_vec())),
+            Values::Words { words, codes } => {
+                Values::Words { words, codes: Ints::Plain(codes.into_vec()) }
+            }
+            array @ Values::Array(_) => array,
+        };
+        Self { values, ..self }
+    }
+
     /// Its integers, if it has such and has been [gathered](Self::gather).
     pub fn integers(&self) -> Option<(&[i64], Option<&NullBuffer>)> {
         let Values::Ints(Ints::Plain(values)) = &self.values else { return None };
@@ -112,15 +134,13 @@ impl Unpacked {
             if words.len() > codes.len() || self.data_type != DataType::Utf8 {
                 return Ok(None);
             }
-            let (least, greatest) = bounds(codes);
-            if least < 0 || greatest as usize >= words.len() {
-                return Err(corrupt("a code has no word"));
-            }
-            let codes = codes.iter().map(|&code| code as u32).collect();
+            let codes = narrowed(codes, 0, words.len() as u64);
+            let codes = codes.ok_or_else(|| corrupt("a code has no word"))?;
             return Ok(Some((Arc::new(words.clone()), codes)));
         }
         let Some((values, nulls)) = self.integers() else { return Ok(None) };
-        let Some((mut domain, mut codes)) = narrow_range(values).or_else(|| long_runs(values)) else {
+        let Some((mut domain, mut codes)) = narrow_range(values).or_else(|| long_runs(values))
+        else {
             return Ok(None);
         };
         let nulls = nulls.map(|nulls| {
@@ -148,9 +168,21 @@ fn bounds(values: &[i64]) -> (i64, i64) {
 /// Every integer from the least to the greatest, if there are at most half as many as rows.
 fn narrow_range(values: &[i64]) -> Option<(Vec<i64>, Vec<u32>)> {
     let (least, greatest) = bounds(values);
-    let codes = values.iter().map(|value| value.wrapping_sub(least) as u32);
-    let is_narrow = greatest.abs_diff(least) < values.len() as u64 / 2;
-    is_narrow.then(|| ((least..=greatest).collect(), codes.collect()))
+    let range = Some(greatest.abs_diff(least)).filter(|&range| range < values.len() as u64 / 2)?;
+    Some(((least..=greatest).collect(), narrowed(values, least, range + 1)?))
+}
+
+/// Each value's distance from `base`, unless one is not below `end`, which must fit 32 bits.
+#[multiversion(targets = "simd")]
+pub(crate) fn narrowed(values: &[i64], base: i64, end: u64) -> Option<Vec<u32>> {
+    let mut distances = vec![0; values.len()];
+    let mut is_any_beyond = false;
+    for (distance, value) in distances.iter_mut().zip(values) {
+        let wide = value.wrapping_sub(base) as u64;
+        is_any_beyond |= wide >= end;
+        *distance = wide as u32;
+    }
+    (!is_any_beyond).then_some(distances)
 }
 
 /// The value of each run of equal neighbours, if the runs are long.

@@ -81,7 +81,8 @@ impl Plan {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
                 let selection = select(&grouping.inputs())?;
-                let inputs = grouping.inputs().into_iter().map(|it| expression(planner, &schema, &it));
+                let inputs =
+                    grouping.inputs().into_iter().map(|it| expression(planner, &schema, &it));
                 let inputs = inputs.collect::<Result<_>>()?;
                 let types = grouping.cell_types(&selection.types);
                 let constant =

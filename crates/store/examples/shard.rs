@@ -24,7 +24,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for (name, traffic, batches) in [
         ("live", Traffic::LIVE, 8192),
         ("live, 250 collectors", Traffic { collectors: 250, ..Traffic::LIVE }, 8192),
-        ("live, 2,000 rows", Traffic { meters_each: 2000, collectors: 25, ..Traffic::LIVE }, 25_600),
+        (
+            "live, 2,000 rows",
+            Traffic { meters_each: 2000, collectors: 25, ..Traffic::LIVE },
+            25_600,
+        ),
         ("history", Traffic::HISTORY, 800),
         ("scattered", Traffic::SCATTERED, 8000),
         ("shuffled", Traffic::SHUFFLED, 8192),
@@ -70,7 +74,10 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     }
     let (flushed, rewritten) = store.written_bytes();
     let amplification = (flushed + rewritten) as f64 / flushed as f64;
-    println!("  flushes and merges: {:.0} ns a row, written {amplification:.2} times", nanos(worked));
+    println!(
+        "  flushes and merges: {:.0} ns a row, written {amplification:.2} times",
+        nanos(worked)
+    );
     host.stop();
 
     let (host, began) = (Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?), Instant::now());

@@ -136,7 +136,9 @@ impl Compaction {
     fn load(&self, unit: usize) -> Result<Vec<Input>> {
         let mut needed: BTreeMap<(usize, usize), Loaded> = BTreeMap::new();
         let inputs = self.units[unit].iter().map(|&at| match self.origins[at as usize] {
-            Origin::Log(ref place) => self.folder.read_committed(self.batch(at), place).map(Input::Copy),
+            Origin::Log(ref place) => {
+                self.folder.read_committed(self.batch(at), place).map(Input::Copy)
+            }
             Origin::Segment { source, unit, place } => {
                 if !needed.contains_key(&(source, unit)) {
                     needed.insert((source, unit), self.load_unit(source, unit)?);
@@ -177,7 +179,9 @@ impl Compaction {
         let copies = || {
             let copy = |(at, input): (usize, &Input)| match input {
                 Input::Copy(copy) => Ok(copy.clone()),
-                Input::InBlock(..) => copy_of(&self.decode(&members[at..=at], &inputs[at..=at])?, 0),
+                Input::InBlock(..) => {
+                    copy_of(&self.decode(&members[at..=at], &inputs[at..=at])?, 0)
+                }
             };
             inputs.iter().enumerate().map(copy).collect::<Result<Vec<_>>>()
         };
@@ -193,7 +197,8 @@ impl Compaction {
     }
 
     fn decode(&self, members: &[u32], inputs: &[Input]) -> Result<Batches> {
-        let mut batches = Batches::new(members.iter().map(|&at| outline_of(self.batch(at))).collect())?;
+        let mut batches =
+            Batches::new(members.iter().map(|&at| outline_of(self.batch(at))).collect())?;
         let mut blocks: Vec<(&Arc<BlockReader>, Vec<(usize, usize)>)> = Vec::new();
         for (at, input) in inputs.iter().enumerate() {
             match input {

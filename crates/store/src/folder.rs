@@ -131,7 +131,8 @@ impl Folder {
         through: Snapshot,
         floor: Floor,
     ) -> Result<u64> {
-        let count = |it: &Arc<Segment>| Ok(it.count(Source::open(self, it)?.contents()?, through, floor));
+        let count =
+            |it: &Arc<Segment>| Ok(it.count(Source::open(self, it)?.contents()?, through, floor));
         segments.iter().map(count).sum()
     }
 
@@ -154,7 +155,8 @@ impl Folder {
                     && !holdings.copies().contains_key(&next.copy_name())
             };
             // Decoding is dear, so no more is read than is likely to fit.
-            let each_rows = segment.as_ref().map_or(0, |it| it.outline.weight / it.outline.batches.max(1));
+            let each_rows =
+                segment.as_ref().map_or(0, |it| it.outline.weight / it.outline.batches.max(1));
             let each_bytes = each_rows.saturating_mul(COPY_BYTES_PER_ROW).max(1) as usize;
             let most = (budget_bytes / each_bytes).saturating_add(1);
             let run = wanted.iter().take_while(is_beside).take(most).count();
@@ -174,7 +176,11 @@ impl Folder {
         found
     }
 
-    fn fetch_stored(self: &Arc<Self>, segment: &Arc<Segment>, run: &[Wanted]) -> Vec<Option<Bytes>> {
+    fn fetch_stored(
+        self: &Arc<Self>,
+        segment: &Arc<Segment>,
+        run: &[Wanted],
+    ) -> Vec<Option<Bytes>> {
         let found = Source::open(self, segment).and_then(|source| source.fetch(run));
         let found = found.unwrap_or_default();
         run.iter().map(|wanted| found.get(&wanted.copy_name()).cloned()).collect()
@@ -211,7 +217,9 @@ impl Folder {
         let Ok(open) = segment.open(&self.around.host) else { return };
         match open.and_then(|open| open.check()) {
             None => drop(self.lose(segment)),
-            Some((true, lost)) => self.report(&segment.path, |holdings| holdings.wear(segment, lost)),
+            Some((true, lost)) => {
+                self.report(&segment.path, |holdings| holdings.wear(segment, lost))
+            }
             Some((false, _)) => {}
         }
     }

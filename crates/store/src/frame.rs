@@ -56,7 +56,10 @@ impl Framing {
             Some([version, payload @ ..]) if *version == self.version => Ok(Some(payload)),
             Some([other, ..]) => Err(Error::new(
                 Code::Unsupported,
-                format!("it is in format {other}, and this version reads only format {}", self.version),
+                format!(
+                    "it is in format {other}, and this version reads only format {}",
+                    self.version
+                ),
             )),
             _ => Ok(None),
         }

@@ -64,7 +64,8 @@ pub fn read(index: &[u8], file: &Bytes) -> Result<(Listing, Vec<(CopyName, Bytes
     for (at, batches) in members.iter().enumerate() {
         let start = end;
         end = end.saturating_add(lengths[at] as usize);
-        let part = file.get(start..end).filter(|it| crc32c(it) == u32::from_le_bytes(checksums[at]));
+        let part =
+            file.get(start..end).filter(|it| crc32c(it) == u32::from_le_bytes(checksums[at]));
         let names = batches.iter().map(|batch| batch.id.copy_name());
         match (kinds[at], part, &head) {
             (HEAD, ..) => head = part.map(Head::read).transpose()?,

@@ -49,7 +49,8 @@ pub struct Morsels {
 
 impl FromIterator<Result<Tile>> for Morsels {
     fn from_iter<All: IntoIterator<Item = Result<Tile>>>(tiles: All) -> Self {
-        let morsel = |tile: Result<Tile>| tile.map_or_else(Morsel::Failure, |it| Morsel::Tile(it.into()));
+        let morsel =
+            |tile: Result<Tile>| tile.map_or_else(Morsel::Failure, |it| Morsel::Tile(it.into()));
         Self { request: None, queue: Arc::new(Mutex::new(tiles.into_iter().map(morsel).collect())) }
     }
 }
@@ -137,7 +138,9 @@ impl Request {
         }
         let batches = source.contents()?.stored(unit.places.clone()).zip(source.copies(unit)?);
         let mut tiles = Vec::new();
-        for ((batch, _), copy) in batches.filter(|((batch, _), _)| self.selection.takes_stored(batch)) {
+        for ((batch, _), copy) in
+            batches.filter(|((batch, _), _)| self.selection.takes_stored(batch))
+        {
             tiles.extend(self.tiles_of_copy(batch, copy)?);
         }
         Ok(tiles)

@@ -5,7 +5,11 @@
 //! nothing does. The ledger supplies the rest. Of a segment only the outline is read, which is a few
 //! hundred bytes however much it holds.
 
-use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_model::{PartitionId, Result, Shard, TableId};
 

@@ -75,7 +75,8 @@ impl Source {
         for unit in self.units()? {
             let stored = contents.stored_order[unit.places.clone()].iter().enumerate();
             let stored = stored.filter(|(_, at)| is_wanted[**at as usize]);
-            let members: Vec<_> = stored.map(|(place, &at)| (place, &batches[at as usize])).collect();
+            let members: Vec<_> =
+                stored.map(|(place, &at)| (place, &batches[at as usize])).collect();
             if members.is_empty() {
                 continue;
             }
@@ -99,7 +100,9 @@ impl Source {
         let names = members.iter().map(|(_, batch)| batch.id.copy_name());
         if !unit.is_block() {
             let copies = self.copies(unit)?;
-            return Ok(names.zip(members.iter().map(|&(place, _)| copies[place].clone())).collect());
+            return Ok(names
+                .zip(members.iter().map(|&(place, _)| copies[place].clone()))
+                .collect());
         }
         let (head, body) = self.block(unit)?;
         let mut batches = Batches::new(members.iter().map(|(_, it)| outline_of(it)).collect())?;

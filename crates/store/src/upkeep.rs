@@ -101,7 +101,11 @@ fn staggered(folder: &Folder) -> StoreConfig {
 }
 
 /// Flushes and compacts until nothing is due.
-pub async fn do_chores(folder: &Arc<Folder>, config: &mut StoreConfig, is_quiet: bool) -> Result<()> {
+pub async fn do_chores(
+    folder: &Arc<Folder>,
+    config: &mut StoreConfig,
+    is_quiet: bool,
+) -> Result<()> {
     let Surroundings { host, config: usual, .. } = &*folder.around;
     loop {
         let is_written =
@@ -192,7 +196,8 @@ impl Folder {
     /// all of it, and nothing has to be moved.
     fn delete_dead_log_files(&self) -> Result<()> {
         let log = self.log.lock();
-        let mut dead: Vec<_> = log.full_files().map(|(file, bytes)| (file.clone(), bytes)).collect();
+        let mut dead: Vec<_> =
+            log.full_files().map(|(file, bytes)| (file.clone(), bytes)).collect();
         let mut holdings = self.holdings.lock();
         let live: HashSet<_> = holdings.copies().values().map(|it| Arc::as_ptr(&it.file)).collect();
         dead.retain(|(file, _)| !live.contains(&Arc::as_ptr(file)));

@@ -83,7 +83,10 @@ impl<V: Value> Histogram<V> {
             let place = V::to_integer(value).map(|integer| integer.wrapping_sub(base) as usize);
             match place.and_then(|place| window.get_mut(place)) {
                 Some(counter) => *counter += 1,
-                None => self.put_outside(value, 1),
+                None => {
+                    std::hint::cold_path();
+                    self.put_outside(value, 1);
+                }
             }
         }
         self.window = window;

@@ -84,9 +84,25 @@ impl States {
     pub fn add(&mut self, groups: &[usize], values: &dyn Array) -> Result<()> {
         assert_eq!(groups.len(), values.len(), "each row has one group");
         self.check(self.kind, values.data_type())?;
-        let one_zero =
-            matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch | Kind::Frequent);
-        self.column.add(groups, values, one_zero)
+        self.column.add(groups, values, self.has_one_zero())
+    }
+
+    /// Gives row i to group `groups[codes[i]]`, unless it is NULL. `sizes` says how many rows have each
+    /// code. It sorts the rows by code first, so it is the faster way where groups are mixed and few.
+    pub fn add_by_code(
+        &mut self,
+        groups: &[usize],
+        (codes, sizes): (&[u32], &[u32]),
+        values: &dyn Array,
+    ) -> Result<()> {
+        assert_eq!(codes.len(), values.len(), "each row has one code");
+        self.check(self.kind, values.data_type())?;
+        self.column.add_by_code(groups, (codes, sizes), values, self.has_one_zero())
+    }
+
+    /// Whether it takes -0 for 0.
+    fn has_one_zero(&self) -> bool {
+        matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch | Kind::Frequent)
     }
 
     /// Gives the i-th run of `integers`, which has `lengths[i]` of them, to group `groups[i]`. The input
@@ -222,6 +238,13 @@ trait AnyColumn: Send + Sync {
     fn heap_bytes(&self) -> usize;
     fn bytes_of(&self, group: usize) -> usize;
     fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
+    fn add_by_code(
+        &mut self,
+        groups: &[usize],
+        coded: (&[u32], &[u32]),
+        values: &dyn Array,
+        one_zero: bool,
+    ) -> Result<()>;
     fn add_runs(&mut self, groups: &[usize], lengths: &[u32], integers: &[i64]);
     fn add_totals(&mut self, groups: &[usize], totals: &Totals);
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
@@ -294,6 +317,40 @@ impl<S: Summary> AnyColumn for Column<S> {
         match column.logical_nulls() {
             Some(nulls) => nulls.valid_slices().for_each(add_rows),
             None => add_rows((0, groups.len())),
+        }
+        Ok(())
+    }
+
+    fn add_by_code(
+        &mut self,
+        groups: &[usize],
+        (codes, sizes): (&[u32], &[u32]),
+        column: &dyn Array,
+        one_zero: bool,
+    ) -> Result<()> {
+        let values = S::Input::read(column, one_zero)?;
+        let Some(&filler) = values.first() else { return Ok(()) };
+        let mut end = 0;
+        let starts = Vec::from_iter(sizes.iter().map(|&size| {
+            end += size as usize;
+            end - size as usize
+        }));
+        let mut ends = starts.clone();
+        let mut sorted = vec![filler; values.len()];
+        let mut sort_rows = |(start, end): (usize, usize)| {
+            for (&code, &value) in codes[start..end].iter().zip(&values[start..end]) {
+                sorted[ends[code as usize]] = value;
+                ends[code as usize] += 1;
+            }
+        };
+        match column.logical_nulls() {
+            Some(nulls) => nulls.valid_slices().for_each(sort_rows),
+            None => sort_rows((0, codes.len())),
+        }
+        for (code, (&start, end)) in
+            starts.iter().zip(ends).enumerate().filter(|(_, (a, z))| *a < z)
+        {
+            self.change(groups[code], |state| state.add(&sorted[start..end]));
         }
         Ok(())
     }

@@ -10,7 +10,6 @@ use arrow::{
     datatypes::DataType,
 };
 use num_bigint::BigUint;
-use num_traits::ToPrimitive;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
@@ -50,7 +49,7 @@ impl<T: Total> Sum<T> {
         fit: impl Fn(i128) -> Option<V>,
     ) -> Result<Vec<Option<V>>> {
         let overflow = || Error::new(Code::Overflow, format!("too large for {type_name}"));
-        let sum = |state: &Self| state.total.to_dyadic().mantissa.to_i128().and_then(&fit);
+        let sum = |state: &Self| state.total.to_i128().and_then(&fit);
         let sum = |state: &Self| sum(state).ok_or_else(overflow);
         states.iter().map(|state| (state.count.0 > 0).then(|| sum(state)).transpose()).collect()
     }

@@ -100,11 +100,11 @@ impl Batches {
         for at in 0..self.columns.len() {
             let values = coded.unpack(at, &self.columns[at].carrier)?;
             if values.is_constant() {
-                let value = self.columns[at].encode(&values.gather(Some(&[0]))?)?;
+                let value = self.columns[at].encode(values.gather(Some(&[0]))?)?;
                 self.add_constant(at, &value, (1, 1), rows.clone());
             } else {
-                let values = self.columns[at].encode(&values)?;
-                self.spread_to_rows(at).scatter(&values, rows.clone());
+                let values = self.columns[at].encode(values)?;
+                self.spread_to_rows(at).overwrite(&values, rows.clone());
             }
         }
         for index in [&mut self.by_series, &mut self.by_tick] {
@@ -170,7 +170,8 @@ impl Batches {
     /// A batch as [`Writer::rows`] writes it.
     pub fn copy(&self, batch: usize) -> Result<Vec<u8>> {
         let rows: Vec<u32> = self.ranges[batch].clone().map(|row| row as u32).collect();
-        let arrays = self.columns.iter().enumerate().map(|(at, it)| it.decode(self.gather(at, &rows)));
+        let arrays =
+            self.columns.iter().enumerate().map(|(at, it)| it.decode(self.gather(at, &rows)));
         let mut out = Writer::new();
         out.columns(rows.len(), &arrays.collect::<Result<Vec<_>>>()?)?;
         Ok(out.into_bytes())
@@ -183,7 +184,9 @@ impl Batches {
             self.columns = carriers.iter().cloned().map(CodeColumn::new).collect();
         }
         let are_alike = self.columns.iter().map(|column| &column.carrier).eq(carriers);
-        are_alike.then_some(()).ok_or_else(|| corrupt("the batches of a block have different columns"))
+        are_alike
+            .then_some(())
+            .ok_or_else(|| corrupt("the batches of a block have different columns"))
     }
 
     /// The column from which the batches' times were taken. A block is given no schema to name it.
@@ -193,12 +196,16 @@ impl Batches {
         let ends: Vec<_> = timed.next().into_iter().chain(timed.next_back()).collect();
         (0..self.columns.len()).find(|&column| {
             let has_these_times = |(times, rows): &(TimeSpan, &Range<usize>)| {
-                let values = self.gather(column, &Vec::from_iter(rows.start as u32..rows.end as u32));
-                let is_valid = |row: &usize| values.nulls.as_ref().is_none_or(|it| it.is_valid(*row));
+                let values =
+                    self.gather(column, &Vec::from_iter(rows.start as u32..rows.end as u32));
+                let is_valid =
+                    |row: &usize| values.nulls.as_ref().is_none_or(|it| it.is_valid(*row));
                 let present = (0..rows.len()).filter(is_valid).map(|row| values.codes[row]);
                 present.clone().min() == Some(times.first) && present.max() == Some(times.last)
             };
-            self.columns[column].is_integer() && !ends.is_empty() && ends.iter().all(has_these_times)
+            self.columns[column].is_integer()
+                && !ends.is_empty()
+                && ends.iter().all(has_these_times)
         })
     }
 
@@ -215,7 +222,8 @@ impl Batches {
         let by_tick = LazyCell::new(|| distinct_pairs(&self.by_tick, &copy.by_tick));
         self.columns.iter().zip(&copy.columns).enumerate().all(|(at, (ours, theirs))| {
             let are_equal = |(our, their): (usize, usize)| {
-                ours.codes[our] == theirs.codes[their] && ours.is_null_at(our) == theirs.is_null_at(their)
+                ours.codes[our] == theirs.codes[their]
+                    && ours.is_null_at(our) == theirs.is_null_at(their)
             };
             let position = |index: Option<&[u32]>, row| index.map_or(row, |it| it[row] as usize);
             let (our_index, their_index) = (self.index_of(at), copy.index_of(at));
@@ -225,7 +233,8 @@ impl Batches {
                 (Level::Row, Level::Row) if !ours.has_nulls() && !theirs.has_nulls() => {
                     ours.codes == theirs.codes
                 }
-                _ => (0..self.rows()).all(|row| are_equal((position(our_index, row), position(their_index, row)))),
+                _ => (0..self.rows())
+                    .all(|row| are_equal((position(our_index, row), position(their_index, row)))),
             }
         })
     }

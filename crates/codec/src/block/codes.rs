@@ -3,7 +3,7 @@
 //! An integer is its own code, and a double's code is its bits. Text, and decimals that need more
 //! than 64 bits, are numbered in a dictionary.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::{
     array::{
@@ -130,20 +130,23 @@ impl CodeColumn {
     }
 
     /// The codes of a decoded column whose type is this one's carrier.
-    pub fn encode(&mut self, column: &Unpacked) -> Result<Encoded> {
-        let mut encoded = match &column.values {
+    pub fn encode(&mut self, column: Unpacked) -> Result<Encoded> {
+        let mut encoded = match column.values {
             Values::Ints(ints) => {
-                Encoded { codes: self.integer_codes(ints.pick(None))?, nulls: column.nulls.clone() }
+                Encoded { codes: self.integer_codes(ints.into_vec())?, nulls: column.nulls }
             }
             Values::Words { words, codes } => {
-                let of_word = self.array_codes(words)?;
-                let look_up = |code: i64| of_word.get(code as usize).copied();
-                let codes = codes.pick(None).into_iter().map(look_up).collect::<Option<_>>();
-                let codes = codes.ok_or_else(|| corrupt("a code has no word"))?;
-                Encoded { codes, nulls: column.nulls.clone() }
+                let of_word = self.array_codes(&words)?;
+                let mut codes = codes.into_vec();
+                for code in &mut codes {
+                    *code = *of_word
+                        .get(*code as usize)
+                        .ok_or_else(|| corrupt("a code has no word"))?;
+                }
+                Encoded { codes, nulls: column.nulls }
             }
             Values::Array(array) => {
-                Encoded { codes: self.array_codes(array)?, nulls: array.nulls().cloned() }
+                Encoded { codes: self.array_codes(&array)?, nulls: array.nulls().cloned() }
             }
         };
         encoded.nulls.take_if(|nulls| nulls.null_count() == 0);
@@ -204,11 +207,22 @@ impl CodeColumn {
 
     /// Puts each value at the position that is given for it.
     pub fn scatter(&mut self, encoded: &Encoded, positions: impl Iterator<Item = usize> + Clone) {
-        positions.clone().zip(&encoded.codes).for_each(|(position, &code)| self.codes[position] = code);
+        positions
+            .clone()
+            .zip(&encoded.codes)
+            .for_each(|(position, &code)| self.codes[position] = code);
         if encoded.nulls.is_some() || self.has_nulls() {
             self.is_null.resize(self.codes.len(), false);
             self.mark_nulls(encoded, positions);
         }
+    }
+
+    /// Puts the values at consecutive positions.
+    pub fn overwrite(&mut self, encoded: &Encoded, positions: Range<usize>) {
+        if encoded.nulls.is_some() || self.has_nulls() {
+            return self.scatter(encoded, positions);
+        }
+        self.codes[positions].copy_from_slice(&encoded.codes);
     }
 
     fn mark_nulls(&mut self, encoded: &Encoded, positions: impl Iterator<Item = usize>) {

@@ -130,13 +130,13 @@ impl Presence {
         }
     }
 
-    /// Appends the tick of each of some `rows` of a series whose first row is `start`.
+    /// Appends the tick of each of some `rows` of a series, counted from its first, which is `start`.
     pub fn push_ticks(&self, series: usize, start: u32, rows: Range<u32>, out: &mut Vec<u32>) {
         match self {
             Self::Bands { firsts, gaps, gap_starts, .. } => {
                 let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
-                let end = rows.end - start;
-                let mut row = rows.start - start;
+                let end = rows.end;
+                let mut row = rows.start;
                 // The rows between one gap and the next have consecutive ticks.
                 for (passed, gap) in (0..).zip(own.iter().chain([&u32::MAX])) {
                     let stop = (gap - passed).clamp(row, end);
@@ -145,7 +145,9 @@ impl Presence {
                 }
             }
             Self::Listed(ticks) => {
-                out.extend_from_slice(&ticks[rows.start as usize..rows.end as usize]);
+                out.extend_from_slice(
+                    &ticks[start as usize..][rows.start as usize..rows.end as usize],
+                );
             }
         }
     }

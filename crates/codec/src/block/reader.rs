@@ -80,7 +80,12 @@ impl BlockReader {
 
     /// Reads what [`crate::Writer::rows`] wrote as a block of one series and one tick. Those of the
     /// `wanted` columns that are constant are found to be so.
-    pub fn of_copy(copy: Bytes, rows: usize, schema: &Schema, wanted: &[usize]) -> Result<Arc<Self>> {
+    pub fn of_copy(
+        copy: Bytes,
+        rows: usize,
+        schema: &Schema,
+        wanted: &[usize],
+    ) -> Result<Arc<Self>> {
         let coded = Reader::new(&copy).coded_rows()?;
         if coded.rows != rows || rows > u32::MAX as usize {
             return Err(Error::corrupt("a batch has another number of rows than it should"));
@@ -164,7 +169,7 @@ impl BlockReader {
         once(&self.shared[column], || {
             let is_constant = self.head.levels[column] == Level::Constant;
             let count = if is_constant { 1 } else { self.head.series };
-            self.read_column(&self.head.shared[column], column, count)
+            self.read_column(&self.head.shared[column], column, count).map(Unpacked::into_plain)
         })
     }
 }

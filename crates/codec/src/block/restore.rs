@@ -28,7 +28,8 @@ impl BlockReader {
     pub fn restore(self: &Arc<Self>, pairs: &[(usize, usize)], into: &mut Batches) -> Result<()> {
         into.expect_columns(&self.types)?;
         let ranges = pairs.iter().map(|&(from, to)| (from, into.ranges[to].clone()));
-        let ranges: Vec<_> = ranges.map(|(from, it)| (from, it.start as u32..it.end as u32)).collect();
+        let ranges: Vec<_> =
+            ranges.map(|(from, it)| (from, it.start as u32..it.end as u32)).collect();
         let mut tiles = self.place_by_tick(&ranges)?;
         self.put_in_order(&ranges, &mut tiles)?;
 
@@ -43,25 +44,25 @@ impl BlockReader {
             let keeps_level = column.level == level || column.level == Level::Constant;
             match level {
                 Level::Constant if column.level != Level::Row => {
-                    let value = column.encode(self.shared_column(at)?)?;
+                    let value = column.encode(self.shared_column(at)?.gather(None)?)?;
                     into.add_constant(at, &value, (series.len(), ticks), 0..0);
                 }
                 Level::Series if keeps_level => {
-                    let values = column.encode(&self.shared_column(at)?.gather(Some(&series))?)?;
+                    let values = column.encode(self.shared_column(at)?.gather(Some(&series))?)?;
                     column.level = level;
                     column.append(&values);
                 }
                 Level::Tick if keeps_level => {
                     column.level = level;
                     for tile in &tiles {
-                        let values = column.encode(tile.slice.tile().column(at)?)?;
+                        let values = column.encode(tile.slice.tile().column(at)?.gather(None)?)?;
                         column.append(&values);
                     }
                 }
                 _ => {
                     let column = into.spread_to_rows(at);
                     for tile in &tiles {
-                        let values = column.encode(&tile.slice.decode(at)?)?;
+                        let values = column.encode(tile.slice.decode(at)?)?;
                         column.scatter(&values, tile.places());
                     }
                 }

@@ -12,7 +12,7 @@ use tallyfold_model::Result;
 use super::codes::Encoded;
 use crate::{
     Reader, Writer, corrupt,
-    packing::{self, WIDEST_FAST, WINDOW_BYTES},
+    packing::{self, Stretch, WINDOW_BYTES},
 };
 
 /// Differences between neighbours must save this many bits to be worth their slower decoding.
@@ -31,14 +31,14 @@ pub fn suits(values: &[i64], starts: &[u32], (least, greatest): Bounds) -> bool 
     let widths = least.iter().zip(greatest).map(|(&least, &greatest)| width(least, greatest));
     let mut packed_bits = 0;
     let mut step_bits = 0;
-    let runs = starts.array_windows().zip(widths.clone());
+    let runs = starts.array_windows().zip(widths);
     for (&[start, end], width) in runs.step_by(least.len().div_ceil(GLANCES)) {
         for &[a, b] in values[start as usize..end as usize].array_windows().take(GLANCES) {
             packed_bits += u32::from(width);
             step_bits += u32::from(packing::width(a.abs_diff(b))) + SMOOTH_BITS;
         }
     }
-    packed_bits <= step_bits && widths.max() <= Some(WIDEST_FAST)
+    packed_bits <= step_bits
 }
 
 pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> Writer {
@@ -53,7 +53,8 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> Wri
         let mut run = &column.codes[rows.clone()];
         if let Some(nulls) = &column.nulls {
             filled.clear();
-            filled.extend(rows.map(|row| if nulls.is_null(row) { base } else { column.codes[row] }));
+            filled
+                .extend(rows.map(|row| if nulls.is_null(row) { base } else { column.codes[row] }));
             run = &filled;
         }
         packing::pack(run, base, width(base, greatest[series]), &mut out.out);
@@ -83,24 +84,26 @@ impl PackedRuns {
         let nulls = are_valid.map(|each| each.iter().map(|&is_valid| is_valid == 1).collect());
         let bytes = part.slice(part.len() - input.remaining()..);
         let mut offset = 0;
-        let mut widest = 0;
         let frames = starts.array_windows().zip(least.iter().zip(greatest));
         let frames = frames.map(|(&[start, end], (&least, &greatest))| {
             let frame = (offset as u32, width(least, greatest));
             offset += packing::packed_bytes((end - start) as usize, frame.1);
-            widest = widest.max(frame.1);
             frame
         });
         let frames = frames.collect();
-        if offset + WINDOW_BYTES != bytes.len() || widest > WIDEST_FAST {
+        if offset + WINDOW_BYTES != bytes.len() {
             return Err(corrupt("its runs do not fit it"));
         }
         Ok(Self { nulls, bytes, bases: least.to_vec(), frames })
     }
 
-    /// Appends some values of a series, counted from the start of its run.
-    pub fn push_values(&self, series: usize, within: Range<usize>, out: &mut Vec<i64>) {
-        let (offset, width) = self.frames[series];
-        packing::unpack(&self.bytes[offset as usize..], width, self.bases[series], within, out);
+    /// The values of some series, each in some rows that are counted from the start of its run.
+    pub fn values(&self, wanted: impl Iterator<Item = (usize, Range<usize>)>) -> Vec<i64> {
+        let stretches = wanted.map(|(series, rows)| {
+            let (offset, width) = self.frames[series];
+            let bit = offset as usize * 8 + rows.start * usize::from(width);
+            Stretch { bit, count: rows.len(), width, base: self.bases[series] }
+        });
+        packing::unpack(&self.bytes, &Vec::from_iter(stretches))
     }
 }

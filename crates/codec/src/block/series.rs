@@ -85,7 +85,8 @@ fn choose<'a>(
         Some((candidate, numbering))
     });
     let mut alone: Vec<_> = alone.collect();
-    let saving = |(candidate, numbering): &(&Candidate, Numbering)| numbering.saving(candidate.bits);
+    let saving =
+        |(candidate, numbering): &(&Candidate, Numbering)| numbering.saving(candidate.bits);
     alone.sort_by(|one, other| saving(one).total_cmp(&saving(other)));
     let seed = alone.iter().rposition(|(_, numbering)| numbering.is_matrix(ticks));
     let (seed, mut best) = alone.remove(seed.or(alone.len().checked_sub(1))?);
@@ -93,8 +94,11 @@ fn choose<'a>(
     let mut bits = seed.bits;
     for (candidate, own) in alone.iter().rev() {
         chosen.push(candidate);
-        let most = most_tuples.min(best.len().saturating_mul(own.len()));
-        let joint = Numbering::of(&chosen, rows, most);
+        if best.determines(own) {
+            bits += candidate.bits;
+            continue;
+        }
+        let joint = Numbering::of(&chosen, rows, most_tuples);
         match joint.filter(|joint| joint.is_better(candidate.bits, &best, bits, ticks)) {
             Some(joint) => {
                 best = joint;
@@ -163,6 +167,12 @@ impl Numbering {
 
     fn len(&self) -> usize {
         self.first_rows.len()
+    }
+
+    /// Whether rows that are equal here are equal there too, so that both together number as this does.
+    fn determines(&self, other: &Self) -> bool {
+        let theirs = Vec::from_iter(self.first_rows.iter().map(|&row| other.of_row[row as usize]));
+        self.of_row.iter().zip(&other.of_row).all(|(&ours, &it)| theirs[ours as usize] == it)
     }
 
     /// The bits that a row saves if columns which take `bits` are stored once for each tuple.

@@ -123,8 +123,37 @@ impl Totals {
         true
     }
 
+    /// The totals of unions of the sets: set i is a part of union `unions[i]`, of which there are `count`.
+    pub fn merged(&self, unions: &[u32], count: usize) -> Self {
+        fn merged<T: Copy>(
+            all: &[T],
+            (unions, count): (&[u32], usize),
+            identity: T,
+            merge: impl Fn(T, T) -> T,
+        ) -> Vec<T> {
+            let mut merged = vec![identity; if all.is_empty() { 0 } else { count }];
+            for (&union, &value) in unions.iter().zip(all) {
+                merged[union as usize] = merge(merged[union as usize], value);
+            }
+            merged
+        }
+        // The bounds of an empty set mean nothing, and must not reach its union.
+        let bounds = |all: &[i64], identity: i64| {
+            let sets = all.iter().zip(&self.counts);
+            Vec::from_iter(sets.map(|(&bound, &count)| if count > 0 { bound } else { identity }))
+        };
+        let into = (unions, count);
+        Self {
+            counts: merged(&self.counts, into, 0, u32::wrapping_add),
+            sums: merged(&self.sums, into, 0, i64::wrapping_add),
+            squares: merged(&self.squares, into, 0, u128::wrapping_add),
+            least: merged(&bounds(&self.least, i64::MAX), into, i64::MAX, i64::min),
+            greatest: merged(&bounds(&self.greatest, i64::MIN), into, i64::MIN, i64::max),
+        }
+    }
+
     /// The totals of some of the sets.
-    pub(crate) fn pick(&self, sets: &[u32]) -> Self {
+    pub fn pick(&self, sets: &[u32]) -> Self {
         fn pick<T: Copy>(all: &[T], sets: &[u32]) -> Vec<T> {
             let sets = if all.is_empty() { &[] } else { sets };
             sets.iter().map(|&set| all[set as usize]).collect()
@@ -215,7 +244,11 @@ impl StoredTotals {
             return TotalsParts { bounds, sums: Part::default(), squares: Part::default() };
         };
         let half = |shift: u32| Vec::from_iter(squares.iter().map(|it| (it >> shift) as i64));
-        TotalsParts { bounds, sums: add(&[sums], true), squares: add(&[&half(0), &half(64)], false) }
+        TotalsParts {
+            bounds,
+            sums: add(&[sums], true),
+            squares: add(&[&half(0), &half(64)], false),
+        }
     }
 }
 

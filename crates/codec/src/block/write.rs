@@ -82,7 +82,8 @@ impl<'a> Matrix<'a> {
         let is_time_regular = by_time.is_some();
         let ticks = by_time.unwrap_or_else(|| Ticks::by_batch(batches));
 
-        let varying = codes.iter().enumerate().filter(|&(at, _)| !are_constant[at] && Some(at) != time);
+        let varying =
+            codes.iter().enumerate().filter(|&(at, _)| !are_constant[at] && Some(at) != time);
         let found = Series::find(varying, &batches.ranges, &ticks);
         let time_of_ticks = time.filter(|_| is_time_regular && found.is_some());
         // Without series the rows keep their order, so a batch cannot be split by time.
@@ -90,8 +91,13 @@ impl<'a> Matrix<'a> {
         let series = found.unwrap_or_else(|| Series::single(batches.rows()));
 
         let follows_ticks = |codes: &Comparable| {
-            let firsts = Vec::from_iter(ticks.all.iter().map(|it| codes.get(it.first_row as usize)));
-            ticks.of_row.iter().enumerate().all(|(row, &tick)| codes.get(row) == firsts[tick as usize])
+            let firsts =
+                Vec::from_iter(ticks.all.iter().map(|it| codes.get(it.first_row as usize)));
+            ticks
+                .of_row
+                .iter()
+                .enumerate()
+                .all(|(row, &tick)| codes.get(row) == firsts[tick as usize])
         };
         let level = |at: usize| match () {
             () if are_constant[at] => Level::Constant,
@@ -216,7 +222,7 @@ pub(super) fn starts_of(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
 }
 
 fn plain(column: &CodeColumn, values: Encoded) -> Result<Writer> {
-    let mut out = Writer::for_scans();
+    let mut out = Writer::for_tiles();
     out.column(&column.decode(values)?).map(|()| out)
 }
 
@@ -232,7 +238,12 @@ fn write_plain(column: &CodeColumn, values: Encoded, body: &mut Body) -> Result<
 }
 
 /// Writes an integer column that has a value for each row, with its totals.
-fn write_measure(column: &CodeColumn, rows: &TileRows, gather: impl Fn(&[u32]) -> Encoded, body: &mut Body) -> Result<ColumnHead> {
+fn write_measure(
+    column: &CodeColumn,
+    rows: &TileRows,
+    gather: impl Fn(&[u32]) -> Encoded,
+    body: &mut Body,
+) -> Result<ColumnHead> {
     let totals = |values: &Encoded, lengths: &[u32]| {
         StoredTotals::of(&values.codes, values.nulls.as_ref(), lengths)
     };
@@ -259,7 +270,8 @@ fn write_measure(column: &CodeColumn, rows: &TileRows, gather: impl Fn(&[u32]) -
 /// The distinct hashes of some values of a column, if it is of a type that is indexed.
 fn key_hashes(at: usize, column: &CodeColumn, values: &Encoded) -> Option<Vec<u64>> {
     let is_valid = |row: usize| values.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-    let mut codes: Vec<i64> = (0..).zip(&values.codes).filter(|it| is_valid(it.0)).map(|it| *it.1).collect();
+    let mut codes: Vec<i64> =
+        (0..).zip(&values.codes).filter(|it| is_valid(it.0)).map(|it| *it.1).collect();
     codes.sort_unstable();
     codes.dedup();
     let hash = |code: i64| match column.is_integer() {

@@ -170,7 +170,7 @@ impl Precedent {
 
 /// Every batch is coded several ways over, so the slow codings are kept for long columns.
 fn quick_writer() -> Writer {
-    Writer { out: Vec::new(), for_scans: true }
+    Writer::for_scans()
 }
 
 fn append(known: &mut ArrayRef, new: &dyn Array) -> Result<()> {

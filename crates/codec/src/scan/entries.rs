@@ -38,13 +38,23 @@ impl Entries {
     /// An expression's value for each entry. It must be one that they [can evaluate](Self::can_evaluate).
     pub fn evaluate(&self, expression: &Expression) -> Result<Evaluated> {
         assert!(self.can_evaluate(expression), "{expression:?} varies within an entry");
-        evaluate_coarse(&self.tile, expression, Some(&self.places), self.places.len())
+        evaluate_coarse(&self.tile, expression, self.picks(), self.places.len())
     }
 
     /// The stored totals of a column for each entry, if there are such.
-    pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Totals> {
+    pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Arc<Totals>> {
         self.are_whole.then_some(())?;
-        Some(self.tile.totals(column, self.axis, wanted)?.pick(&self.places))
+        let all = self.tile.totals(column, self.axis, wanted)?;
+        Some(self.picks().map(|places| all.pick(places).into()).unwrap_or(all))
+    }
+
+    /// The entries' places, unless they are all that the tile has.
+    fn picks(&self) -> Rows<'_> {
+        let all = match self.axis {
+            Axis::Series => self.tile.block.head.series,
+            Axis::Tick => self.tile.head().batches.len(),
+        };
+        (!self.are_whole || self.places.len() < all).then_some(&self.places)
     }
 }
 

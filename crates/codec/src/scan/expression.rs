@@ -95,21 +95,23 @@ impl Expression {
             self.apply(columns.collect::<Result<_>>()?, count)
         };
         let varying = operands.iter().filter(|operand| !operand.is_constant);
-        let varying = varying.map(|operand| operand.values.gather(picks));
-        let varying = varying.collect::<Result<Vec<_>>>()?;
-        match &varying[..] {
-            _ if self.is_volatile || count == 0 => {}
-            [] => return Ok(Evaluated { values: apply(Vec::new(), 1)?, codes: Codes::Same, count }),
-            [only] => {
-                if let Some((domain, codes)) = only.dictionary()?
+        let varying: Vec<&Unpacked> = varying.map(|operand| operand.values).collect();
+        let columns = match varying[..] {
+            [] if count > 0 && !self.is_volatile => {
+                return Ok(Evaluated { values: apply(Vec::new(), 1)?, codes: Codes::Same, count });
+            }
+            [only] if count > 0 && !self.is_volatile => {
+                let gathered = (picks.is_some() || !only.is_plain()).then(|| only.gather(picks));
+                let gathered = gathered.transpose()?;
+                if let Some((domain, codes)) = gathered.as_ref().unwrap_or(only).dictionary()?
                     && let Ok(values) = apply(vec![domain.clone()], domain.len())
                 {
                     return Ok(Evaluated { values, codes: Codes::Each(codes), count });
                 }
+                vec![gathered.map_or_else(|| only.pick(None), Unpacked::whole)?]
             }
-            _ => {}
-        }
-        let columns = varying.into_iter().map(Unpacked::whole).collect::<Result<_>>()?;
+            _ => varying.iter().map(|column| column.pick(picks)).collect::<Result<_>>()?,
+        };
         Ok(Evaluated { values: apply(columns, count)?, codes: Codes::Own, count })
     }
 }
@@ -152,7 +154,9 @@ impl Evaluated {
         let codes = match &self.codes {
             Codes::Same => Codes::Same,
             Codes::Own => Codes::Each(entries.to_vec()),
-            Codes::Each(codes) => Codes::Each(entries.iter().map(|&at| codes[at as usize]).collect()),
+            Codes::Each(codes) => {
+                Codes::Each(entries.iter().map(|&at| codes[at as usize]).collect())
+            }
         };
         Self { values: self.values.clone(), codes, count: entries.len() }
     }
@@ -170,7 +174,11 @@ impl Evaluated {
             }
             *code = *new_code;
         }
-        Ok(Self { values: taken(&self.values, used)?, codes: Codes::Each(codes), count: self.count })
+        Ok(Self {
+            values: taken(&self.values, used)?,
+            codes: Codes::Each(codes),
+            count: self.count,
+        })
     }
 
     /// One value for each entry.

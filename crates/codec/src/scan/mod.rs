@@ -8,6 +8,7 @@
 mod condition;
 mod entries;
 mod expression;
+mod runs;
 mod slice;
 mod tile;
 

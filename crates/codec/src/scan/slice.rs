@@ -1,6 +1,6 @@
 //! Rows that have been taken from a tile. A column is decoded when it is first asked for.
 
-use std::{cell::OnceCell, iter, ops::Range, sync::Arc};
+use std::{cell::OnceCell, iter, sync::Arc};
 
 use arrow::{
     array::ArrayRef,
@@ -9,10 +9,8 @@ use arrow::{
 use tallyfold_model::Result;
 
 use super::{
-    Condition, Entries, Evaluated, Expression,
-    condition::truths,
-    entries::evaluate_coarse,
-    expression::Operand,
+    Condition, Entries, Evaluated, Expression, condition::truths, entries::evaluate_coarse,
+    expression::Operand, runs::Runs,
 };
 use crate::{
     LARGEST_COLUMN_BYTES,
@@ -24,26 +22,12 @@ use crate::{
 /// An entry, or a value in Arrow's form, costs its reader about as much as this many decoded integers.
 const WORK_PER_ENTRY: usize = 8;
 
-/// Neighbouring rows of a tile, all of one series.
-pub(super) struct Run {
-    pub series: u32,
-    pub rows: Range<u32>,
-}
-
-impl Run {
-    pub fn split_off_front(&mut self, rows: usize) -> Self {
-        let start = self.rows.start;
-        self.rows.start += rows as u32;
-        Self { series: self.series, rows: start..self.rows.start }
-    }
-}
-
 /// Some rows that meet all of a scan's conditions, series after series.
 pub struct Slice {
     entries: Entries,
     rows: usize,
     /// The rows that were taken, before any of them failed a condition.
-    runs: Vec<Run>,
+    runs: Runs,
     /// The positions, among those, of the rows that have passed. `None` if all have.
     kept: Option<Vec<u32>>,
     /// For each column, its values in the rows that were taken, and in those that have passed.
@@ -53,19 +37,14 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub(super) fn new(
-        tile: Arc<TileReader>,
-        runs: Vec<Run>,
-        conditions: &[Condition],
-    ) -> Result<Self> {
-        let places: Vec<u32> = runs.iter().map(|run| run.series).collect();
-        let counts: Vec<u32> = runs.iter().map(|run| run.rows.len() as u32).collect();
-        let lengths = tile.lengths(Axis::Series)?;
-        let are_whole = places.iter().zip(&counts).all(|(&at, &count)| lengths[at as usize] == count);
-        tile.note_work(WORK_PER_ENTRY * runs.len());
+    pub(super) fn new(tile: Arc<TileReader>, runs: Runs, conditions: &[Condition]) -> Result<Self> {
+        let places = runs.series.clone();
+        let counts = runs.lengths.clone();
+        let are_whole = runs.skipped.is_none();
+        tile.note_work(WORK_PER_ENTRY * places.len());
         let cells = || tile.block.types.iter().map(|_| OnceCell::new()).collect();
         let mut slice = Self {
-            rows: counts.iter().map(|&count| count as usize).sum(),
+            rows: runs.rows(),
             runs,
             kept: None,
             taken_columns: cells(),
@@ -132,13 +111,13 @@ impl Slice {
     }
 
     /// The totals of a column for each entry, unless it does not have integers that can be totalled.
-    pub fn totals(&self, column: usize, wanted: Total) -> Result<Option<Totals>> {
+    pub fn totals(&self, column: usize, wanted: Total) -> Result<Option<Arc<Totals>>> {
         if let Some(stored) = self.entries.stored_totals(column, wanted) {
             return Ok(Some(stored));
         }
         let integers = self.integers(column)?;
         Ok(integers.and_then(|(values, nulls)| {
-            Totals::of_runs(values, nulls, &self.entries.counts, wanted)
+            Totals::of_runs(values, nulls, &self.entries.counts, wanted).map(Arc::new)
         }))
     }
 
@@ -163,7 +142,9 @@ impl Slice {
     /// The series of each row that was taken.
     pub(crate) fn series_of_rows(&self) -> Vec<u32> {
         let mut series = Vec::with_capacity(self.rows);
-        self.runs.iter().for_each(|run| series.extend(iter::repeat_n(run.series, run.rows.len())));
+        self.runs
+            .iter()
+            .for_each(|(its, rows)| series.extend(iter::repeat_n(its as u32, rows.len())));
         series
     }
 
@@ -175,9 +156,13 @@ impl Slice {
         let presence = self.tile().presence()?;
         let starts = self.tile().series_starts()?;
         let mut ticks = Vec::with_capacity(self.rows);
-        for Run { series, rows } in &self.runs {
-            let series = *series as usize;
-            presence.push_ticks(series, starts[series], rows.clone(), &mut ticks);
+        for (series, rows) in self.runs.iter() {
+            presence.push_ticks(
+                series,
+                starts[series],
+                rows.start as u32..rows.end as u32,
+                &mut ticks,
+            );
         }
         Ok(self.ticks.get_or_init(|| ticks))
     }
@@ -185,22 +170,24 @@ impl Slice {
     /// Decodes a column for each row that was taken.
     pub(crate) fn decode(&self, column: usize) -> Result<Unpacked> {
         let tile = self.tile();
-        let count = self.runs.iter().map(|run| run.rows.len()).sum();
+        let count = self.runs.rows();
         tile.note_work(count);
-        let positions = || Vec::from_iter(self.runs.iter().flat_map(|run| run.rows.clone()));
+        let starts = tile.series_starts()?;
+        let positions = || {
+            let mut positions = Vec::with_capacity(count);
+            for (series, rows) in self.runs.iter() {
+                positions
+                    .extend(starts[series] + rows.start as u32..starts[series] + rows.end as u32);
+            }
+            positions
+        };
         let picks = match (tile.level(column), tile.packed_column(column)?) {
             (Level::Constant, _) => Some(vec![0; count]),
             (Level::Series, _) => Some(self.series_of_rows()),
             (Level::Tick, _) => return tile.column(column)?.gather(Some(self.ticks()?)),
             (Level::Row, None) => (count < tile.head().rows).then(positions),
             (Level::Row, Some(packed)) => {
-                let starts = tile.series_starts()?;
-                let mut values = Vec::with_capacity(count + 8);
-                for Run { series, rows } in &self.runs {
-                    let start = starts[*series as usize];
-                    let within = (rows.start - start) as usize..(rows.end - start) as usize;
-                    packed.push_values(*series as usize, within, &mut values);
-                }
+                let values = packed.values(self.runs.iter());
                 let nulls = packed.nulls.as_ref().map(|nulls| {
                     let are_valid = positions().into_iter().map(|row| nulls.is_valid(row as usize));
                     NullBuffer::new(BooleanBuffer::from_iter(are_valid))
@@ -230,16 +217,26 @@ impl Slice {
         if self.rows == 0 {
             return Ok(());
         }
-        let ranged = condition.range.as_ref().zip(condition.test.columns().first());
-        let (kept, counts) = if let Some((range, &column)) = ranged
-            && let Some((values, None)) = self.taken(column)?.integers()
+        let ranged = condition
+            .range
+            .as_ref()
+            .filter(|range| !range.is_empty())
+            .zip(condition.test.columns().first());
+        let (passed, counts) = if let Some((range, &column)) = ranged
+            && let Some((values, None)) = self.kept(column)?.integers()
         {
             let (first, last) = range.clone().into_inner();
-            self.passing(|_, taken| (first <= values[taken]) & (values[taken] <= last))
+            let width = last.abs_diff(first);
+            passing(values, &self.entries.counts, |it| it.wrapping_sub(first) as u64 <= width)
         } else {
             let truths = truths(&self.evaluate(&condition.test)?);
-            self.passing(|row, _| truths[row])
+            passing(&truths, &self.entries.counts, |is_true| is_true)
         };
+        let kept = match &self.kept {
+            Some(kept) => passed.iter().map(|&row| kept[row as usize]).collect(),
+            None => passed,
+        };
+        self.kept_columns.iter_mut().for_each(|column| drop(column.take()));
         if kept.len() < self.rows {
             let mut has_rows = counts.iter().map(|&count| count > 0);
             self.entries.places.retain(|_| has_rows.next() == Some(true));
@@ -250,27 +247,30 @@ impl Slice {
         }
         Ok(())
     }
+}
 
-    /// The rows that pass, and how many of each entry do. `passes` is given a row's position among
-    /// those that are left and among those that were taken. The loop has no branch to mispredict.
-    fn passing(&self, passes: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec<u32>) {
-        let mut kept = vec![0; self.rows];
-        let mut counts = Vec::with_capacity(self.entries.counts.len());
-        let mut length = 0;
-        let mut start = 0;
-        for &count in &self.entries.counts {
-            let length_before = length;
-            for row in start..start + count as usize {
-                let taken = self.kept.as_ref().map_or(row as u32, |kept| kept[row]);
-                kept[length] = taken;
-                length += usize::from(passes(row, taken as usize));
-            }
-            start += count as usize;
-            counts.push((length - length_before) as u32);
+/// The rows that pass, and how many of each run do. The loop has no branch to mispredict.
+#[inline(never)]
+pub(super) fn passing<T: Copy>(
+    values: &[T],
+    lengths: &[u32],
+    passes: impl Fn(T) -> bool,
+) -> (Vec<u32>, Vec<u32>) {
+    let mut passed = vec![0; values.len()];
+    let mut counts = Vec::with_capacity(lengths.len());
+    let mut end = 0;
+    let mut start = 0;
+    for &length in lengths {
+        let before = end;
+        for (row, &value) in (start..).zip(&values[start as usize..][..length as usize]) {
+            passed[end] = row;
+            end += usize::from(passes(value));
         }
-        kept.truncate(length);
-        (kept, counts)
+        start += length;
+        counts.push((end - before) as u32);
     }
+    passed.truncate(end);
+    (passed, counts)
 }
 
 fn once(cell: &OnceCell<Unpacked>, decode: impl FnOnce() -> Result<Unpacked>) -> Result<&Unpacked> {

@@ -1,15 +1,13 @@
 //! The rows of one tile that a scan has yet to take.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::{
-    Condition, Entries, Expression, Slice,
-    condition::truths,
-    entries::evaluate_coarse,
-    slice::Run,
+    Condition, Entries, Expression, Slice, condition::truths, entries::evaluate_coarse, runs::Runs,
+    slice,
 };
 use crate::{
     block::{Axis, BlockReader, Level, TileReader, Total},
@@ -29,7 +27,7 @@ pub struct Tile {
     /// The conditions that each row must still meet.
     conditions: Vec<Condition>,
     /// The rows that are left, once any have been taken.
-    runs: Option<VecDeque<Run>>,
+    runs: Option<Runs>,
     rows_covered: usize,
 }
 
@@ -46,9 +44,9 @@ impl Tile {
             tiles.extend(Self::open(TileReader::new(block, index), is_wanted, conditions)?);
         }
         let Some(first) = tiles.first() else { return Ok(tiles) };
-        let mut passes = vec![true; block.head.series];
         let is_shared = |level| matches!(level, Level::Constant | Level::Series);
         let shared = conditions.iter().filter(|it| is_shared(it.test.level(&block.head.levels)));
+        let mut passes = vec![true; shared.clone().next().map_or(0, |_| block.head.series)];
         let is_decided: Vec<bool> =
             shared.map(|condition| narrow(&first.reader, condition, &mut passes)).collect();
         let series: Option<Arc<[u32]>> = passing(&passes).map(Into::into);
@@ -121,13 +119,13 @@ impl Tile {
 
     /// Whether all its rows have been taken.
     pub fn is_finished(&self) -> bool {
-        self.runs.as_ref().is_some_and(VecDeque::is_empty)
+        self.runs.as_ref().is_some_and(Runs::is_empty)
             || self.series.as_ref().is_some_and(|series| series.is_empty())
     }
 
     /// Drops the rows that are left.
     pub fn finish(&mut self) {
-        self.runs = Some(VecDeque::new());
+        self.runs = Some(Runs::default());
     }
 
     /// What an expression's value depends on in this tile.
@@ -173,19 +171,11 @@ impl Tile {
 
     /// Takes at most so many rows, and returns those of them that meet the conditions.
     pub fn next_slice(&mut self, most_rows: usize) -> Result<Slice> {
-        let mut left = match self.runs.take() {
+        let left = match self.runs.take() {
             Some(runs) => runs,
-            None => self.all_runs()?.into(),
+            None => Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?,
         };
-        let mut room = most_rows.max(1);
-        let fits = |run: &&Run| room.checked_sub(run.rows.len()).map(|rest| room = rest).is_some();
-        let whole = left.iter().take_while(fits).count();
-        let runs = match whole {
-            _ if whole == left.len() => std::mem::take(&mut left).into(),
-            0 => vec![left[0].split_off_front(room)],
-            _ => left.drain(..whole).collect(),
-        };
-        self.runs = Some(left);
+        let runs = self.runs.insert(left).take_front(most_rows.max(1));
         Slice::new(self.reader.clone(), runs, &self.conditions)
     }
 
@@ -195,34 +185,9 @@ impl Tile {
         let is_coarse = matches!(self.level(&column), Level::Constant | Level::Series);
         let takes_all = is_coarse && self.conditions.is_empty() && self.series() <= most_values;
         let slice = self.next_slice(if takes_all { usize::MAX } else { most_values })?;
-        let values = if is_coarse { slice.entries().evaluate(&column) } else { slice.evaluate(&column) };
+        let values =
+            if is_coarse { slice.entries().evaluate(&column) } else { slice.evaluate(&column) };
         Ok(values?.without_unused()?.values)
-    }
-
-    fn all_runs(&self) -> Result<Vec<Run>> {
-        let starts = self.reader.series_starts()?;
-        let whole =
-            |series: u32| Run { series, rows: starts[series as usize]..starts[series as usize + 1] };
-        let mut runs: Vec<Run> = match &self.series {
-            Some(series) => series.iter().copied().map(whole).collect(),
-            None => (0..starts.len() as u32 - 1).map(whole).collect(),
-        };
-        runs.retain(|run| !run.rows.is_empty());
-        let Some(ticks) = &self.ticks else { return Ok(runs) };
-
-        let presence = self.reader.presence()?;
-        let stretches = ticks.chunk_by(|a, b| a + 1 == *b);
-        let stretches: Vec<Range<u32>> = stretches.map(|it| it[0]..it[it.len() - 1] + 1).collect();
-        let mut cut = Vec::with_capacity(runs.len());
-        for Run { series, rows } in runs {
-            let band = presence.band(series as usize, &rows);
-            let row_of = |tick| rows.start + presence.rows_before(series as usize, &rows, tick);
-            let first = stretches.partition_point(|stretch| stretch.end <= band.start);
-            let met = stretches[first..].iter().take_while(|stretch| stretch.start < band.end);
-            let parts = met.map(|it| Run { series, rows: row_of(it.start)..row_of(it.end) });
-            cut.extend(parts.filter(|part| !part.rows.is_empty()));
-        }
-        Ok(cut)
     }
 }
 
@@ -238,6 +203,7 @@ fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bo
 
 /// The positions that pass, unless all do.
 fn passing(passes: &[bool]) -> Option<Vec<u32>> {
-    let positions = (0..).zip(passes).filter_map(|(position, passes)| passes.then_some(position));
-    passes.contains(&false).then(|| positions.collect())
+    passes
+        .contains(&false)
+        .then(|| slice::passing(passes, &[passes.len() as u32], |passes| passes).0)
 }

@@ -30,7 +30,8 @@ fn a_flaw_costs_the_batches_of_its_tile_or_block_and_in_totals_nothing() {
     for at in (0..block.body.len()).step_by(5) {
         let mut body = block.body.to_vec();
         body[at] ^= 1;
-        let reader = BlockReader::new(&block.head, Arc::new(Bytes::from(body)), batches[0].schema_ref());
+        let reader =
+            BlockReader::new(&block.head, Arc::new(Bytes::from(body)), batches[0].schema_ref());
         let reader = reader.unwrap();
         let damage = reader.check();
         assert!(damage.is_any);
@@ -66,7 +67,8 @@ impl Storage for Forged {
 /// Appends the four bytes that give some bytes this checksum.
 fn with_checksum(mut bytes: Vec<u8>, checksum: u32) -> Bytes {
     const POLYNOMIAL: u32 = 0x82f6_3b78;
-    let undo_bit = |state: u32, _| if state >> 31 == 1 { (state ^ POLYNOMIAL) << 1 | 1 } else { state << 1 };
+    let undo_bit =
+        |state: u32, _| if state >> 31 == 1 { (state ^ POLYNOMIAL) << 1 | 1 } else { state << 1 };
     bytes.extend(((0..32).fold(!checksum, undo_bit) ^ !crc32c(&bytes)).to_le_bytes());
     assert_eq!(crc32c(&bytes), checksum);
     bytes.into()
@@ -83,7 +85,8 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
     let blocks = shapes.map(|shape| {
         let batches = shape.batches(0);
         let block = write(&batches, 1 << 19).unwrap();
-        let noting = Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery: None });
+        let noting =
+            Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery: None });
         BlockReader::untyped(&block.head, noting.clone()).unwrap().check();
         let parts = noting.parts.lock().unwrap().clone();
         (batches, block, parts)

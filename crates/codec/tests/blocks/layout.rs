@@ -42,14 +42,19 @@ fn batches_from_blocks_of_any_shape_and_from_copies_make_one_block() {
             let pairs = Vec::from_iter((0..batches.len()).zip(first..));
             first += batches.len();
             if nth % 5 == 0 {
-                pairs.iter().for_each(|&(_, at)| room.fill_from_copy(at, &copy_of(&all[at])).unwrap());
+                pairs
+                    .iter()
+                    .for_each(|&(_, at)| room.fill_from_copy(at, &copy_of(&all[at])).unwrap());
                 continue;
             }
             let block = write(batches, 3000).unwrap();
             let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
             pairs.chunks(7).for_each(|some| reader.restore(some, &mut room).unwrap());
         }
-        assert!((0..all.len()).all(|at| room.copy(at).unwrap() == copy_of(&all[at])), "seed {seed}");
+        assert!(
+            (0..all.len()).all(|at| room.copy(at).unwrap() == copy_of(&all[at])),
+            "seed {seed}"
+        );
         Block::write(&room, 1 << 19).unwrap();
     }
 }
@@ -82,7 +87,11 @@ fn each_busy_hour_is_a_tile_with_totals_and_late_batches_share_one() {
     let batches = Shape { late_share: 0.05, ..Shape::STEADY }.batches(1);
     let hour = Expression::new(vec![TIME], |times, _| {
         let hours = arrow::compute::cast(&times[0], &arrow::datatypes::DataType::Int64).unwrap();
-        Ok(arrow::compute::kernels::numeric::div(&hours, &arrow::array::Int64Array::new_scalar(HOUR)).unwrap())
+        Ok(arrow::compute::kernels::numeric::div(
+            &hours,
+            &arrow::array::Int64Array::new_scalar(HOUR),
+        )
+        .unwrap())
     });
     let describe = |tile: &Tile| {
         (tile.only_value(&hour).is_some(), tile.has_stored_totals(WH, Total::Squares))

@@ -87,7 +87,9 @@ impl Shape {
     pub fn batches(self, seed: u64) -> Vec<RecordBatch> {
         let random = &mut Random::seed_from_u64(seed);
         let turns = 0..self.producers * self.batches_each;
-        turns.map(|turn| self.batch(turn / self.batches_each, turn % self.batches_each, random)).collect()
+        turns
+            .map(|turn| self.batch(turn / self.batches_each, turn % self.batches_each, random))
+            .collect()
     }
 
     fn batch(self, producer: i64, serial: i64, random: &mut Random) -> RecordBatch {
@@ -114,7 +116,8 @@ impl Shape {
     }
 
     fn columns(self, rows: &[(i64, i64, i64)], serial: i64, random: &mut Random) -> RecordBatch {
-        let attribute = |nulls: i64| rows.iter().map(move |row| (row.0 % nulls != 3).then_some(row.0));
+        let attribute =
+            |nulls: i64| rows.iter().map(move |row| (row.0 % nulls != 3).then_some(row.0));
         let mut measure = |value: &dyn Fn(&(i64, i64, i64), i64) -> i64| -> Vec<Option<i64>> {
             let mut each = |row| {
                 let value = value(row, random.random_range(0..1000));
@@ -123,11 +126,14 @@ impl Shape {
             rows.iter().map(&mut each).collect()
         };
         let has_changed = |meter: i64| self.has_churn && meter % 11 == 0 && serial > 5;
-        let tariff = |meter: i64| "é".repeat((meter % 5) as usize + usize::from(has_changed(meter)));
+        let tariff =
+            |meter: i64| "é".repeat((meter % 5) as usize + usize::from(has_changed(meter)));
         let odd = [f64::NAN, -0.0, 0.0, 0.1, f64::INFINITY];
         let decimals = |values: Vec<Option<i64>>, shift: u32, digits: u8| {
             let values = values.into_iter().map(|value| value.map(|it| i128::from(it) << shift));
-            Arc::new(Decimal128Array::from_iter(values).with_precision_and_scale(digits, 2).unwrap())
+            Arc::new(
+                Decimal128Array::from_iter(values).with_precision_and_scale(digits, 2).unwrap(),
+            )
         };
         let states = measure(&|_, chance| chance % 6).into_iter();
         let volts = measure(&|_, chance| chance).into_iter();
@@ -136,12 +142,18 @@ impl Shape {
             Arc::new(StringArray::from_iter(attribute(7).map(|meter| meter.map(tariff)))),
             Arc::new(Date32Array::from_iter(attribute(5).map(|it| it.map(|it| -it as i32 / 4)))),
             Arc::new(BooleanArray::from_iter(attribute(4).map(|it| it.map(|it| it % 3 == 0)))),
-            Arc::new(Float64Array::from_iter(attribute(6).map(|it| it.map(|it| odd[it as usize % 5])))),
+            Arc::new(Float64Array::from_iter(
+                attribute(6).map(|it| it.map(|it| odd[it as usize % 5])),
+            )),
             decimals(attribute(8).collect(), 90, 38),
             Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.2))),
             decimals(measure(&|row, chance| chance * (row.0 % 13 + 1) - 200), 0, 12),
-            Arc::new(Int64Array::from(measure(&|row, chance| (row.0 << 44) + row.1 * 2000 + chance))),
-            Arc::new(StringArray::from_iter(states.map(|it| it.map(|it| "ok".repeat(it as usize))))),
+            Arc::new(Int64Array::from(measure(&|row, chance| {
+                (row.0 << 44) + row.1 * 2000 + chance
+            }))),
+            Arc::new(StringArray::from_iter(
+                states.map(|it| it.map(|it| "ok".repeat(it as usize))),
+            )),
             Arc::new(Float64Array::from_iter(volts.map(|it| it.map(|it| it as f64 / 8.0)))),
             decimals(measure(&|_, chance| chance), if serial == 2 { 70 } else { 0 }, 38),
             Arc::new(Int32Array::from_value(serial as i32, rows.len())),
@@ -159,8 +171,10 @@ pub fn copy_of(rows: &RecordBatch) -> Vec<u8> {
 
 pub fn room_for<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> Batches {
     let outlines = batches.into_iter().map(|rows| {
-        let times = rows.columns().iter().find_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
-        let times = times.and_then(|times| Some(TimeSpan { first: min(times)?, last: max(times)? }));
+        let times =
+            rows.columns().iter().find_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
+        let times =
+            times.and_then(|times| Some(TimeSpan { first: min(times)?, last: max(times)? }));
         BatchOutline { rows: rows.num_rows(), times }
     });
     Batches::new(outlines.collect()).unwrap()

@@ -25,7 +25,9 @@ fn condition(
     column: usize,
     test: impl Fn(&ArrayRef) -> Result<BooleanArray> + Send + Sync + 'static,
 ) -> Condition {
-    Condition::new(Expression::new(vec![column], move |columns, _| Ok(Arc::new(test(&columns[0])?))))
+    Condition::new(Expression::new(vec![column], move |columns, _| {
+        Ok(Arc::new(test(&columns[0])?))
+    }))
 }
 
 /// That a text is short. NULL is given a truth too, or none.
@@ -49,7 +51,8 @@ fn any_condition(shape: Shape, random: &mut Random) -> Condition {
     let is_less = |columns: Vec<ArrayRef>, _| {
         Ok(Arc::new(lt(&integers(&columns[0]), &integers(&columns[1])).unwrap()) as ArrayRef)
     };
-    let is_odd = |values: &ArrayRef| Ok(BooleanArray::from_unary(&integers(values), |it| it % 2 != 0));
+    let is_odd =
+        |values: &ArrayRef| Ok(BooleanArray::from_unary(&integers(values), |it| it % 2 != 0));
     match random.random_range(0..11) {
         0 => is_short(TARIFF, [None, Some(true)][random.random_range(0..2)]),
         1 => is_short(STATE, [None, Some(true)][random.random_range(0..2)]),
@@ -68,7 +71,8 @@ fn any_condition(shape: Shape, random: &mut Random) -> Condition {
 fn passing(rows: RecordBatch, conditions: &[Condition]) -> RecordBatch {
     conditions.iter().fold(rows, |rows, Condition { test, .. }| {
         let columns = rows.project(test.columns()).unwrap().columns().to_vec();
-        filter_record_batch(&rows, test.apply(columns, rows.num_rows()).unwrap().as_boolean()).unwrap()
+        filter_record_batch(&rows, test.apply(columns, rows.num_rows()).unwrap().as_boolean())
+            .unwrap()
     })
 }
 
@@ -116,7 +120,11 @@ fn check_totals(slice: &Slice, wanted: Total) {
     let all = integers(&slice.column(WH, None).unwrap());
     let mut values = all.iter();
     for (entry, &rows) in slice.entries().counts().iter().enumerate() {
-        assert_totals(&totals, entry, &Vec::from_iter(values.by_ref().take(rows as usize).flatten()));
+        assert_totals(
+            &totals,
+            entry,
+            &Vec::from_iter(values.by_ref().take(rows as usize).flatten()),
+        );
     }
 }
 
@@ -126,7 +134,8 @@ fn a_scan_of_a_block_or_a_copy_gives_just_the_rows_that_pass() {
         let shape = Shape::any(seed);
         let batches = shape.batches(seed);
         let schema = batches[0].schema();
-        let block = open(&write(&batches, [3000, 1 << 19][seed as usize % 2]).unwrap(), &batches[0]);
+        let block =
+            open(&write(&batches, [3000, 1 << 19][seed as usize % 2]).unwrap(), &batches[0]);
         let random = &mut Random::seed_from_u64(!seed);
         for count in [0, 1, 1, 2, 3] {
             let conditions = Vec::from_iter((0..count).map(|_| any_condition(shape, random)));
@@ -141,8 +150,8 @@ fn a_scan_of_a_block_or_a_copy_gives_just_the_rows_that_pass() {
             for mut tile in tiles() {
                 let slice = tile.next_slice(slice_rows).unwrap();
                 for wanted in [Total::Sum, Total::Squares, Total::Bounds] {
- check_totals(&slice, wanted);
-}
+                    check_totals(&slice, wanted);
+                }
             }
 
             let all = Vec::from_iter(0..COLUMNS);
@@ -164,7 +173,11 @@ fn the_totals_of_a_tick_are_those_of_its_batch() {
         for tile in Tile::all_of(&block, None, &[is_within(12, 7..=99)]).unwrap() {
             let totals = tile.whole_ticks().unwrap().unwrap().stored_totals(WH, wanted).unwrap();
             for (entry, rows) in (0..totals.counts.len()).zip(&mut left) {
-                assert_totals(&totals, entry, &Vec::from_iter(integers(rows.column(WH)).iter().flatten()));
+                assert_totals(
+                    &totals,
+                    entry,
+                    &Vec::from_iter(integers(rows.column(WH)).iter().flatten()),
+                );
             }
         }
         assert!(left.next().is_none());
@@ -193,7 +206,9 @@ fn a_condition_fails_only_on_rows_that_meet_those_before_it() {
             if is_short.false_count() > 0 { Err(Error::corrupt("too long")) } else { Ok(is_short) }
         });
         let expected = sorted(&scan(&[is_short(column, None)]).unwrap());
-        assert!(sorted(&scan(&[is_short(column, None), fails_if_long.clone()]).unwrap()) == expected);
+        assert!(
+            sorted(&scan(&[is_short(column, None), fails_if_long.clone()]).unwrap()) == expected
+        );
         assert_eq!(scan(&[fails_if_long]), Err(Error::corrupt("too long")));
     }
 }

@@ -127,7 +127,10 @@ mod tests {
                 let it = condition(&planner, &table, &binary_expr(left, operator, right)).unwrap();
                 let truths = it.test.apply(vec![column.clone()], 6).unwrap();
                 let range = it.range.unwrap();
-                assert_eq!(*truths.as_boolean(), values.map(|it| range.contains(&it)).to_vec().into());
+                assert_eq!(
+                    *truths.as_boolean(),
+                    values.map(|it| range.contains(&it)).to_vec().into()
+                );
             }
         }
     }

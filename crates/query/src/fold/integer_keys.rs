@@ -3,8 +3,10 @@
 //! Ids tend to come again in the order in which they were numbered, with a few left out. Reading on
 //! from the last one then finds the next, and spares the two cache misses of a large hash table.
 
+use std::ops::Range;
+
 use arrow::{
-    array::{ArrayRef, AsArray, Int64Array},
+    array::{Array, ArrayRef, AsArray, Int64Array},
     compute::cast,
     datatypes::{DataType, Int64Type},
 };
@@ -62,7 +64,23 @@ impl IntegerKeys {
 
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<usize>> {
         let mut trail = Trail::default();
-        by_runs(column, |key| Some(self.follow(&mut trail, key).unwrap_or_else(|| self.push(key))))
+        let known = self.stretch_of(column);
+        let rest = column.slice(known.len(), column.len() - known.len());
+        let number = |key| Some(self.follow(&mut trail, key).unwrap_or_else(|| self.push(key)));
+        Ok(known.chain(by_runs(&rest, number)?).collect())
+    }
+
+    /// The numbers of a column's first keys, as far as they are consecutive. The series of a block come
+    /// in the same order in each of its tiles, and mostly in the next block too.
+    fn stretch_of(&self, column: &ArrayRef) -> Range<usize> {
+        let keys = column.as_primitive_opt::<Int64Type>().filter(|keys| keys.null_count() == 0);
+        let keys = keys.map_or(&[][..], |keys| keys.values());
+        let Some(first) = keys.first().and_then(|&key| self.find_one(Some(key))) else {
+            return 0..0;
+        };
+        let end = self.null.filter(|&null| null > first).unwrap_or(self.values.len());
+        let pairs = keys.iter().zip(&self.values[first..end]);
+        first..first + pairs.take_while(|(key, known)| key == known).count()
     }
 
     pub fn find_while_known(&self, column: &ArrayRef) -> Result<Vec<usize>> {
@@ -70,8 +88,9 @@ impl IntegerKeys {
             return by_runs(column, |key| self.find_one(key));
         }
         let keys = cast(column, &DataType::Int64).or_model()?;
+        let mut numbers = Vec::from_iter(self.stretch_of(&keys));
         let keys = keys.as_primitive::<Int64Type>().values();
-        let (mut numbers, mut trail) = (Vec::with_capacity(keys.len()), Trail::default());
+        let mut trail = Trail::default();
         while let Some(&key) = keys.get(numbers.len()).filter(|_| trail.trust > 0) {
             let Some(number) = self.follow(&mut trail, Some(key)) else { return Ok(numbers) };
             numbers.push(number);

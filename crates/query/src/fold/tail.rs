@@ -107,7 +107,8 @@ impl Tail {
             self.counts[group] = self.counts[group].saturating_add(count);
         }
         for (columns, theirs) in other.kept {
-            let kept = self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_from(&columns))?;
+            let kept =
+                self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_from(&columns))?;
             self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         }
         Ok(())
@@ -124,7 +125,11 @@ impl Tail {
         Ok(())
     }
 
-    fn keep(&mut self, groups: impl Iterator<Item = usize>, pick: impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>>) -> Result<usize> {
+    fn keep(
+        &mut self,
+        groups: impl Iterator<Item = usize>,
+        pick: impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>>,
+    ) -> Result<usize> {
         let small = (0u32..).zip(groups).filter(|&(_, group)| self.counts[group] <= self.most_rows);
         let (rows, groups): (Vec<u32>, Vec<u32>) = small.map(|(row, it)| (row, it as u32)).unzip();
         let count = rows.len();

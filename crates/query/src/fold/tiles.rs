@@ -10,7 +10,7 @@
 //! are touched once for each entry or distinct key. Any argument that is not a plain integer column is
 //! computed as an Arrow array and added row by row.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, sync::Arc};
 
 use arrow::array::{Array, ArrayRef};
 use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
@@ -18,6 +18,9 @@ use tallyfold_model::Result;
 use tallyfold_summary::Kind;
 
 use super::{Cells, StateColumn, local_groups::LocalGroups};
+
+/// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
+const ROWS_WORTH_SORTING: usize = 8;
 
 /// Turns values into the numbers under which a state keeps them.
 pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
@@ -45,7 +48,9 @@ enum Key<'a> {
 
 /// What a state needs of some entries, where that is less than their rows.
 enum Digest {
-    Totals(Totals),
+    /// Nothing but how many rows they have.
+    EveryRow,
+    Totals(Arc<Totals>),
     /// One value for each entry, for a state that ignores repeats.
     Values(ArrayRef),
 }
@@ -85,13 +90,14 @@ impl TileFold<'_> {
             digests.push(digest);
         }
         let count = ticks.counts().len();
-        let groups = groups_of(cells, keys, count, |key| ticks.evaluate(key))?.of_each();
-        if cells.tail().is_some_and(|tail| tail.would_keep(&groups, ticks.counts())) {
+        let local = groups_of(cells, keys, count, |key| ticks.evaluate(key))?;
+        let rows = local.merge(counted(ticks.counts().to_vec()));
+        if cells.tail().is_some_and(|tail| tail.would_keep(&local.groups, &rows.counts)) {
             return Ok(false);
         }
-        cells.count_in_tail(&groups, ticks.counts());
-        let states = cells.states_mut().iter_mut().zip(digests);
-        states.into_iter().try_for_each(|(state, digest)| digest.add_to(state, &groups))?;
+        cells.count_in_tail(&local.groups, &rows.counts);
+        let mut states = cells.states_mut().iter_mut().zip(digests);
+        states.try_for_each(|(state, digest)| digest.add_to(state, &local, &rows))?;
         Ok(true)
     }
 
@@ -100,21 +106,22 @@ impl TileFold<'_> {
             return Ok(());
         }
         let runs = slice.entries();
-        let groups = groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?.of_each();
-        let group_of_row = LazyCell::new(|| slice.spread(groups.iter().copied()));
+        let local = groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?;
+        let rows = local.merge(counted(runs.counts().to_vec()));
+        let group_of_row = LazyCell::new(|| slice.spread(local.of_each()));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
             if let Some(digest) = argument.digest(runs, |at, wanted| slice.totals(at, wanted))? {
-                digest.add_to(state, &groups)?;
+                digest.add_to(state, &local, &rows)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
                 && let Some((integers, None)) = slice.integers(column)?
             {
-                states.add_runs(&groups, runs.counts(), integers);
+                states.add_runs(&local.of_each(), runs.counts(), integers);
             } else {
                 state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?;
             }
         }
-        if cells.count_in_tail(&groups, runs.counts()) {
+        if cells.count_in_tail(&local.groups, &rows.counts) {
             self.keep_small_rows(cells, slice, &group_of_row)?;
         }
         Ok(())
@@ -125,14 +132,27 @@ impl TileFold<'_> {
             return Ok(());
         }
         let local = groups_of(cells, keys, slice.rows(), |key| slice.evaluate(key))?;
+        let rows = local.keep_used(Totals { counts: local.sizes.clone(), ..Totals::default() });
         let group_of_row = LazyCell::new(|| local.of_each());
+        let has_long_groups = local.sizes.len() * ROWS_WORTH_SORTING <= slice.rows();
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
-            match argument.digest_of_rows(slice, &local)? {
-                Some(digest) => digest.add_to(state, &local.groups)?,
-                None => state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?,
+            let totals = match argument.counts_every_row(slice)? {
+                true => Some(rows.clone()),
+                false => argument.totals_by_code(slice, &local)?.map(|it| local.keep_used(it)),
+            };
+            if let Some(totals) = totals {
+                add_totals(state, &local.groups, &totals);
+                continue;
+            }
+            let values = argument.array(slice.evaluate(argument.value)?)?;
+            match state {
+                StateColumn::Summaries(states) if has_long_groups => {
+                    states.add_by_code(&local.of_code(), (&local.codes, &local.sizes), &values)?;
+                }
+                _ => state.add(&group_of_row, &values)?,
             }
         }
-        if cells.count_in_tail(&local.groups, &local.sizes) {
+        if cells.count_in_tail(&local.groups, &rows.counts) {
             self.keep_small_rows(cells, slice, &group_of_row)?;
         }
         Ok(())
@@ -185,7 +205,7 @@ impl Argument<'_> {
     fn digest(
         &self,
         entries: &Entries,
-        totals: impl Fn(usize, Total) -> Result<Option<Totals>>,
+        totals: impl Fn(usize, Total) -> Result<Option<Arc<Totals>>>,
     ) -> Result<Option<Digest>> {
         if !self.takes_entries() || !entries.can_evaluate(self.value) {
             let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
@@ -195,27 +215,25 @@ impl Argument<'_> {
         if self.kind != Kind::Count {
             return self.array(values).map(|values| Some(Digest::Values(values)));
         }
+        let Some(nulls) = values.values.logical_nulls() else { return Ok(Some(Digest::EveryRow)) };
         let mut counts = entries.counts().to_vec();
-        if let Some(nulls) = values.values.logical_nulls() {
-            let is_null = |entry: &usize| nulls.is_null(values.code(*entry) as usize);
-            (0..counts.len()).filter(is_null).for_each(|entry| counts[entry] = 0);
-        }
-        Ok(Some(Digest::Totals(Totals { counts, ..Totals::default() })))
+        let is_null = |entry: &usize| nulls.is_null(values.code(*entry) as usize);
+        (0..counts.len()).filter(is_null).for_each(|entry| counts[entry] = 0);
+        Ok(Some(Digest::Totals(counted(counts))))
     }
 
-    /// What the state needs of each local group, if that is less than its rows.
-    fn digest_of_rows(&self, slice: &Slice, local: &LocalGroups) -> Result<Option<Digest>> {
-        if self.kind == Kind::Count && slice.entries().can_evaluate(self.value) {
-            let values = slice.entries().evaluate(self.value)?.values;
-            if values.logical_null_count() == 0 {
-                let totals = Totals { counts: local.sizes.clone(), ..Totals::default() };
-                return Ok(Some(Digest::Totals(totals)));
-            }
-        }
+    /// Whether it is a count, and its value is seen to be NULL in no row.
+    fn counts_every_row(&self, slice: &Slice) -> Result<bool> {
+        let runs = slice.entries();
+        let is_coarse_count = self.kind == Kind::Count && runs.can_evaluate(self.value);
+        Ok(is_coarse_count && runs.evaluate(self.value)?.values.logical_null_count() == 0)
+    }
+
+    /// The totals of the rows that have each code, if they would do for this state.
+    fn totals_by_code(&self, slice: &Slice, local: &LocalGroups) -> Result<Option<Totals>> {
         let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
         let Some((integers, nulls)) = slice.integers(column)? else { return Ok(None) };
-        let sets = (&local.of_entry[..], &local.sizes[..]);
-        Ok(Totals::of_sets(integers, nulls, sets, wanted).map(Digest::Totals))
+        Ok(Totals::of_sets(integers, nulls, (&local.codes, &local.sizes), wanted))
     }
 
     /// The values as the state takes them.
@@ -228,21 +246,29 @@ impl Argument<'_> {
 }
 
 impl Digest {
-    fn add_to(self, state: &mut StateColumn, groups: &[usize]) -> Result<()> {
-        match (self, state) {
-            (Self::Values(values), state) => return state.add(groups, &values),
-            (Self::Totals(totals), StateColumn::Summaries(states)) => match states.kind() {
-                Kind::Min | Kind::Max => {
-                    let is_min = states.kind() == Kind::Min;
-                    let ends = if is_min { totals.least } else { totals.greatest };
-                    let lengths: Vec<u32> = totals.counts.iter().map(|&count| count.min(1)).collect();
-                    let ends = ends.iter().zip(&lengths).filter(|(_, length)| **length > 0);
-                    states.add_runs(groups, &lengths, &Vec::from_iter(ends.map(|(&end, _)| end)));
-                }
-                _ => states.add_totals(groups, &totals),
-            },
-            (Self::Totals(_), StateColumn::Members(_)) => unreachable!("members have no totals"),
+    /// `rows` has the count of each of the local groups.
+    fn add_to(self, state: &mut StateColumn, local: &LocalGroups, rows: &Totals) -> Result<()> {
+        match self {
+            Self::EveryRow => add_totals(state, &local.groups, rows),
+            Self::Totals(totals) => add_totals(state, &local.groups, &local.merge(totals)),
+            Self::Values(values) => state.add(&local.of_each(), &values)?,
         }
         Ok(())
     }
+}
+
+fn counted(counts: Vec<u32>) -> Arc<Totals> {
+    Arc::new(Totals { counts, ..Totals::default() })
+}
+
+fn add_totals(state: &mut StateColumn, groups: &[usize], totals: &Totals) {
+    let StateColumn::Summaries(states) = state else { unreachable!("members have no totals") };
+    let bounds = match states.kind() {
+        Kind::Min => &totals.least,
+        Kind::Max => &totals.greatest,
+        _ => return states.add_totals(groups, totals),
+    };
+    let lengths: Vec<u32> = totals.counts.iter().map(|&count| count.min(1)).collect();
+    let bounds = bounds.iter().zip(&lengths).filter(|(_, length)| **length > 0);
+    states.add_runs(groups, &lengths, &Vec::from_iter(bounds.map(|(&bound, _)| bound)));
 }

@@ -9,6 +9,7 @@ use arrow::{
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::{Result, Span, Table, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
+use tallyfold_summary::Kind;
 
 use super::{Passing, lexicon::Lexicon};
 use crate::{
@@ -19,8 +20,9 @@ use crate::{
 
 /// A budget is looked at again before more states than this have been begun.
 const STATES_A_SLICE: usize = 1 << 20;
-/// A larger group is never smaller as rows, unless it is told to be.
-const MOST_TAIL_ROWS: u32 = 4096;
+/// A group with more rows than this is never smaller as rows: for each state of a fixed size, and for
+/// each that holds values.
+const TAIL_ROWS_PER_STATE: [u32; 2] = [16, 4096];
 
 /// A grouping, as one worker runs it on one shard.
 #[derive(Clone)]
@@ -42,7 +44,11 @@ impl Folder {
         let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
         let mut cells = if has_tail { cells.with_tail() } else { cells };
         if self.passing == Passing::Measured {
-            cells.limit_tail(MOST_TAIL_ROWS)?;
+            let is_fixed =
+                |kind: Kind| kind.is_made_of_totals() || matches!(kind, Kind::Min | Kind::Max);
+            let rows_of =
+                |&(kind, _): &(Kind, _)| TAIL_ROWS_PER_STATE[usize::from(!is_fixed(kind))];
+            cells.limit_tail(self.plan.types.states.iter().map(rows_of).sum::<u32>().max(1))?;
         }
         Ok(cells)
     }
@@ -61,10 +67,13 @@ impl Folder {
         });
         let numberings: Vec<_> = numberings.collect();
         let states = arguments.iter().zip(&types.states).zip(&numberings);
-        let arguments = states.map(|((value, &(kind, _)), numbering)| {
-            Argument { kind, value, numbering: numbering.as_ref().map(|it| it as Numbering) }
+        let arguments = states.map(|((value, &(kind, _)), numbering)| Argument {
+            kind,
+            value,
+            numbering: numbering.as_ref().map(|it| it as Numbering),
         });
-        let fold = TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads };
+        let fold =
+            TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads };
         fold.add(cells, tile, most_groups.min(STATES_A_SLICE.div_ceil(types.states.len() + 1)))
     }
 

@@ -289,7 +289,8 @@ impl Lexicons {
         let room_bytes = self.budget_bytes.saturating_sub(others.map(|it| it.heap_bytes()).sum());
         let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![column] };
         let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
-        let growth = Growth { lexicon: lexicon.clone(), column, seen: RoaringBitmap::new(), room_bytes };
+        let growth =
+            Growth { lexicon: lexicon.clone(), column, seen: RoaringBitmap::new(), room_bytes };
         let (seen, rows) = self.scanner.fold(span, growth, rows, |it| Ok(it.seen)).await?;
         lexicon.settle(span, rows, seen)
     }

@@ -116,7 +116,9 @@ impl Holdings {
         let span = Span::through(through);
         let loose = self.loose.range(positions(span)).next_back().map(|(position, _)| position.0);
         let last = self.segments.values().rfind(|segment| segment.span().after < through);
-        loose.max(last.map(|segment| segment.outline.last_snapshot.min(through))).unwrap_or_default()
+        loose
+            .max(last.map(|segment| segment.outline.last_snapshot.min(through)))
+            .unwrap_or_default()
     }
 
     pub fn status(&self) -> Status {
@@ -254,7 +256,8 @@ impl Holdings {
         if self.cursor < as_of {
             return false;
         }
-        let fenced: Vec<_> = self.unclaimed.iter().filter(|name| is_fenced(name.0)).copied().collect();
+        let fenced: Vec<_> =
+            self.unclaimed.iter().filter(|name| is_fenced(name.0)).copied().collect();
         fenced.iter().for_each(|&name| self.drop_copy(name));
         !fenced.is_empty()
     }

@@ -102,7 +102,9 @@ impl Contents {
         let mut out = Writer::for_scans();
         self.listing.write(&mut out);
         let batches = self.listing.batches.iter().zip(&self.weights);
-        out.counts(&Vec::from_iter(batches.map(|(batch, weight)| weight.saturating_sub(batch.rows))));
+        out.counts(&Vec::from_iter(
+            batches.map(|(batch, weight)| weight.saturating_sub(batch.rows)),
+        ));
         out.counts(&self.stored_order);
         out.into_bytes()
     }
@@ -112,7 +114,8 @@ impl Contents {
         let listing = Listing::read(&mut input)?;
         let count = listing.batches.len();
         let excess = input.counts(count, u32::MAX as usize)?;
-        let weights = listing.batches.iter().zip(excess).map(|(it, more)| it.rows.saturating_add(more));
+        let weights =
+            listing.batches.iter().zip(excess).map(|(it, more)| it.rows.saturating_add(more));
         let weights = weights.collect();
         let stored_order = input.counts(count, count.saturating_sub(1))?;
         input.finish().map(|()| Self { listing, weights, stored_order })
@@ -149,7 +152,8 @@ impl Index {
         });
         let directory: Vec<Unit> = directory.collect();
         let Listing { span, batches } = &contents.listing;
-        let expiries = batches.iter().map(|it| Floor(it.times.map_or(i64::MAX, |times| times.last)));
+        let expiries =
+            batches.iter().map(|it| Floor(it.times.map_or(i64::MAX, |times| times.last)));
         let mut serials = BTreeMap::new();
         for Attempt { writer, serial } in batches.iter().map(|batch| batch.id.attempt) {
             let (first, last) = serials.entry(writer).or_insert((serial, serial));

@@ -8,7 +8,7 @@ use tallyfold_model::KeySet;
 use crate::batch::Batch;
 
 /// A block takes in no further producer once it has this share of the most rows that it may have,
-const ENOUGH_SHARE: usize = 4;
+const ENOUGH_SHARE: usize = 8;
 /// and no further cluster key once it has this share.
 const ENOUGH_SHARE_FOR_A_KEY: usize = 64;
 
@@ -31,7 +31,8 @@ pub fn units(batches: &[Batch], weights: &[u32], block_rows: usize) -> Vec<Vec<u
         let own_weight: usize = own.iter().map(weight).sum();
         let is_same_key = units.last().is_some_and(|unit| key(&unit[0]) == key(&own[0]));
         let enough = block_rows / if is_same_key { ENOUGH_SHARE } else { ENOUGH_SHARE_FOR_A_KEY };
-        let mut is_closed = units.is_empty() || filled >= enough || filled + own_weight > block_rows;
+        let mut is_closed =
+            units.is_empty() || filled >= enough || filled + own_weight > block_rows;
         // A producer that needs several blocks gets blocks of about one size.
         let even_weight = own_weight.div_ceil(own_weight.div_ceil(block_rows).max(1));
         for at in own {

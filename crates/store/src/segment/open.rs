@@ -148,7 +148,9 @@ impl OpenSegment {
             let read = |at: Range<u64>| self.frames.read(start + at.start..start + at.end);
             for &hash in hashes {
                 let sizes = (self.outline.key_index_buckets, units.len());
-                key_index::look_up(hash, sizes, read)?.into_iter().for_each(|it| may_have[it] = true);
+                key_index::look_up(hash, sizes, read)?
+                    .into_iter()
+                    .for_each(|it| may_have[it] = true);
             }
         }
         Some(may_have)
@@ -165,7 +167,9 @@ impl OpenSegment {
         };
         let key_index = self.key_index().and_then(|range| self.frames.read(range));
         let mut is_damaged = !self.has_its_length()
-            || ![0, self.directory_frame.start, self.contents_frame.start].into_iter().all(are_both_sound)
+            || ![0, self.directory_frame.start, self.contents_frame.start]
+                .into_iter()
+                .all(are_both_sound)
             || key_index.is_none_or(|bytes| crc32c(&bytes) != self.outline.key_index_checksum);
         let mut lost = Vec::new();
         for unit in self.units()? {

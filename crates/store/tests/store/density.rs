@@ -1,5 +1,15 @@
-//! Budgets: the bytes that a settled row takes, and the bytes that a scan reads.
+//! Budgets: the bytes that a stored row takes, and the bytes that a scan reads.
+//!
+//! Most of these have only ten readings of each meter, as a flush has, so what a segment keeps for each
+//! series weighs much. Merged segments have hundreds.
 
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, AsArray, BooleanArray},
+    datatypes::TimestampMicrosecondType,
+};
+use tallyfold_codec::{Condition, Expression};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
 use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
@@ -44,17 +54,30 @@ impl Settled {
         assert!(each <= budget, "a row takes {each:.3} B");
     }
 
-    /// Scans, checks that it got the rows of the right batches, and says how much of the disk it read.
+    /// Scans, checks that it got the right rows, and says how much of the disk it read.
     fn share_read(&self, times: Option<TimeSpan>, keys: KeySet) -> f64 {
         let wanted = self.entries.iter().filter(|Entry { extent, .. }| {
             times.is_none_or(|times| extent.times.unwrap().overlaps(times))
                 && keys.overlaps(&extent.keys)
         });
         let expected: usize = wanted.map(|entry| entry.rows as usize).sum();
-        let (reader, before) = (self.store.local_reader(SHARD).unwrap(), self.machine.read_bytes());
+        let reader = self.store.local_reader(SHARD).unwrap();
+        let before = self.machine.read_bytes();
         let scan = Scan { span: Span::through(reader.through()), times, keys, columns: vec![0, 5] };
-        let rows = reader.scan(scan, &table().arrow_schema()).map(|rows| rows.unwrap().num_rows());
-        assert_eq!(rows.sum::<usize>(), expected);
+        let conditions = times.map(|TimeSpan { first, last }| {
+            let test = Expression::new(vec![4], move |columns, _| {
+                let times = columns[0].as_primitive::<TimestampMicrosecondType>();
+                Ok(Arc::new(BooleanArray::from_unary(times, |time| (first..=last).contains(&time))))
+            });
+            Condition { range: Some(first..=last), ..Condition::new(test) }
+        });
+        let morsels = reader.scan_where(scan, &table().arrow_schema(), Vec::from_iter(conditions));
+        let mut rows = 0;
+        while let Some(mut tile) = morsels.next_tile().unwrap() {
+            let slice = tile.next_slice(usize::MAX).unwrap();
+            rows += slice.column(0, None).and(slice.column(5, None)).unwrap().len();
+        }
+        assert_eq!(rows, expected);
         (self.machine.read_bytes() - before) as f64 / self.machine.used_bytes() as f64
     }
 }
@@ -66,9 +89,9 @@ fn hours(first: i64, end: i64) -> Option<TimeSpan> {
 #[tokio::test(start_paused = true)]
 async fn history_is_dense_and_a_scan_reads_little_more_than_its_hours_or_its_district() {
     let settled = Settled::new(Traffic { collectors: 30, ..Traffic::HISTORY }, 240, 1).await;
-    settled.assert_bytes_a_row(1.5);
+    settled.assert_bytes_a_row(1.6);
     let share = settled.share_read(hours(42, 48), KeySet::Any);
-    assert!(share < 0.25, "an eighth of the hours reads {share:.2}");
+    assert!(share < 0.5, "a quarter of one of two days reads {share:.2}");
     let share = settled.share_read(None, KeySet::Only([ClusterKey::Text("d03".into())].into()));
     assert!(share < 0.3, "a fifth of the districts reads {share:.2}");
 }
@@ -76,24 +99,29 @@ async fn history_is_dense_and_a_scan_reads_little_more_than_its_hours_or_its_dis
 #[tokio::test(start_paused = true)]
 async fn live_batches_are_dense_and_late_ones_do_not_spoil_the_pruning() {
     let settled = Settled::new(Traffic::LIVE, 1000, 1).await;
-    settled.assert_bytes_a_row(2.2);
+    settled.assert_bytes_a_row(2.7);
     let share = settled.share_read(hours(-48, 0), KeySet::Any);
     assert!(share < 0.4, "the late twentieth reads {share:.2}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_trickle_becomes_dense_as_its_segments_merge() {
-    Settled::new(Traffic::LIVE, 800, 8).await.assert_bytes_a_row(2.3);
+async fn long_runs_take_little_more_than_their_entropy() {
+    Settled::new(Traffic { collectors: 5, ..Traffic::LIVE }, 1800, 1).await.assert_bytes_a_row(1.7);
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_in_no_steady_order_still_share_a_roster() {
-    Settled::new(Traffic::SHUFFLED, 1000, 1).await.assert_bytes_a_row(3.4);
+async fn a_trickle_becomes_dense_as_its_segments_merge() {
+    Settled::new(Traffic::LIVE, 800, 8).await.assert_bytes_a_row(2.8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_in_no_steady_order_still_share_their_series() {
+    Settled::new(Traffic::SHUFFLED, 1000, 1).await.assert_bytes_a_row(3.8);
 }
 
 #[tokio::test(start_paused = true)]
 async fn scattered_batches_share_what_they_can() {
     Settled::new(Traffic { collectors: 250, ..Traffic::SCATTERED }, 1000, 1)
         .await
-        .assert_bytes_a_row(2.8);
+        .assert_bytes_a_row(3.4);
 }

@@ -18,6 +18,11 @@ const BIN_BITS: i32 = 32;
 const LOWEST_BIT: i64 = -2148;
 const HIGHEST_BIT: i64 = 2048 + 63;
 
+/// So many values of 53 bits, each shifted by less than so many bits, have a sum that fits 127 bits.
+const MOST_WINDOW_VALUES: usize = 1 << 24;
+const WINDOW_BITS: i32 = 48;
+const WINDOW_FROM_VALUES: usize = 8;
+
 /// Σ `bins[i]` · 2^(32 · (`first` + i)).
 #[derive(Clone, Default)]
 pub struct Doubles {
@@ -77,14 +82,27 @@ impl Total for Doubles {
     #[inline]
     fn add(&mut self, keys: &[i64]) -> Specials {
         let mut specials = Specials::default();
+        // Nearly all values fall within one window of exponents, and are summed there in a register.
+        let lowest = keys.first().map_or(0, |&key| split(double_of_key(key)).1 - WINDOW_BITS / 2);
+        let has_window = (WINDOW_FROM_VALUES..=MOST_WINDOW_VALUES).contains(&keys.len());
+        let window_bits = if has_window { WINDOW_BITS as u32 } else { 0 };
+        let mut window = 0i128;
         for double in keys.iter().map(|&key| double_of_key(key)) {
             if double.is_finite() {
                 let (magnitude, exponent) = split(double);
-                self.add_scaled(double < 0.0, magnitude, exponent);
+                let shift = (exponent - lowest) as u32;
+                if shift < window_bits {
+                    let signed = if double < 0.0 { -(magnitude as i64) } else { magnitude as i64 };
+                    window += i128::from(signed) * i128::from(1i64 << shift);
+                } else {
+                    self.add_scaled(double < 0.0, magnitude, exponent);
+                }
             } else {
                 specials.include(Specials::of(double));
             }
         }
+        self.add_scaled(window < 0, window.unsigned_abs() as u64, lowest);
+        self.add_scaled(window < 0, (window.unsigned_abs() >> 64) as u64, lowest + 64);
         specials
     }
 

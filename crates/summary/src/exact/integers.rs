@@ -71,6 +71,11 @@ where
         self.add_limbs(0, &other.0, 0);
     }
 
+    fn to_i128(&self) -> Option<i128> {
+        let low = (u128::from(self.0[1]) << 64 | u128::from(self.0[0])) as i128;
+        self.0[2..].iter().all(|&limb| limb == (low >> 127) as u64).then_some(low)
+    }
+
     fn to_dyadic(&self) -> Dyadic {
         let low = self.0[0] as i64;
         if self.0[1..].iter().all(|&limb| limb == (low >> 63) as u64) {

@@ -12,6 +12,8 @@ pub use doubles::Doubles;
 pub use dyadic::Dyadic;
 pub use integers::{NarrowIntegers, WideIntegers};
 
+use num_traits::ToPrimitive;
+
 use crate::value::{Raw, Value};
 
 /// A running sum with room for 2^63 values or their squares.
@@ -39,6 +41,11 @@ pub trait Total: Default + Clone + Send + Sync + 'static {
     /// The memory that it owns.
     fn heap_bytes(&self) -> usize {
         0
+    }
+
+    /// Its value, if it is an integer that fits.
+    fn to_i128(&self) -> Option<i128> {
+        self.to_dyadic().mantissa.to_i128()
     }
 
     /// Its value.

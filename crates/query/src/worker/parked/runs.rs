@@ -119,7 +119,8 @@ fn read_page(cells: &mut Cells, folder: &Folder, slice: &Slice, mut page: Reader
     if rows.num_rows() > 0 {
         let picked = slice.pick(&selection.apply(&rows)?.columns[..types.keys.len()])?;
         // The rows are in the order of their keys, so those of a slice lie together.
-        folder.add_kept_rows(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
+        folder
+            .add_kept_rows(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
     }
     Ok(())
 }

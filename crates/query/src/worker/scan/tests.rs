@@ -60,7 +60,8 @@ fn morsels(batches: u64) -> impl Iterator<Item = Result<Tile>> {
         let rows = RecordBatch::try_from_iter([("n", Arc::new(numbers) as ArrayRef)]).unwrap();
         let mut copy = Writer::new();
         copy.rows(&rows)?;
-        let block = BlockReader::of_copy(copy.into_bytes().into(), rows.num_rows(), &rows.schema(), &[])?;
+        let block =
+            BlockReader::of_copy(copy.into_bytes().into(), rows.num_rows(), &rows.schema(), &[])?;
         Ok(Tile::all_of(&block, None, &[])?.remove(0))
     })
 }

@@ -1,0 +1,98 @@
+//! Runs of neighbouring rows of a tile, each of one series, kept by column.
+
+use std::ops::Range;
+
+use tallyfold_model::Result;
+
+use crate::block::{Axis, TileReader};
+
+#[derive(Default)]
+pub struct Runs {
+    pub series: Vec<u32>,
+    /// None of them is 0.
+    pub lengths: Vec<u32>,
+    /// How many rows of its series lie before each run. `None` if each run is all of its series.
+    pub skipped: Option<Vec<u32>>,
+}
+
+impl Runs {
+    /// The rows of some series in some ticks. `None` stands for all.
+    pub fn of(tile: &TileReader, series: Option<&[u32]>, ticks: Option<&[u32]>) -> Result<Self> {
+        let all_lengths = tile.lengths(Axis::Series)?;
+        let mut series = series.map_or_else(|| (0..all_lengths.len() as u32).collect(), Vec::from);
+        if all_lengths.contains(&0) {
+            series.retain(|&series| all_lengths[series as usize] > 0);
+        }
+        let Some(ticks) = ticks else {
+            let lengths = series.iter().map(|&series| all_lengths[series as usize]).collect();
+            return Ok(Self { series, lengths, skipped: None });
+        };
+
+        let presence = tile.presence()?;
+        let starts = tile.series_starts()?;
+        let stretches = ticks.chunk_by(|a, b| a + 1 == *b);
+        let stretches: Vec<Range<u32>> = stretches.map(|it| it[0]..it[it.len() - 1] + 1).collect();
+        let mut runs = Self::default();
+        let mut skipped = Vec::new();
+        for series in series {
+            let at = series as usize;
+            let rows = starts[at]..starts[at + 1];
+            let band = presence.band(at, &rows);
+            let rows_before = |tick: u32| match tick {
+                _ if tick <= band.start => 0,
+                _ if tick >= band.end => rows.end - rows.start,
+                _ => presence.rows_before(at, &rows, tick),
+            };
+            let first = stretches.partition_point(|stretch| stretch.end <= band.start);
+            for stretch in stretches[first..].iter().take_while(|it| it.start < band.end) {
+                let run = rows_before(stretch.start)..rows_before(stretch.end);
+                if !run.is_empty() {
+                    runs.series.push(series);
+                    runs.lengths.push(run.end - run.start);
+                    skipped.push(run.start);
+                }
+            }
+        }
+        Ok(Self { skipped: Some(skipped), ..runs })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.series.is_empty()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.lengths.iter().sum::<u32>() as usize
+    }
+
+    /// Each run's series, and its rows among those of that series.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        self.series.iter().zip(&self.lengths).enumerate().map(|(at, (&series, &length))| {
+            let start = self.skipped.as_ref().map_or(0, |skipped| skipped[at]) as usize;
+            (series as usize, start..start + length as usize)
+        })
+    }
+
+    /// Takes as many whole runs as have at most so many rows, or else a part of the first.
+    pub fn take_front(&mut self, most_rows: usize) -> Self {
+        if self.rows() <= most_rows {
+            return std::mem::take(self);
+        }
+        let mut room = most_rows as u32;
+        let fits = |length: &&u32| room.checked_sub(**length).map(|rest| room = rest).is_some();
+        let count = self.lengths.iter().take_while(fits).count();
+        if count > 0 {
+            let take = |all: &mut Vec<u32>| all.drain(..count).collect();
+            let skipped = self.skipped.as_mut().map(take);
+            return Self {
+                series: take(&mut self.series),
+                lengths: take(&mut self.lengths),
+                skipped,
+            };
+        }
+        let skipped = self.skipped.get_or_insert_with(|| vec![0; self.series.len()]);
+        let front = vec![skipped[0]];
+        skipped[0] += room;
+        self.lengths[0] -= room;
+        Self { series: vec![self.series[0]], lengths: vec![room], skipped: Some(front) }
+    }
+}
