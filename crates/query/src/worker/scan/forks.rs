@@ -20,6 +20,10 @@ use super::{Appetite, Done, Fold, SLICE_ROWS, Scanner, step};
 const LARGEST_FORK_BYTES: usize = 16 << 20;
 /// A full fork has paid if it took no more memory than this for each unit of its work.
 const BYTES_PER_WORK: usize = 2;
+/// Each fork builds its own table of the same groups. So a fold that is not small is forked only once it
+/// has done this much work for each of its bytes.
+const SMALL_FOLD_BYTES: usize = 1 << 20;
+const WORK_PER_FORKED_BYTE: usize = 8;
 /// Each row may begin a group, so a fork that may soon be full takes only this many at a time.
 const CAUTIOUS_ROWS: usize = 8192;
 
@@ -66,7 +70,8 @@ impl<'a, F: Fold> Forks<'a, F> {
 
     /// Starts as many more as there are cores, memory and morsels for.
     pub fn spread(&mut self, first: &F) -> Result<()> {
-        if self.done.work < self.scanner.config.long_work {
+        let worth_bytes = SMALL_FOLD_BYTES.max(self.done.work as usize / WORK_PER_FORKED_BYTE);
+        if self.done.work < self.scanner.config.long_work || first.heap_bytes() > worth_bytes {
             return Ok(());
         }
         if !mem::replace(&mut self.has_claim, true) {
