@@ -13,7 +13,7 @@ only as a hint. For each row of the right tariff it then spelled out the tariff,
 | Link-time optimisation. | 185 core-seconds for 197 below, in one run. Left off. |
 | **Let the store apply the whole filter, exactly.** | Chosen. |
 
-Each conjunct is a [condition](../crates/codec/src/block/condition.rs). One on the roster is decided once for a block, one on text once for each word, and a comparison of
+Each conjunct is a [condition](../crates/codec/src/scan/condition.rs). One on the roster is decided once for a block, one on text once for each word, and a comparison of
 integers, dates, times or decimals with a constant on the 64-bit values, or on their runs. Any other is evaluated on the rows that are left, in the order written. A column that only the filter
 looks at is never put into Arrow's form, and one that the result needs only for the rows that pass. A shortcut that meets an error is passed over, so `x <> 0 AND 1 / x > 2` still guards.
 

@@ -1,5 +1,7 @@
 # Dense segments, and the scan over them
 
+This is the format of version 0.1. [Series tiles](tiles.md) have replaced it.
+
 A segment used to hold each batch as the copy that arrived: 5.27 B a row on the small benchmark, and up to 4 MiB of each
 shard never left the log. The aims were 3 B, and Q5 on one core as fast as DuckDB. Three quarters of those bytes said
 again and again which meter a row was about: a random id takes 26 bits, however it is packed.

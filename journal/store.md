@@ -22,7 +22,7 @@ dropping a table is deleting a folder, and a shard that waits for repair pins no
 **`put` always writes.** Answering "I have that already" is wrong after a restart: the copy may have been read back from
 the page cache, where a failed fsync left it. Repeats are rare, so the special case would buy nothing.
 
-**A segment's index stays on disk, twice.** In memory an entry takes 96 B; a settled batch takes 16 B, its snapshot and
+**A segment's index stays on disk, twice.** (Since [compaction in tiers](compaction.md), memory holds nothing for a batch in a segment.) In memory an entry takes 96 B; a settled batch takes 16 B, its snapshot and
 last time, which is enough to count batches and to skip segments. The price is reading an index for each segment scanned. The second copy
 means that one flipped bit costs at most one part of a [segment](segments.md). Records that describe themselves would do that too, but not once
 batches are coded against each other.
