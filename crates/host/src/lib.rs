@@ -4,8 +4,10 @@
 //! simulation can therefore run that same code on a disk that forgets what was not synced, and
 //! replay a failure from its seed. This crate must not know what the bytes mean.
 
+mod aside;
 mod backlog;
 mod disk;
+pub mod job;
 mod local;
 mod memory;
 
@@ -14,6 +16,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use tokio_util::sync::CancellationToken;
 
+pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
@@ -42,7 +45,7 @@ pub enum Lane {
 
 /// A real or simulated machine.
 pub trait Machine: Disk {
-    /// Runs a job. Dropping the future cancels a job only if it has not started.
+    /// Runs a job. Dropping the future cancels a job that has not started, and [tells](job) one that has.
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()>;
     /// How many jobs of [`Lane::Background`] run at once.
     fn background_width(&self) -> usize;

@@ -19,7 +19,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Disk, File, Job, Lane, Machine};
+use crate::{
+    Disk, File, Job, Lane, Machine,
+    job::{MOST_WAITING, Running},
+};
 
 /// About a thirtieth of another thread's share of a core.
 const BACKGROUND_NICENESS: i32 = 15;
@@ -34,6 +37,7 @@ pub struct LocalMachine {
     bulk_cores: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
     background_width: usize,
+    waiting: Arc<Semaphore>,
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -60,6 +64,7 @@ impl LocalMachine {
             bulk_cores,
             background_cores,
             background_width,
+            waiting: Arc::new(Semaphore::new(MOST_WAITING)),
             background: Some(background),
         })
     }
@@ -117,13 +122,15 @@ impl Machine for LocalMachine {
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
-        let start = move |core: Option<OwnedSemaphorePermit>| {
-            background.unwrap_or_else(Handle::current).spawn_blocking(move || {
-                job();
-                drop(core);
-            })
+        let abandoned = CancellationToken::new();
+        let running =
+            Running { abandoned: abandoned.clone(), permit: None, waiting: self.waiting.clone() };
+        let start = move |permit: Option<OwnedSemaphorePermit>| {
+            let running = Running { permit, ..running };
+            background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
         };
         Box::pin(async move {
+            let _on_drop = abandoned.clone().drop_guard();
             let free_core = cores.clone().and_then(|cores| cores.try_acquire_owned().ok());
             let ran = match cores.filter(|_| free_core.is_none()) {
                 None => Some(start(free_core).await),
@@ -131,8 +138,6 @@ impl Machine for LocalMachine {
                 // await another job, and would then hold the very core that it is waiting for.
                 Some(cores) => {
                     let work = async move { start(cores.acquire_owned().await.ok()).await };
-                    let abandoned = CancellationToken::new();
-                    let _on_drop = abandoned.clone().drop_guard();
                     tokio::spawn(abandoned.run_until_cancelled_owned(work)).await.ok().flatten()
                 }
             };
@@ -277,6 +282,21 @@ mod tests {
         let (send, receive) = std::sync::mpsc::channel();
         let batch = host.bulk(move || receive.recv_timeout(Duration::from_secs(30)));
         assert_eq!(tokio::join!(batch, host.compute(move || send.send(()))), (Ok(()), Ok(())));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_job_that_waits_long_frees_its_core_and_ends_when_it_is_abandoned() {
+        let host = Host::new(LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap());
+        let runtime = Handle::current();
+        let (ended, has_ended) = tokio::sync::oneshot::channel();
+        let mut waiting = Box::pin(host.compute(move || {
+            let outcome = crate::job::wait_for(&runtime, std::future::pending::<()>());
+            ended.send((outcome, crate::job::is_abandoned()))
+        }));
+        assert!(poll!(&mut waiting).is_pending());
+        assert!(!host.compute(crate::job::is_abandoned).await);
+        drop(waiting);
+        assert_eq!(has_ended.await, Ok((None, true)));
     }
 
     #[tokio::test]

@@ -4,9 +4,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::DataType};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tallyfold_host::aside;
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, Question, Stats};
-use tallyfold_sql::{OutputColumn, Query, Statement, Subject, System, error_of};
+use tallyfold_sql::{
+    LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Facts, Front, system};
@@ -15,6 +18,13 @@ use crate::{Facts, Front, system};
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
+/// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
+const QUICK_PIECE_BYTES: usize = 1 << 20;
+
+/// Writes a piece of an answer, without holding up other tasks if it is a very wide row.
+pub async fn written<T>(piece: &RecordBatch, write: impl FnOnce(&RecordBatch) -> T) -> T {
+    aside(batch_bytes(piece) > QUICK_PIECE_BYTES, async { write(piece) }).await
+}
 
 /// The same rows, in batches that are quick to write out.
 pub fn in_pieces(
@@ -77,13 +87,12 @@ impl Front {
                     return Ok(self.plan_system(&question, caller, named).await?.columns);
                 }
             };
-            let (planner, catalog) = (self.planner.clone(), self.catalog().await?);
-            let catalog = question.catalog(catalog)?;
+            let catalog = question.catalog(self.catalog().await?)?;
             let now_micros = self.host.wall_clock_micros();
-            Ok(match self.host.compute(move || planner.plan(&sql, &catalog, now_micros)).await? {
-                Statement::Query(query) => query.columns,
-                Statement::Explain { .. } => vec![OutputColumn::of_explain()],
-                _ => Vec::new(),
+            Ok(match self.sandboxed.plan(&sql, &catalog, None, now_micros).await? {
+                Planned::Query(query) => query.columns,
+                Planned::Explain(..) => vec![OutputColumn::of_explain()],
+                Planned::Change(_) => Vec::new(),
             })
         };
         before(question.deadline(), planning).await
@@ -91,21 +100,27 @@ impl Front {
 
     /// The type of each `$n`, where its place in the question shows one.
     pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
-        let (planner, deadline) = (self.planner.clone(), question.deadline());
+        let deadline = question.deadline();
         let catalog = question.catalog(before(deadline, self.catalog()).await?)?;
-        before(
-            deadline,
-            self.host.compute(move || planner.parameter_types(&question.sql, &catalog)),
-        )
-        .await
+        before(deadline, self.sandboxed.parameter_types(&question.sql, &catalog)).await
+    }
+
+    /// Runs a trivial query, so that the first client need not wait for a sandbox to start.
+    pub async fn warm_up(self) {
+        let catalog = self.ledger.catalog();
+        if let Ok(Planned::Query(query)) =
+            self.sandboxed.plan("SELECT count(*) ORDER BY 1", &catalog, None, 0).await
+        {
+            query.finish(Vec::new()).await.ok();
+        }
     }
 
     async fn subject(&self, sql: &str) -> Result<Subject> {
-        let (planner, sql) = (self.planner.clone(), sql.to_owned());
-        if !Subject::may_be_system(&sql) {
-            return Ok(Subject::Data { sql, facts: Vec::new() });
+        // Even this look at a long statement is left to a sandbox.
+        if sql.len() <= LONG_TEXT_BYTES && !Subject::may_be_system(sql) {
+            return Ok(Subject::Data { sql: sql.into(), facts: Vec::new() });
         }
-        self.host.compute(move || planner.subject(&sql)).await
+        self.sandboxed.subject(sql).await
     }
 
     async fn of_system(
@@ -118,7 +133,7 @@ impl Front {
         let full = |_| Error::new(Code::Overloaded, "too many queries about the system at once");
         let place = Arc::clone(&self.system_places).try_acquire_owned().map_err(full)?;
         let query = self.plan_system(&question, caller, named).await?;
-        let rows = query.finish(Vec::new()).await?.map_err(error_of);
+        let rows = query.finish(Vec::new()).await?;
         let rows = stream::try_unfold((rows, place), move |(mut rows, place)| async move {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
         });
@@ -139,21 +154,20 @@ impl Front {
         question: &Question,
         caller: Caller,
         named: BTreeSet<String>,
-    ) -> Result<Query> {
+    ) -> Result<PlannedQuery> {
         let catalog = match named.iter().all(|name| name.starts_with("system.")) {
             true => self.ledger.catalog(),
             false => question.catalog(self.catalog().await?)?,
         };
-        let sql = question.sql.clone();
         let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
         let status = if needs_survey { Some(self.steward.status().await) } else { None };
-        let (planner, now_micros) = (self.planner.clone(), self.host.wall_clock_micros());
+        let now_micros = self.host.wall_clock_micros();
         let running = self.running.all();
-        let planning = move || {
-            let tables = system::tables(status.as_ref(), &running, now_micros)?;
-            let system = System { tables, settings: caller.settings };
-            planner.plan_system(&sql, &catalog, &system, now_micros)
-        };
-        self.host.compute(planning).await
+        let tables = move || system::tables(status.as_ref(), &running, now_micros);
+        let system = System { tables: self.host.compute(tables).await?, settings: caller.settings };
+        match self.sandboxed.plan(&question.sql, &catalog, Some(&system), now_micros).await? {
+            Planned::Query(query) => Ok(query),
+            _ => Err(Error::met_a_bug()),
+        }
     }
 }

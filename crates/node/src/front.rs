@@ -11,7 +11,7 @@ use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_query::Gateway;
-use tallyfold_sql::Planner;
+use tallyfold_sql::Sandboxed;
 use tokio::sync::Semaphore;
 
 use crate::system::Running;
@@ -30,7 +30,7 @@ pub struct Front {
     pub steward: Steward,
     pub(crate) ledger: Ledger,
     pub(crate) host: Host,
-    pub(crate) planner: Arc<Planner>,
+    pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
     pub(crate) system_places: Arc<Semaphore>,
 }

@@ -28,7 +28,7 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
 
-pub use ask::{Caller, in_pieces};
+pub use ask::{Caller, in_pieces, written};
 pub use facts::Facts;
 pub use front::{Front, Listed};
 
@@ -44,7 +44,7 @@ pub struct Config {
     pub ingest: tallyfold_ingest::Config,
     /// Limits on queries.
     pub query: QueryConfig,
-    /// It has the budget, and the folder, for sorts and joins over the results of fragments.
+    /// It has the sandboxes in which statements are planned and finished.
     pub planner: Planner,
 }
 
@@ -95,7 +95,7 @@ impl Node {
                     steward,
                     ledger: ledger.clone(),
                     host: host.clone(),
-                    planner,
+                    sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }

@@ -56,7 +56,7 @@ pub fn tables(
     status: Option<&ClusterStatus>,
     running: &[Query],
     now_micros: i64,
-) -> Result<Vec<(&'static str, RecordBatch)>> {
+) -> Result<Vec<(String, RecordBatch)>> {
     use DataType::{Boolean, Float64, Int64, Timestamp, Utf8};
     let texts = || DataType::new_list(Utf8, true);
     let leader = status.and_then(|status| status.ledger_leader.as_ref());
@@ -105,7 +105,11 @@ pub fn tables(
             ("sql", Utf8),
         ],
     );
-    Ok(vec![("nodes", nodes?), ("partitions", partitions?), ("queries", queries?)])
+    Ok(vec![
+        ("nodes".into(), nodes?),
+        ("partitions".into(), partitions?),
+        ("queries".into(), queries?),
+    ])
 }
 
 fn table<const N: usize>(

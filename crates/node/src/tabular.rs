@@ -19,6 +19,7 @@ use tallyfold_sql::OutputColumn;
 use crate::{
     Facts, in_pieces,
     json::value::{unwritable, values},
+    written,
 };
 
 /// A header row, and values as in JSON. As in a batch, an unquoted empty field is NULL.
@@ -26,14 +27,16 @@ pub fn csv(answer: Answer) -> impl Stream<Item = Result<Vec<u8>>> + Send {
     let names: Vec<Value> =
         answer.columns.iter().map(|column| column.name.clone().into()).collect();
     let header = (!names.is_empty()).then(|| Ok(line(names.iter()).into_bytes()));
-    let lines = |batch: RecordBatch| {
+    let lines = |batch: &RecordBatch| {
         let columns: Result<Vec<_>, _> = batch.columns().iter().map(values).collect();
         let columns = columns.map_err(unwritable)?;
         let lines =
             (0..batch.num_rows()).map(|row| line(columns.iter().map(|column| &column[row])));
         Ok(lines.collect::<String>().into_bytes())
     };
-    stream::iter(header).chain(in_pieces(answer.rows).map(move |batch| lines(batch?)))
+    stream::iter(header).chain(
+        in_pieces(answer.rows).and_then(move |batch| async move { written(&batch, lines).await }),
+    )
 }
 
 /// One row of CSV. Empty text is quoted, which is all that tells it from NULL.

@@ -7,7 +7,9 @@ use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
     response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
 };
+use tallyfold_host::aside;
 use tallyfold_model::Error;
+use tallyfold_sql::LONG_TEXT_BYTES;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -61,7 +63,7 @@ impl Connection {
                 // The client sent these before it heard of the error.
                 _ if skips_to_sync && !matches!(message, Frontend::Sync(_)) => continue,
                 // A library may panic on a client's SQL. That must cost one statement, and not the session.
-                request => (AssertUnwindSafe(self.serve(request)).catch_unwind().await)
+                request => (AssertUnwindSafe(self.serve_aside(request)).catch_unwind().await)
                     .unwrap_or_else(|_| Err(Error::met_a_bug().into())),
             };
             skips_to_sync = outcome.is_err() && !is_between_requests;
@@ -78,6 +80,19 @@ impl Connection {
                 self.ready().await?;
             }
         }
+    }
+
+    /// A statement is cut into tokens here, several times, before a sandbox is given it.
+    async fn serve_aside(&mut self, request: Frontend) -> Result<()> {
+        let text_bytes = match &request {
+            Frontend::Query(query) => query.query.len(),
+            Frontend::Parse(parse) => parse.query.len(),
+            Frontend::Bind(bind) => self.text_bytes(&bind.statement_name),
+            Frontend::Describe(describe) => self.text_bytes(&describe.name),
+            Frontend::Execute(execute) => self.text_bytes(&execute.name),
+            _ => 0,
+        };
+        aside(text_bytes > LONG_TEXT_BYTES, self.serve(request)).await
     }
 
     async fn serve(&mut self, request: Frontend) -> Result<()> {

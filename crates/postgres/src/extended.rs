@@ -65,6 +65,12 @@ impl Connection {
         self.session.statements.get(name).cloned().ok_or_else(|| Report::error("26000", message()))
     }
 
+    /// The length of the statement or the portal with this name, whichever is longer.
+    pub fn text_bytes(&self, name: &Option<String>) -> usize {
+        let prepared = self.session.statements.get(name).map_or(0, |it| it.sql.len());
+        prepared.max(self.portals.get(name).map_or(0, |it| it.bound.len()))
+    }
+
     /// A portal that fails is not put back, so its rows can never be taken to have ended.
     fn take_portal(&mut self, name: &Option<String>) -> Result<Portal> {
         let message = || format!("portal \"{}\" does not exist", shown(name));

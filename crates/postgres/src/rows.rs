@@ -117,7 +117,8 @@ impl Rows {
                 link.send(Backend::DataRow(row)).await?;
                 sent += 1;
             } else if let Some(batch) = cancel.or(link, self.batches.try_next()).await?? {
-                self.encoded = value::rows(&batch, &are_binary)?;
+                self.encoded =
+                    tallyfold_node::written(&batch, |rows| value::rows(rows, &are_binary)).await?;
             } else {
                 let tag = self.tag.clone().unwrap_or_else(|| format!("SELECT {sent}"));
                 return link

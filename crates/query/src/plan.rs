@@ -11,7 +11,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use tallyfold_model::{Error, Result, Table};
-use tallyfold_sql::{Fragment, Planner, Shape};
+use tallyfold_sql::{Fragment, Planner, Shape, Weight};
 use tallyfold_store::Condition;
 use tallyfold_summary::{Kind, States};
 
@@ -131,6 +131,11 @@ impl Plan {
         let count = Arc::new(Field::new("count", DataType::Int64, false));
         let output = Arc::new(Schema::new([&self.output.fields()[..keys - 1], &[count]].concat()));
         Ok(Self { output, counts_last_key: true, ..self })
+    }
+
+    /// About the memory that its expressions take.
+    pub fn heap_bytes(&self) -> usize {
+        Weight::of([&self.fragment]).compiled_bytes()
     }
 
     pub fn groups(&self) -> Option<&Arc<GroupPlan>> {

@@ -16,7 +16,7 @@ use tallyfold_summary::Bound;
 use crate::{statistic_of, ties::is_tiebreaker};
 
 /// How close a column's values are to the truth.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Accuracy {
     /// They are what one machine would compute from all the rows.
     Exact,

@@ -32,7 +32,8 @@ use crate::{
     session,
     sieve::{Sieve, Trail},
     statistic_of, table_of,
-    typing::{Typer, check_size, fold, renamed},
+    typing::{Typer, fold, renamed},
+    weight::Weight,
 };
 
 const MOST_FRAGMENTS: usize = 64;
@@ -110,7 +111,7 @@ pub(crate) fn inline(
         }))
     });
     let inlined = inlined.data()?;
-    check_size(&inlined)?;
+    Weight::of_expressions([&inlined]).check().map_err(carry)?;
     Ok(complete.then_some(inlined))
 }
 

@@ -66,8 +66,8 @@ pub fn error_of(error: DataFusionError) -> Error {
         DataFusionError::ResourcesExhausted(message) => {
             let brief = message.lines().next().unwrap_or_default();
             Error::new(
-                Code::Overloaded,
-                format!("the memory for finishing queries is full: {brief}"),
+                Code::TooLarge,
+                format!("a step that cannot spill needs too much memory: {brief}"),
             )
         }
         DataFusionError::IoError(error) => Error::new(Code::Disk, error.to_string()),

@@ -78,6 +78,17 @@ impl Fragment {
         Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
     }
 
+    /// All of its expressions, with those of its sieve.
+    pub(crate) fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        let (plain, measures) = match &self.shape {
+            Shape::Groups { keys, measures } => (keys, &measures[..]),
+            Shape::Rows { columns, .. } => (columns, &[][..]),
+        };
+        let arguments = measures.iter().map(|measure| &measure.argument);
+        let order = self.sieve.order.iter().map(|(value, _)| value);
+        self.filter.iter().chain(plain).chain(arguments).chain(&self.sieve.having).chain(order)
+    }
+
     pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
         let shaped: Vec<_> = match &mut self.shape {
             Shape::Groups { keys, measures } => {

@@ -3,19 +3,20 @@
 //!
 //! A query passes through these modules in order:
 //!
-//! 1. `syntax` parses it, refuses what is too large, and spells PostgreSQL's habits out.
+//! 1. `syntax` parses it and spells PostgreSQL's habits out.
 //! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
 //! 4. `ties` makes each order under a `LIMIT` total, and `expand` turns grouping sets and
 //!    `sum(DISTINCT x)` into plain aggregates.
-//! 5. `copies` refuses a plan that would grow too large when it is cut, and `accuracy` works out what
-//!    each output column promises.
+//! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
 //!    with a `seal` between each step and the next.
 //!
-//! Wherever an expression or a step runs, `weighed` and `swell` make it pay out of the node's `room`.
+//! Any of these steps can be made to take unbounded time and memory, so a node runs them all
+//! `sandboxed`. Only fragments leave the sandbox, and `weight` bounds those. A worker runs their
+//! expressions as a `program`: by itself if `cost` finds a bound for them, and otherwise sandboxed too.
 //!
 //! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
 //!
@@ -25,7 +26,7 @@
 mod accumulator;
 mod accuracy;
 mod aggregate;
-mod copies;
+mod cost;
 mod cut;
 mod ddl;
 mod error;
@@ -34,23 +35,24 @@ mod fragment;
 mod names;
 mod parameters;
 mod planner;
+mod program;
 mod query;
-mod room;
+mod sandboxed;
 mod scalar;
 mod seal;
 mod series;
 mod session;
 mod sieve;
+mod size;
 mod steps;
 mod subquery;
-mod swell;
 mod syntax;
 mod system;
 mod text;
 mod ties;
 mod types;
 mod typing;
-mod weighed;
+mod weight;
 mod wire;
 
 pub use accuracy::Accuracy;
@@ -59,12 +61,16 @@ pub use error::error_of;
 pub use fragment::{Fragment, Measure, Shape, as_key};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
+pub use program::Program;
 pub use query::{OutputColumn, Query};
+pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SqlService};
 pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
+pub use size::batch_bytes;
 pub use steps::run_whole;
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::Statistic;
-pub use text::{bind, locate, parameter_count, quoted, statements, words};
+pub use text::{LONG_TEXT_BYTES, bind, locate, parameter_count, quoted, statements, words};
 pub use types::{PostgresType, postgres_type, type_name};
+pub use weight::Weight;

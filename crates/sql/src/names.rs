@@ -35,6 +35,7 @@ use crate::{
     aggregate,
     error::{carry, suggestion, unsupported},
     scalar,
+    seal::in_batches,
     series::series,
     syntax,
     system::{self, System},
@@ -147,7 +148,9 @@ impl Names<'_> {
 
 /// Rows that the gateway has at hand.
 pub(crate) fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
-    Ok(provider_as_source(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)))
+    let schema = rows.schema();
+    let batches = in_batches(rows).collect::<Result<_>>()?;
+    Ok(provider_as_source(Arc::new(MemTable::try_new(schema, vec![batches])?)))
 }
 
 impl ContextProvider for Names<'_> {

@@ -8,26 +8,26 @@ use std::{
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::{
-    common::DFSchema,
     logical_expr::{Expr, LogicalPlan},
-    physical_expr::PhysicalExpr,
     sql::sqlparser::ast,
 };
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
+use tallyfold_sandbox::Pool;
 
 use crate::{
-    Fragment, Query, Subject, System, ddl,
+    Fragment, Program, Query, Subject, System, ddl,
     error::unsupported,
     error_of,
     names::Names,
     parameter_count, parameters,
-    room::Room,
+    sandboxed::{Sandboxed, SqlService},
     session::{self, Session},
     syntax, typing, wire,
 };
 
 /// What some SQL asks for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Statement {
     /// `CREATE TABLE`.
     CreateTable {
@@ -61,9 +61,12 @@ pub enum Statement {
         /// Whether its absence is no error.
         if_exists: bool,
     },
+    // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
     /// A question.
+    #[serde(skip)]
     Query(Query),
     /// `EXPLAIN`.
+    #[serde(skip)]
     Explain {
         /// Whether the query is to be run as well.
         analyze: bool,
@@ -72,13 +75,13 @@ pub enum Statement {
     },
 }
 
-/// Plans SQL. Making one costs nothing: what it needs is built when it is first needed.
-#[derive(Debug)]
+/// Plans SQL on the calling thread, whatever that may cost. A node sends its clients' statements
+/// through [`Self::sandboxed`] instead. What a planner needs is built when it is first needed.
 pub struct Planner {
     memory_bytes: usize,
     spill_dir: Option<PathBuf>,
     session: OnceLock<Result<Arc<Session>>>,
-    room: Arc<Room>,
+    sandboxed: Arc<Sandboxed>,
 }
 
 impl Default for Planner {
@@ -92,16 +95,23 @@ impl Planner {
     /// Only the pages that are touched cost anything.
     pub const STACK_BYTES: usize = 64 << 20;
 
-    /// All of its queries together may hold `memory_bytes` in [`Query::finish`]. Beyond that, sorts
-    /// and aggregates spill into the folder if there is one, and otherwise the query fails.
-    /// The values that they compute, in a scan too, may take twice as much.
+    /// Its queries may hold `memory_bytes` in [`Query::finish`]. Beyond that, sorts and aggregates
+    /// spill into the folder if there is one, and otherwise the query fails. Its sandboxes are
+    /// within this process, and so limit nothing.
     pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
-        Self {
-            memory_bytes,
-            spill_dir,
-            session: OnceLock::new(),
-            room: Room::new(2 * memory_bytes),
-        }
+        let folder = spill_dir.clone();
+        let pool = Pool::in_process(move || SqlService::new(memory_bytes, folder.clone()));
+        Self { memory_bytes, spill_dir, session: OnceLock::new(), sandboxed: Sandboxed::new(pool) }
+    }
+
+    /// A node's planner. The sandboxes of the pool run a [`SqlService`].
+    pub fn with_sandboxes(pool: Arc<Pool>) -> Self {
+        Self { sandboxed: Sandboxed::new(pool), ..Self::default() }
+    }
+
+    /// The way to plan and run a statement that may be greedy.
+    pub fn sandboxed(&self) -> &Arc<Sandboxed> {
+        &self.sandboxed
     }
 
     /// Plans one statement. `now()` is `now_micros` after the start of 1970.
@@ -168,16 +178,14 @@ impl Planner {
         wire::decode(bytes, catalog)
     }
 
-    /// Makes one of a fragment's expressions ready to run on rows with this schema.
-    pub fn compile(&self, expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
-        DFSchema::try_from(schema.clone())
-            .and_then(|schema| typing::compile(expr, &schema, &self.room))
-            .map_err(error_of)
+    /// Makes some of a fragment's expressions ready to run on rows with this schema.
+    pub fn compile(&self, exprs: &[Expr], schema: &SchemaRef) -> Result<Program> {
+        Program::new(exprs, schema, &self.sandboxed)
     }
 
     fn query(&self, typed: LogicalPlan) -> datafusion::error::Result<Query> {
         let start = || {
-            session::start(self.memory_bytes, self.spill_dir.clone(), self.room.clone())
+            session::start(self.memory_bytes, self.spill_dir.clone())
                 .map(Arc::new)
                 .map_err(error_of)
         };

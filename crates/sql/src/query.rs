@@ -16,17 +16,15 @@ use datafusion::{
     optimizer::{OptimizerContext, OptimizerRule, optimize_projections::OptimizeProjections},
     physical_plan::stream::RecordBatchStreamAdapter,
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
     Accuracy, Fragment,
     accuracy::promises,
-    copies,
     cut::{Stage, cut},
     error_of,
     expand::expand,
-    room::total_bytes,
     scalar,
     session::{self, Session},
     syntax::shown_name,
@@ -38,7 +36,6 @@ use crate::{
 
 /// How many values `IN (SELECT …)` may send to a table's rows.
 const MOST_LISTED: usize = 10_000;
-const MOST_LISTED_BYTES: usize = 4 << 20;
 
 /// A column of an answer.
 #[derive(Clone, Debug, PartialEq)]
@@ -89,7 +86,6 @@ impl Query {
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
         let plan = without_unread_columns(expand(break_ties(typed)?)?)?;
-        copies::check(&plan)?;
         let promised = promises(&plan, &[])?;
         let (prerequisites, stage) = cut(plan)?;
         let mut query = Self::of(stage, session);
@@ -131,21 +127,9 @@ impl Query {
     }
 
     /// Puts the rows of the prerequisite that was last taken into the fragments that wait for them.
-    pub async fn supply(&mut self, mut rows: SendableRecordBatchStream) -> Result<()> {
-        let (mut values, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = rows.try_next().await.map_err(error_of)? {
-            if values.len() + batch.num_rows() > MOST_LISTED {
-                let message = format!(
-                    "IN (SELECT ...) over a table's rows may list {MOST_LISTED} values at most"
-                );
-                return Err(Error::new(Code::Unsupported, message));
-            }
-            bytes += total_bytes(batch.column(0));
-            if bytes > MOST_LISTED_BYTES {
-                let message =
-                    format!("a subquery may send a table's rows {MOST_LISTED_BYTES} bytes at most");
-                return Err(Error::new(Code::TooLarge, message));
-            }
+    pub fn supply(&mut self, rows: &[RecordBatch]) -> Result<()> {
+        let mut values = Vec::new();
+        for batch in rows {
             for row in 0..batch.num_rows() {
                 values.push(ScalarValue::try_from_array(batch.column(0), row).map_err(error_of)?);
             }
@@ -159,6 +143,13 @@ impl Query {
             *expr = filled(expr.clone(), &name, &values).map_err(error_of)?;
         }
         Ok(())
+    }
+
+    /// The prerequisites in their order, and then the query itself.
+    pub(crate) fn stages(mut self) -> Vec<Self> {
+        let mut stages = Vec::from_iter(std::iter::from_fn(|| self.take_prerequisite()));
+        stages.push(self);
+        stages
     }
 
     /// The shape of the answer's rows.
@@ -219,6 +210,16 @@ impl fmt::Debug for Query {
             .field("fragments", &self.fragments)
             .finish_non_exhaustive()
     }
+}
+
+/// Refuses a prerequisite's result that has so many rows.
+pub(crate) fn check_listed(rows: usize) -> Result<()> {
+    if rows > MOST_LISTED {
+        let message =
+            format!("IN (SELECT ...) over a table's rows may list {MOST_LISTED} values at most");
+        return Err(Error::new(Code::Unsupported, message));
+    }
+    Ok(())
 }
 
 /// A view or a subquery may have measures that the query around it never reads.

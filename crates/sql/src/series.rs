@@ -14,15 +14,12 @@ use datafusion::{
 };
 
 use crate::{
-    error::{bad_sql, unsupported},
+    error::bad_sql,
     names::in_memory,
     scalar,
     types::{INTERVAL, TIMESTAMP, digits, wall_clock, with_timestamps},
     typing::{Typer, are_wall_clock},
 };
-
-/// A series is made when its query is planned. This is half a year of minutes.
-const MOST_VALUES: usize = 1 << 18;
 
 /// The rows of `generate_series(first, last [, step])`, of integers or of timestamps.
 pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan> {
@@ -83,10 +80,5 @@ fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec
     // A step that overflows leads away from zero.
     let rises = next(first).map_or(first > 0, |second| second > first);
     let is_within = |&value: &i64| if rises { value <= last } else { value >= last };
-    let values = std::iter::successors(Some(first), |&value| next(value)).take_while(is_within);
-    let values: Vec<_> = values.take(MOST_VALUES + 1).collect();
-    if values.len() > MOST_VALUES {
-        return Err(unsupported(format!("\"generate_series\" gives {MOST_VALUES} values at most")));
-    }
-    Ok(values)
+    Ok(std::iter::successors(Some(first), |&value| next(value)).take_while(is_within).collect())
 }

@@ -1,6 +1,6 @@
 //! How DataFusion is set up to run what follows the fragments.
 //!
-//! It runs in one partition, under one memory budget for all queries, and with only the optimizer
+//! It runs in one partition, spills what does not fit its memory, and runs with only the optimizer
 //! rules without which a plan would not run or would be needlessly slow. None of them rewrites an
 //! expression or an aggregate.
 
@@ -31,22 +31,20 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{bad_sql, unsupported},
-    room::Room,
     steps,
-    swell::BATCH_ROWS,
 };
+
+/// The most rows that a step is given at once.
+pub(crate) const BATCH_ROWS: usize = 8192;
 
 #[derive(Debug)]
 pub(crate) struct Session {
     state: SessionState,
-    room: Arc<Room>,
 }
 
-pub(crate) fn start(
-    memory_bytes: usize,
-    spill_dir: Option<PathBuf>,
-    room: Arc<Room>,
-) -> Result<Session> {
+pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<Session> {
+    // On a full disk, the queries that need not spill must still be answered.
+    let spill_dir = spill_dir.filter(|dir| std::fs::create_dir_all(dir).is_ok());
     let spills =
         spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
     let runtime = RuntimeEnvBuilder::new()
@@ -81,7 +79,7 @@ pub(crate) fn start(
             Arc::new(logical::eliminate_limit::EliminateLimit::new()),
         ])
         .with_physical_optimizer_rules(Vec::new());
-    Ok(Session { state: builder.build(), room })
+    Ok(Session { state: builder.build() })
 }
 
 /// DataFusion's rule that finds keys for `FROM a, b WHERE a.k = b.k`. It takes neighbouring joins apart
@@ -154,7 +152,7 @@ pub(crate) async fn run(
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     });
-    steps::run(&session.state, &filled.data()?, &session.room).await
+    steps::run(&session.state, &filled.data()?).await
 }
 
 /// A fragment's result, which can be read once.

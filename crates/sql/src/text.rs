@@ -10,11 +10,17 @@ use tallyfold_model::{Code, Error, Result};
 
 use crate::{error_of, syntax};
 
+/// Reading a longer statement takes over a millisecond, and so is no work for a socket's thread.
+pub const LONG_TEXT_BYTES: usize = 16 << 10;
+/// More than any statement has that a connection runs by itself, such as `SET`.
+const MOST_WORDS: usize = 2048;
+
 /// The tokens other than spaces and comments, and the bytes that each is made of.
-fn tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>> {
-    let (mut rest, mut reached, mut end) = (sql.chars(), Location::new(1, 1), 0);
-    let mut placed = Vec::new();
-    for token in syntax::tokenize(sql).map_err(error_of)? {
+fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
+    let mut rest = sql.chars();
+    let mut reached = Location::new(1, 1);
+    let mut end = 0;
+    let placed = syntax::tokenize(sql).map_err(error_of)?.into_iter().map(move |token| {
         let start = end;
         while reached < token.span.end
             && let Some(next) = rest.next()
@@ -25,28 +31,33 @@ fn tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>> {
                 _ => Location::new(reached.line, reached.column + 1),
             };
         }
-        if !matches!(token.token, Token::Whitespace(_)) {
-            placed.push((token.token, start..end));
-        }
-    }
-    Ok(placed)
+        (token.token, start..end)
+    });
+    Ok(placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))))
 }
 
 /// Where the statements are that semicolons separate. None is empty.
 pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
-    let span =
-        |tokens: &[(Token, Range<usize>)]| Some(tokens.first()?.1.start..tokens.last()?.1.end);
-    Ok(tokens(sql)?.split(|(token, _)| *token == Token::SemiColon).filter_map(span).collect())
+    let mut statements = Vec::new();
+    let mut open: Option<Range<usize>> = None;
+    for (token, bytes) in tokens(sql)? {
+        match token {
+            Token::SemiColon => statements.extend(open.take()),
+            _ => open.get_or_insert(bytes.clone()).end = bytes.end,
+        }
+    }
+    statements.extend(open);
+    Ok(statements)
 }
 
-/// The words, signs and constants: without their quotes, or in lower case if they have none.
+/// The first words, signs and constants: without their quotes, or in lower case if they have none.
 pub fn words(sql: &str) -> Result<Vec<String>> {
     let word = |(token, _)| match token {
         Token::Word(word) if word.quote_style.is_some() => word.value,
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
         other => other.to_string().to_lowercase(),
     };
-    Ok(tokens(sql)?.into_iter().map(word).collect())
+    Ok(tokens(sql)?.take(MOST_WORDS).map(word).collect())
 }
 
 /// A text as a constant. It has no type until it meets one.
@@ -61,7 +72,7 @@ pub(crate) fn parameter_at(name: &str) -> Option<usize> {
 
 /// The highest n of any `$n`.
 pub fn parameter_count(sql: &str) -> Result<usize> {
-    let numbers = tokens(sql)?.into_iter().filter_map(|(token, _)| match token {
+    let numbers = tokens(sql)?.filter_map(|(token, _)| match token {
         Token::Placeholder(name) => parameter_at(&name),
         _ => None,
     });

@@ -21,11 +21,13 @@ use crate::{
     names::FUNCTIONS,
     scalar,
     types::{INTERVAL, TIMESTAMP},
-    typing,
 };
 
 const VERSION: u8 = 2;
 const DEEPEST: usize = 256;
+
+/// A longer fragment may have so many nodes that decoding it would hold up other tasks.
+const SHORT_BYTES: usize = 2 << 10;
 
 const GROUPS: u8 = 0;
 const ROWS: u8 = 1;
@@ -73,6 +75,11 @@ const OPERATORS: [Operator; 15] = {
 };
 
 impl Fragment {
+    /// Whether decoding so many bytes may take more than a few milliseconds.
+    pub fn is_slow_to_decode(bytes: usize) -> bool {
+        bytes > SHORT_BYTES
+    }
+
     /// The bytes that [`crate::Planner::decode`] reads.
     pub fn encode(&self, table: &Table) -> Result<Bytes> {
         let (rows, output) = (table.spec.arrow_schema(), self.output_schema(table)?);
@@ -118,6 +125,17 @@ pub(crate) fn can_send(expr: &Expr, schema: &Schema) -> bool {
         let bytes = to.out.into_bytes();
         Decoder { input: Reader::new(&bytes), schema: schema.clone().into() }.expr(0).is_ok()
     })
+}
+
+/// Expressions over such columns, for [`decode_expressions`].
+pub(crate) fn encode_expressions(exprs: &[Expr], schema: &Schema) -> Result<Bytes> {
+    let mut to = Encoder { out: Writer::new(), schema };
+    to.list(exprs)?;
+    Ok(to.out.into_bytes().into())
+}
+
+pub(crate) fn decode_expressions(bytes: &[u8], schema: SchemaRef) -> Result<Vec<Expr>> {
+    Decoder { input: Reader::new(bytes), schema }.list(0)
 }
 
 struct Encoder<'a> {
@@ -347,7 +365,6 @@ impl<'a> Decoder<'a> {
     fn function(&mut self, depth: usize) -> Result<Expr> {
         let function = FUNCTIONS.scalars.get(self.name()?).ok_or_else(malformed)?;
         let arguments = self.list(depth)?;
-        typing::check_repeats(function.name(), &arguments).map_err(|_| malformed())?;
         if function.name() == "make_array"
             && self.types(&arguments)?.windows(2).any(|pair| pair[0] != pair[1])
         {

@@ -10,6 +10,7 @@ mod http;
 mod load;
 mod log;
 mod memory;
+mod sandbox;
 mod security;
 mod serve;
 mod settings;
@@ -52,6 +53,9 @@ enum Command {
     Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
     Bench(Box<bench::Args>),
+    /// Plan and run queries for the node that has started this process
+    #[command(hide = true)]
+    Sandbox(sandbox::Args),
 }
 
 fn main() -> ExitCode {
@@ -67,6 +71,7 @@ fn main() -> ExitCode {
         Command::Token(args) => on_all_cores(security::tokens::run(args)),
         Command::Sql(args) => return exit_code(on_all_cores(shell::run(args))),
         Command::Load(args) => on_all_cores(load::run(args)),
+        Command::Sandbox(args) => sandbox::run(args),
         Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),
     };

@@ -4,10 +4,13 @@
 //! clock only while it is being used, so a node that falls idle after large batches would keep
 //! their memory for ever. Its own remedy is one more thread for each process; a timer does as well.
 
-use std::{ptr::null_mut, time::Duration};
+use std::{ffi::CStr, ptr::null_mut, time::Duration};
+
+use tallyfold_sandbox::Metered;
+use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Metered<Jemalloc> = Metered(Jemalloc);
 
 /// Pages freed in one arena are of no use to another, and the steps of a query hop among threads.
 /// With the usual four arenas a core, a node held five times the memory that it was using.
@@ -19,13 +22,21 @@ static OPTIONS: &[u8; 10] = b"narenas:2\0";
 const EVERY: Duration = Duration::from_secs(4);
 
 /// Returns the pages that have been free for long enough to the system, for as long as it runs.
-#[allow(unsafe_code)]
 pub async fn give_back() {
     loop {
         tokio::time::sleep(EVERY).await;
-        // Arena 4096 stands for all of them.
-        let name = c"arena.4096.decay".as_ptr();
-        // SAFETY: the name ends with a NUL, and this control neither reads nor writes a value.
-        unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+        control(c"arena.4096.decay");
     }
+}
+
+/// Returns all free pages to the system now.
+pub fn trim() {
+    control(c"arena.4096.purge");
+}
+
+/// Runs one of jemalloc's controls that have no value. In its name, arena 4096 stands for all arenas.
+#[allow(unsafe_code)]
+fn control(name: &CStr) {
+    // SAFETY: the name ends with a NUL, and no value is read or written.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }

@@ -4,33 +4,33 @@ use std::{
     fs::{File, TryLockError},
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, OptionFuture, join};
-use tallyfold_host::{Host, LocalMachine};
+use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, job};
 use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Front, Node};
 use tallyfold_postgres::Door;
+use tallyfold_sandbox::Pool;
 use tallyfold_sql::Planner;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    http,
+    http, sandbox,
     security::{Guard, certs},
     settings::{Args, Role, Settings},
 };
 
 const OWNER_FOLDER: &str = "owner";
-/// Where sorts over a large result spill.
-const SORTS_FOLDER: &str = "sorts";
 /// Threads that may wait for the disk at once. They exist only while there is such work.
 const DISK_THREADS: usize = 16;
-const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
+pub const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
 /// How long the requests in hand may take to finish once the node is told to stop.
 const GRACE: Duration = Duration::from_secs(5);
 
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<()> {
         .worker_threads(settings.threads)
         .thread_stack_size(STACK_BYTES)
         // Queries and batches may each use all the cores.
-        .max_blocking_threads(2 * settings.cores + DISK_THREADS)
+        .max_blocking_threads(2 * settings.cores + job::MOST_WAITING + MOST_ASIDE + DISK_THREADS)
         .enable_all()
         .build()?;
     runtime.spawn(crate::memory::give_back());
@@ -64,13 +64,19 @@ async fn serve(settings: &Settings) -> Result<()> {
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
     // What a killed process left there is of no use, and one that is not there is no harm.
-    let _ = host.remove(SORTS_FOLDER);
+    let _ = host.remove(sandbox::SPILL_FOLDER);
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;
     let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
 
-    let node = Node::start(config(settings, me.clone()), host.clone(), net.clone()).await?;
+    let sandboxes = sandbox::pool(settings)?;
+    let node =
+        Node::start(config(settings, me.clone(), sandboxes.clone()), host.clone(), net.clone())
+            .await?;
+    if let Ok(front) = node.front() {
+        host.spawn(front.clone().warm_up());
+    }
     if settings.seeds.is_empty() {
         if !node.ledger()?.is_founded() {
             node.ledger()?.init(vec![me.clone()]).await?;
@@ -81,7 +87,7 @@ async fn serve(settings: &Settings) -> Result<()> {
         tracing::warn!("insecure: whoever can reach this node may read and delete everything");
     }
     let guard = Guard::new(node.clone(), keys);
-    let router = http::router(settings, node.clone(), net, guard.clone());
+    let router = http::router(settings, node.clone(), net, sandboxes, guard.clone());
     let server = http::Server::start(clients, guard.tls(b"http/1.1"), router);
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
     let closing = CancellationToken::new();
@@ -110,7 +116,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     Ok(())
 }
 
-fn config(settings: &Settings, me: Member) -> Config {
+fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     let storage = Storage::Fjall(settings.data_dir.clone());
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
@@ -120,8 +126,7 @@ fn config(settings: &Settings, me: Member) -> Config {
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
     config.query = settings.query();
-    config.planner =
-        Planner::new(settings.memory_bytes / 8, Some(settings.data_dir.join(SORTS_FOLDER)));
+    config.planner = Planner::with_sandboxes(sandboxes);
     config
 }
 

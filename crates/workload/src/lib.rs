@@ -10,5 +10,6 @@ pub mod cluster;
 pub mod credentials;
 pub mod faults;
 pub mod gateways;
+pub mod greedy;
 pub mod meters;
 pub mod metrics;

@@ -13,7 +13,7 @@ use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
 use tokio::time::Instant;
 
-use crate::in_pieces;
+use crate::{in_pieces, written};
 
 /// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
 pub fn answer(
@@ -25,7 +25,9 @@ pub fn answer(
     let columns = Value::from_iter(columns.iter().map(column));
     let opening = format!(r#"{{"columns":{columns},"rows":["#);
     let pieces = in_pieces(rows);
-    let rows = pieces.enumerate().map(|(nth, rows): (_, Result<_>)| value::rows(&rows?, nth == 0));
+    let rows = pieces.enumerate().then(async |(nth, rows): (_, Result<_>)| {
+        written(&rows?, |rows| value::rows(rows, nth == 0)).await
+    });
     let closing = async move {
         let rest = json!({
             "snapshot": snapshot,

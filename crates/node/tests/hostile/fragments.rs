@@ -22,7 +22,7 @@ fn run(planner: &Planner, catalog: &Catalog, bytes: &[u8], rows: &RecordBatch) -
         Shape::Rows { columns, .. } => columns.iter().collect(),
     };
     for expr in fragment.filter.iter().chain(outputs) {
-        planner.compile(expr, &rows.schema())?.evaluate(rows).ok();
+        planner.compile(std::slice::from_ref(expr), &rows.schema())?.evaluate(rows).ok();
     }
     Ok(())
 }

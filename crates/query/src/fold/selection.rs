@@ -7,13 +7,10 @@ use arrow::{
     compute::filter_record_batch,
     datatypes::{DataType, Schema, SchemaRef},
 };
-use datafusion::{
-    logical_expr::{Expr, utils::conjunction},
-    physical_expr::PhysicalExpr,
-};
+use datafusion::logical_expr::{Expr, utils::conjunction};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
-use tallyfold_sql::Planner;
+use tallyfold_sql::{Planner, Program};
 
 use super::batch_of;
 use crate::error::OrModelError;
@@ -24,8 +21,8 @@ pub struct Selection {
     pub reads: Vec<usize>,
     /// The types of the columns that it computes.
     pub types: Vec<DataType>,
-    filter: Option<Arc<dyn PhysicalExpr>>,
-    outputs: Vec<Arc<dyn PhysicalExpr>>,
+    filter: Option<Program>,
+    outputs: Program,
     /// What it is given, though with NULL allowed everywhere.
     schema: SchemaRef,
 }
@@ -47,11 +44,10 @@ impl Selection {
         let reads = columns.map(|column| input.index_of(&column.name).or_model());
         let reads: Vec<usize> = reads.collect::<Result<BTreeSet<_>>>()?.into_iter().collect();
         let schema: SchemaRef = Arc::new(input.project(&reads).or_model()?);
-        let compile = |expr: &Expr| planner.compile(expr, &schema);
-        let filter = conjunction(conjuncts.to_vec()).as_ref().map(compile).transpose()?;
-        let outputs = outputs.iter().map(compile).collect::<Result<Vec<_>>>()?;
-        let types = outputs.iter().map(|output| output.data_type(&schema).or_model());
-        let types = types.collect::<Result<_>>()?;
+        let filter = conjunction(conjuncts.to_vec());
+        let filter = filter.map(|filter| planner.compile(&[filter], &schema)).transpose()?;
+        let outputs = planner.compile(outputs, &schema)?;
+        let types = outputs.types.clone();
         let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Self { reads, types, filter, outputs, schema })
@@ -60,12 +56,11 @@ impl Selection {
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {
         let passed = match &self.filter {
             Some(filter) => {
-                &filter_record_batch(batch, evaluate(filter, batch)?.as_boolean()).or_model()?
+                &filter_record_batch(batch, filter.evaluate(batch)?[0].as_boolean()).or_model()?
             }
             None => batch,
         };
-        let columns = self.outputs.iter().map(|output| evaluate(output, passed));
-        Ok(Selected { columns: columns.collect::<Result<_>>()?, rows: passed.num_rows() })
+        Ok(Selected { columns: self.outputs.evaluate(passed)?, rows: passed.num_rows() })
     }
 
     /// Its input, from the columns that it reads.
@@ -82,13 +77,9 @@ impl Selection {
     /// Reads that back.
     pub fn read_input(&self, input: &mut Reader) -> Result<RecordBatch> {
         let rows = input.count()?;
-        input.afford(rows, size_of::<i128>() * (self.reads.len() + self.outputs.len()))?;
+        input.afford(rows, size_of::<i128>() * (self.reads.len() + self.types.len()))?;
         let columns =
             self.schema.fields().iter().map(|field| input.column(field.data_type(), rows));
         self.input(columns.collect::<Result<_>>()?, rows)
     }
-}
-
-fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
-    expr.evaluate(batch).and_then(|value| value.into_array(batch.num_rows())).or_model()
 }

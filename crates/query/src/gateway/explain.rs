@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::array::{RecordBatch, StringArray};
 use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_host::aside;
 use tallyfold_model::{Catalog, Result, Snapshot};
-use tallyfold_sql::{Fragment, OutputColumn, Query};
+use tallyfold_sql::{Explanation, OutputColumn, PlannedQuery};
 use tokio::time::timeout_at;
 
 use super::{Answer, Question, Shared, Stats, gathering::Scope, run::Run, session::Session};
@@ -18,15 +19,16 @@ impl Run<'_> {
     /// One column of text: the plan, and with `analyze` what running it cost.
     pub async fn explain(
         self,
-        query: &Query,
-        analyze: bool,
+        query: &PlannedQuery,
+        explanation: &Explanation,
         question: &Question,
         session: Session,
     ) -> Result<Answer> {
-        let mut lines = plan(self.gateway, &self.catalog, self.snapshot, query.clone())?;
+        let describing = async { plan(self.gateway, &self.catalog, self.snapshot, explanation) };
+        let mut lines = aside(true, describing).await?;
         let mut answer =
             Answer::without_rows(self.snapshot, session.to_string(), self.stats.clone());
-        if analyze {
+        if explanation.analyze {
             let deadline = self.deadline;
             answer = self.answer(query, question, session).await?;
             let count =
@@ -47,19 +49,15 @@ fn plan(
     gateway: &Shared,
     catalog: &Catalog,
     snapshot: Snapshot,
-    mut query: Query,
+    explanation: &Explanation,
 ) -> Result<Vec<String>> {
-    let mut fragments = Vec::new();
-    while let Some(first) = query.take_prerequisite() {
-        fragments.extend(first.fragments);
-    }
     let mut lines = Vec::new();
-    for fragment in fragments.iter().chain(&query.fragments) {
-        lines.push(format!("fold {}: {fragment}", catalog.tables[&fragment.table].spec.name));
-        let steps = steps(gateway, catalog, snapshot, fragment)?;
+    for (table, fragment, encoded) in &explanation.fragments {
+        lines.push(format!("fold {}: {fragment}", catalog.tables[table].spec.name));
+        let steps = steps(gateway, catalog, snapshot, encoded.as_deref())?;
         lines.extend(steps.into_iter().map(|(name, text)| format!("  {name}: {text}")));
     }
-    let rest: Vec<_> = query.steps().into_iter().rev().collect();
+    let rest: Vec<_> = explanation.steps.iter().rev().map(String::as_str).collect();
     lines.extend((!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", "))));
     Ok(lines)
 }
@@ -90,9 +88,10 @@ fn steps(
     gateway: &Shared,
     catalog: &Catalog,
     snapshot: Snapshot,
-    fragment: &Fragment,
+    encoded: Option<&[u8]>,
 ) -> Result<Vec<(&'static str, String)>> {
-    let Ok((plan, _)) = gateway.compile(catalog, snapshot, fragment) else {
+    let fragment = encoded.map(|bytes| gateway.planner.decode(bytes, catalog)).transpose()?;
+    let Some(Ok((plan, _))) = fragment.map(|it| gateway.compile(catalog, snapshot, &it)) else {
         return Ok(vec![("planned", "once its subqueries have been answered".into())]);
     };
     let scope = Scope::of(gateway, &plan, snapshot, |_| true)?;

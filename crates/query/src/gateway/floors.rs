@@ -7,12 +7,11 @@
 
 use std::sync::Arc;
 
-use datafusion::execution::SendableRecordBatchStream;
 use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
-use tallyfold_sql::Query;
+use tallyfold_sql::PlannedQuery;
 
-use super::{Missing, Shared, run::Run, session::Session};
+use super::{Missing, Shared, run::Run, session::Session, shuffle::Rows};
 use crate::plan::Plan;
 
 impl Run<'_> {
@@ -28,10 +27,10 @@ impl Run<'_> {
     /// A query's rows and what they lack, however often it must begin again.
     pub async fn under_one_floor(
         &mut self,
-        query: &Query,
+        query: &PlannedQuery,
         session: &Session,
         is_look_back: bool,
-    ) -> Result<(SendableRecordBatchStream, Vec<Missing>)> {
+    ) -> Result<(Rows, Vec<Missing>)> {
         loop {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);

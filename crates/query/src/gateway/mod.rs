@@ -29,7 +29,7 @@ use tallyfold_host::Host;
 use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot, Table};
 use tallyfold_net::Net;
-use tallyfold_sql::{Fragment, Planner, Statement};
+use tallyfold_sql::{Fragment, Planned, Planner};
 use tokio::{
     sync::{Semaphore, watch},
     time::timeout_at,
@@ -196,17 +196,16 @@ impl Shared {
             return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
         }
 
-        let (planner, sql, tables) = (self.planner.clone(), question.sql.clone(), catalog.clone());
         let now_micros = seat.now_micros(&self.tree.host);
-        let statement = self.tree.host.compute(move || planner.plan(&sql, &tables, now_micros));
-        let run = || Run::new(self, &question, catalog, newest, deadline, stats.clone());
+        let statement = self.planner.sandboxed().plan(&question.sql, &catalog, None, now_micros);
+        let run = || Run::new(self, &question, catalog.clone(), newest, deadline, stats.clone());
         let statement = timeout_at(deadline, statement).await.map_err(|_| question.too_late())?;
         let mut answer = match statement? {
-            Statement::Query(query) => run()?.answer(&query, &question, session).await?,
-            Statement::Explain { analyze, query } => {
-                run()?.explain(&query, analyze, &question, session).await?
+            Planned::Query(query) => run()?.answer(&query, &question, session).await?,
+            Planned::Explain(query, explanation) => {
+                run()?.explain(&query, &explanation, &question, session).await?
             }
-            change => {
+            Planned::Change(change) => {
                 let outcome = timeout_at(deadline, self.run_ddl(&change, &question)).await;
                 let (snapshot, uncommitted) = outcome.map_err(|_| question.too_late())??;
                 Answer { uncommitted, ..Answer::without_rows(snapshot, session.to_string(), stats) }

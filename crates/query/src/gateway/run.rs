@@ -3,14 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::RecordBatch;
-use datafusion::{
-    error::DataFusionError, execution::SendableRecordBatchStream,
-    physical_plan::stream::RecordBatchStreamAdapter,
-};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use tallyfold_host::aside;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
-use tallyfold_sql::{Fragment, Query, error_of};
+use tallyfold_sql::{Fragment, PlannedQuery, Weight};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -79,7 +76,7 @@ impl<'a> Run<'a> {
 
     pub async fn answer(
         mut self,
-        query: &Query,
+        query: &PlannedQuery,
         question: &Question,
         session: Session,
     ) -> Result<Answer> {
@@ -96,7 +93,7 @@ impl<'a> Run<'a> {
         };
         Ok(Answer {
             columns: query.columns.clone(),
-            rows: rows.map_err(error_of).boxed(),
+            rows,
             snapshot: self.snapshot,
             missing,
             session: session.to_string(),
@@ -107,30 +104,32 @@ impl<'a> Run<'a> {
 
     /// Runs a query to its rows. If a partition drops out after one fragment has counted it, the
     /// query begins again, so that no part of the answer knows more than another.
-    pub async fn query(&mut self, query: &Query) -> Result<SendableRecordBatchStream> {
+    pub async fn query(&mut self, query: &PlannedQuery) -> Result<Rows> {
         loop {
             self.counted.clear();
             let mut query = query.clone();
-            while let Some(first) = query.take_prerequisite() {
-                let rows = self.finish(first).await?;
+            while !query.is_at_last_stage() {
+                let rows = self.finish(&query).await?;
                 query.supply(rows).await?;
             }
-            let rows = self.finish(query).await?;
+            let rows = self.finish(&query).await?;
             if self.left_out.is_disjoint(&self.counted) {
                 return Ok(rows);
             }
         }
     }
 
-    async fn finish(&mut self, query: Query) -> Result<SendableRecordBatchStream> {
+    async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        let weight = Weight::of(&query.fragments);
+        let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
         for fragment in &query.fragments {
-            inputs.push(self.fragment(fragment).await?);
+            inputs.push(aside(weight.is_heavy(), self.fragment(fragment)).await?);
         }
         query.finish(inputs).await
     }
 
-    async fn fragment(&mut self, fragment: &Fragment) -> Result<SendableRecordBatchStream> {
+    async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
         let is_first = self.tables.is_empty();
         if let Some(gap) = self.gap(fragment).await {
             let rows = self.as_written(&gap.narrowed, is_first).await?;
@@ -141,11 +140,7 @@ impl<'a> Run<'a> {
         self.as_written(fragment, is_first).await
     }
 
-    async fn as_written(
-        &mut self,
-        fragment: &Fragment,
-        is_first: bool,
-    ) -> Result<SendableRecordBatchStream> {
+    async fn as_written(&mut self, fragment: &Fragment, is_first: bool) -> Result<Rows> {
         let (plan, shards) = self.gateway.compile(&self.catalog, self.snapshot, fragment)?;
         self.gateway.check_retained(&plan, self.snapshot)?;
         self.tables.insert(fragment.table);
@@ -159,8 +154,7 @@ impl<'a> Run<'a> {
             held => self.present(&plan, held?).await?,
         };
         self.note_covered(&plan, &shards);
-        let rows = rows.map_err(|error| DataFusionError::External(error.into()));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.output.clone(), rows)))
+        Ok(rows)
     }
 
     /// All of a fragment's result at once, by the cheapest way that is open.

@@ -16,7 +16,8 @@ use crate::{
     region::Region,
 };
 
-const STATES_A_SLICE: usize = 1 << 20;
+/// Keys and states, which may take some hundred bytes each.
+const VALUES_A_SLICE: usize = 1 << 16;
 
 /// A grouping, as one worker runs it on one shard.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ impl Folder {
     /// Each row may begin a group, so a budget must be looked at after each of these.
     pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
         let (rows, most_rows) =
-            (batch.num_rows(), STATES_A_SLICE.div_ceil(self.lexicons.len() + 1));
+            (batch.num_rows(), VALUES_A_SLICE.div_ceil(self.plan.selection.types.len().max(1)));
         (0..rows).step_by(most_rows).map(move |at| batch.slice(at, most_rows.min(rows - at)))
     }
 

@@ -21,11 +21,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::try_join};
-use tallyfold_host::{Admitted, Backlog, Host};
+use tallyfold_host::{Admitted, Backlog, Host, aside};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
 use tallyfold_net::Net;
-use tallyfold_sql::Planner;
+use tallyfold_sql::{Fragment, Planner, Weight};
 use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -54,6 +54,7 @@ use crate::{
 
 const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_PLANS: usize = 512;
+const PLANS_BYTES: usize = 32 << 20;
 /// While a scan has run for this long, another is better off at a replica that has none.
 const BUSY_AFTER: Duration = Duration::from_millis(500);
 const HOUSEKEEPING: Duration = Duration::from_secs(1);
@@ -101,7 +102,7 @@ impl Worker {
             ),
             lexicons: Lexicons::new(scanner.clone(), config.lexicons_budget_bytes),
             memos: Recent::new(config.cache_budget_bytes),
-            standing: Recent::new(MOST_PLANS),
+            standing: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
             lot: Lot::default(),
             running: Semaphore::new(config.most_running),
@@ -196,18 +197,24 @@ impl Worker {
 
     async fn plan(&self, task: &Task) -> Result<Arc<Plan>> {
         let table = self.table(task.table)?;
-        let compile = |encoded: &[u8]| {
-            let fragment = self.planner.decode(encoded, &self.follower.catalog())?;
+        let compile = async |encoded: &[u8]| {
+            let decoding = async { self.planner.decode(encoded, &self.follower.catalog()) };
+            let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
             if fragment.table != task.table {
                 return Err(Error::corrupt("a task and its fragment name different tables"));
             }
-            Plan::compile(&self.planner, table.clone(), fragment)
+            let weight = Weight::of([&fragment]);
+            let _reserved = self.planner.sandboxed().reserve(weight).await?;
+            aside(weight.is_heavy(), async {
+                Plan::compile(&self.planner, table.clone(), fragment)
+            })
+            .await
         };
         let number = match &task.fragment {
             Wording::Spelled(encoded) | Wording::Focused(encoded, _) => {
-                return compile(encoded).map(Arc::new);
+                return compile(encoded).await.map(Arc::new);
             }
-            Wording::Counted(encoded) => return compile(encoded)?.counting().map(Arc::new),
+            Wording::Counted(encoded) => return compile(encoded).await?.counting().map(Arc::new),
             Wording::Numbered(number) => *number,
         };
         if let Some(plan) = self.standing.get(&(task.origin, number)).filter(|it| it.table == table)
@@ -216,8 +223,12 @@ impl Worker {
         }
         let recall = Recall(task.origin, number);
         let encoded = self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?;
-        let plan = Arc::new(compile(&encoded)?);
-        self.standing.put((task.origin, number), plan.clone(), 1);
+        let plan = Arc::new(compile(&encoded).await?);
+        self.standing.put(
+            (task.origin, number),
+            plan.clone(),
+            plan.heap_bytes().max(PLANS_BYTES / MOST_PLANS),
+        );
         Ok(plan)
     }
 

@@ -153,7 +153,7 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
 }
 
 fn respell(expr: Expr) -> Result<Expr> {
-    if let Some(condition) = super::rows::by_fields(&expr)? {
+    if let Some(condition) = super::rows::by_fields(&expr) {
         return Ok(condition);
     }
     Ok(match expr {

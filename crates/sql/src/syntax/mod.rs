@@ -25,7 +25,7 @@ use datafusion::{
     },
 };
 pub(crate) use dialect::{call, number, spell_out};
-pub(crate) use limits::{check_copies, check_text, check_tree};
+pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
 use tallyfold_model::Error;
 
@@ -43,7 +43,6 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
     read: impl FnOnce(&mut Parser) -> Result<T>,
 ) -> Result<T> {
     let tokens = tokenize(sql)?;
-    limits::check_tokens(&tokens)?;
     check_constants(&tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;

@@ -3,42 +3,30 @@
 //! SQL compares them field by field, and a NULL can leave the answer unknown. DataFusion compares
 //! records, in which NULL is a value like any other.
 
-use datafusion::{
-    error::Result,
-    sql::sqlparser::ast::{
-        BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or},
-        Expr, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
-    },
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or},
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
 };
 
-use super::{check_copies, parts_of};
+use super::parts_of;
 
 /// The same condition on the fields, if it is one on rows that are written out.
-pub(super) fn by_fields(condition: &Expr) -> Result<Option<Expr>> {
-    Ok(match condition {
-        Expr::BinaryOp { left, op, right } if fields(left).is_some() => {
-            check_copies(weight(condition), 2)?;
-            compared(left, op, right)
-        }
+pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
+    match condition {
+        Expr::BinaryOp { left, op, right } if fields(left).is_some() => compared(left, op, right),
         Expr::InList { expr, list, negated } if fields(expr).is_some() && !list.is_empty() => {
-            check_copies(weight(expr), list.len())?;
             let tests = list.iter().map(|row| compared(expr, &Eq, row)).collect::<Option<_>>();
             let any = tests.map(|tests| joined(tests, &Or));
             let not = |any: Expr| Expr::UnaryOp { op: UnaryOperator::Not, expr: any.into() };
             if *negated { any.map(not) } else { any }
         }
         Expr::Between { expr, negated, low, high } if fields(expr).is_some() => {
-            check_copies(weight(condition), 4)?;
             let (above, below, both) = if *negated { (Lt, Gt, Or) } else { (GtEq, LtEq, And) };
             let tests = compared(expr, &above, low).zip(compared(expr, &below, high));
             tests.map(|(above, below)| binary(above, &both, below))
         }
         _ => None,
-    })
-}
-
-fn weight(expr: &Expr) -> usize {
-    expr.to_string().len() * size_of::<Expr>()
+    }
 }
 
 pub(super) fn fields(row: &Expr) -> Option<Vec<&Expr>> {

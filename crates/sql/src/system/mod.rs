@@ -19,6 +19,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visit, Visitor},
 };
+use serde::{Deserialize, Serialize};
 pub(crate) use tables::source;
 
 use crate::syntax::{self, name_of, parts_of};
@@ -27,13 +28,13 @@ use crate::syntax::{self, name_of, parts_of};
 #[derive(Clone, Debug, Default)]
 pub struct System {
     /// The tables of the schema `system`.
-    pub tables: Vec<(&'static str, RecordBatch)>,
+    pub tables: Vec<(String, RecordBatch)>,
     /// The session's settings, by name.
     pub settings: Vec<(String, String)>,
 }
 
 /// What a statement is about.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
     /// Tables and views.
     Data {
@@ -47,7 +48,7 @@ pub enum Subject {
 }
 
 /// Something that is known of an answer once it is made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
     /// Its snapshot.
     Snapshot,
@@ -79,7 +80,8 @@ impl Subject {
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {
-        let ast::Statement::Query(mut query) = syntax::parse(sql)? else {
+        let statement = Self::may_be_system(sql).then(|| syntax::parse(sql)).transpose()?;
+        let Some(ast::Statement::Query(mut query)) = statement else {
             return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
         };
         let mut named = Named::default();

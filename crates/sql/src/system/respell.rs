@@ -8,7 +8,7 @@ use datafusion::{
         self, BinaryOperator, DataType, Expr, FunctionArguments, Query, Value, VisitMut, VisitorMut,
     },
 };
-use tallyfold_model::{Catalog, Code, Error};
+use tallyfold_model::Catalog;
 
 use super::{Fact, System, empty, tables};
 use crate::{
@@ -17,9 +17,6 @@ use crate::{
     quoted,
     syntax::{self, name_of, number, parts_of, sql_of},
 };
-
-/// A function may repeat its argument, so calls inside calls could make a short text huge.
-const MOST_WRITTEN_BYTES: usize = 64 << 10;
 
 /// What each function stands for.
 static FUNCTIONS: LazyLock<BTreeMap<&str, String>> = LazyLock::new(|| {
@@ -34,14 +31,13 @@ pub(super) fn is_function(name: &str) -> bool {
 }
 
 pub(super) fn respell(query: &mut Query, catalog: &Catalog, system: &System) -> Result<()> {
-    let mut respeller = Respeller { catalog, system, written_bytes: 0 };
+    let mut respeller = Respeller { catalog, system };
     query.visit(&mut respeller).break_value().map_or(Ok(()), Err)
 }
 
 struct Respeller<'a> {
     catalog: &'a Catalog,
     system: &'a System,
-    written_bytes: usize,
 }
 
 impl VisitorMut for Respeller<'_> {
@@ -145,10 +141,6 @@ impl Respeller<'_> {
 
     fn written(&mut self, template: &str, arguments: &[String]) -> Result<Expr> {
         let text = bind(template, arguments).map_err(carry)?;
-        self.written_bytes += text.len();
-        if self.written_bytes > MOST_WRITTEN_BYTES {
-            return Err(carry(Error::new(Code::TooLarge, "the query of the catalog is too large")));
-        }
         let mut expr = syntax::parse_expr(&text)?;
         expr.visit(self).break_value().map_or(Ok(expr), Err)
     }

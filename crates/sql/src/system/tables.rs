@@ -63,7 +63,7 @@ pub(crate) fn source(
     system: &System,
 ) -> Result<Option<Arc<dyn TableSource>>> {
     let Some(name) = qualified(&name.to_vec()) else { return Ok(None) };
-    let of_system = |(listed, _): &&(&str, _)| name.strip_prefix("system.") == Some(listed);
+    let of_system = |(listed, _): &&(String, _)| name.strip_prefix("system.") == Some(listed);
     let rows = match (name.as_str(), view(&name), system.tables.iter().find(of_system)) {
         (_, Some(select), _) => return names.view(select).map(Some),
         (_, _, Some((_, rows))) => rows.clone(),
@@ -91,7 +91,7 @@ fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
     let views =
         catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
     let ours =
-        (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, *name, "v", ""));
+        (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, &**name, "v", ""));
     let all: Vec<_> = tables.chain(views).chain(ours).collect();
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.0))),

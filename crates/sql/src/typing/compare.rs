@@ -17,7 +17,7 @@ use datafusion::{
 };
 use tallyfold_model::TimeSpan;
 
-use super::{Typer, check_size, fold};
+use super::{Typer, fold};
 use crate::{
     error::unsupported,
     scalar,
@@ -118,7 +118,6 @@ impl Typer<'_> {
         let Between { expr, negated, low, high } = between;
         let above = fold(self.compare(*expr.clone(), Operator::GtEq, *low)?);
         let within = fold(above.and(fold(self.compare(*expr, Operator::LtEq, *high)?)));
-        check_size(&within)?;
         Ok(if negated { !within } else { within })
     }
 

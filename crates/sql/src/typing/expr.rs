@@ -27,27 +27,17 @@ use tallyfold_model::{Code, Error};
 use super::{intervals::holds_interval, time};
 use crate::{
     aggregate,
-    copies::weight,
     error::{bad_sql, carry, unsupported},
-    room::{Room, total_bytes},
     scalar,
-    syntax::check_copies,
+    size::{constant_bytes, total_bytes},
     types::{
         MOST_DIGITS, TIMESTAMP, canonical, common, decimal, digits, holds, type_name, wall_clock,
     },
-    weighed::{constant_bytes, weighed},
 };
 
-/// Rules that repeat an operand could make a short text into a huge tree. Constants are free.
-const MOST_NODES: usize = 2000;
-const DEEPEST: usize = 250;
-/// How long `repeat`, `lpad` and `rpad` may make a text.
-const MOST_REPEATS: i32 = 1000;
-/// A constant that outgrows its operands by more is not put in the plan, but made when the query runs.
+/// A constant that outgrows its operands by more is not put in the plan, but made when the query runs,
+/// so that a fragment stays about as short as its text.
 const MOST_GROWTH_BYTES: usize = 16 << 10;
-/// It is copied for a whole batch of rows before the memory is counted.
-const LONGEST_SEPARATOR_BYTES: usize = 1000;
-const FOLDING_BYTES: usize = 8 << 20;
 
 /// Types the expressions that read one schema.
 pub(crate) struct Typer<'a> {
@@ -55,45 +45,26 @@ pub(crate) struct Typer<'a> {
     pub(crate) now_micros: Option<i64>,
 }
 
-pub(crate) fn compile(
-    expr: &Expr,
-    schema: &DFSchema,
-    room: &Arc<Room>,
-) -> Result<Arc<dyn PhysicalExpr>> {
+pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
     static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
         let mut properties = ExecutionProps::new();
         properties.config_options = Some(Arc::default());
         properties
     });
-    create_physical_expr(
-        &weighed(expr.clone(), room, &mut Default::default())?,
-        schema,
-        &PROPERTIES,
-        &Default::default(),
-    )
+    create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
 }
 
-/// Refuses a call that could make a short text into a huge one.
-pub(crate) fn check_repeats(name: &str, arguments: &[Expr]) -> Result<()> {
-    match (name, arguments.get(1)) {
-        (_, None | Some(Expr::Literal(ScalarValue::Int32(Some(..=MOST_REPEATS)), _))) => Ok(()),
-        (_, Some(Expr::Literal(ScalarValue::Int64(Some(n)), _))) if *n <= MOST_REPEATS.into() => {
-            Ok(())
-        }
-        ("repeat" | "lpad" | "rpad", _) => {
-            let rule = format!("a constant of at most {MOST_REPEATS}");
-            Err(unsupported(format!("the count given to \"{name}\" must be {rule}")))
-        }
-        _ => Ok(()),
-    }
-}
-
-pub(super) fn evaluate(constant: &Expr) -> Result<Expr> {
+fn evaluate(constant: &Expr) -> Result<Expr> {
     let one_row = RecordBatchOptions::new().with_row_count(Some(1));
     let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &one_row)?;
-    let compiled = compile(constant, &DFSchema::empty(), &Room::new(FOLDING_BYTES))?;
+    let compiled = compile(constant, &DFSchema::empty())?;
     let value = compiled.evaluate(&row)?.into_array(1)?;
-    if total_bytes(&value) > weight(constant, |_| 0) + MOST_GROWTH_BYTES {
+    let mut operand_bytes = 0;
+    constant.apply_children(|operand| {
+        operand_bytes += operand.as_literal().map_or(0, constant_bytes);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if total_bytes(&value) > operand_bytes + MOST_GROWTH_BYTES {
         return Err(carry(Error::new(Code::TooLarge, "a computed constant is too large")));
     }
     Ok(lit(ScalarValue::try_from_array(&value, 0)?))
@@ -122,21 +93,6 @@ pub(crate) fn fold(expr: Expr) -> Expr {
         true => evaluate(&expr).unwrap_or(expr),
         false => expr,
     }
-}
-
-pub(crate) fn check_size(expr: &Expr) -> Result<()> {
-    let (mut waiting, mut nodes) = (vec![(expr, 1)], 0);
-    while let Some((node, depth)) = waiting.pop() {
-        nodes += usize::from(!matches!(node, Expr::Literal(..)));
-        if nodes > MOST_NODES || depth > DEEPEST {
-            return Err(carry(Error::new(Code::TooLarge, "an expression is too large")));
-        }
-        node.apply_children(|child| {
-            waiting.push((child, depth + 1));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-    }
-    check_copies(weight(expr, |_| 0), 1)
 }
 
 /// A quoted constant has no type until it meets one.
@@ -254,10 +210,7 @@ impl<'a> Typer<'a> {
     }
 
     pub(crate) fn typed(&self, expr: Expr) -> Result<Expr> {
-        let typed =
-            expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()?;
-        check_size(&typed)?;
-        Ok(typed)
+        expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()
     }
 
     /// Types each key of grouping sets under its old name, by which the plan above knows it.
@@ -316,13 +269,6 @@ impl<'a> Typer<'a> {
                 Ok(Expr::AggregateFunction(aggregate::resolve(call, self)?))
             }
             Expr::AggregateFunction(mut call) => {
-                if let [_, separator] = &call.params.args[..]
-                    && separator
-                        .as_literal()
-                        .is_some_and(|it| constant_bytes(it) > LONGEST_SEPARATOR_BYTES)
-                {
-                    return Err(unsupported("the separator of \"string_agg\" is too long"));
-                }
                 let is_interval = |it: &Expr| self.type_of(it).is_ok_and(|it| holds_interval(&it));
                 if call.params.distinct && call.params.args.iter().any(is_interval) {
                     return Err(unsupported("\"DISTINCT\" does not take intervals here"));
@@ -379,15 +325,11 @@ impl<'a> Typer<'a> {
             let decides = lit(op == Operator::Or);
             let undecided = binary_expr(left.clone(), Operator::IsDistinctFrom, decides);
             right = when(undecided, right).end()?;
-            check_size(&right)?;
         }
         Ok(binary_expr(left, op, right))
     }
 
     fn case(&self, case: Case) -> Result<Expr> {
-        if let Some(value) = &case.expr {
-            check_copies(weight(value, |_| 0), case.when_then_expr.len())?;
-        }
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for (when, then) in case.when_then_expr {
             conditions.push(Box::new(match &case.expr {
@@ -399,9 +341,7 @@ impl<'a> Typer<'a> {
         results.extend(case.else_expr.map(|otherwise| *otherwise));
         let mut results = self.unified(results)?.into_iter().map(Box::new);
         let branches = conditions.into_iter().zip(&mut results).collect();
-        let case = Expr::Case(Case::new(None, branches, results.next()));
-        check_size(&case)?;
-        Ok(case)
+        Ok(Expr::Case(Case::new(None, branches, results.next())))
     }
 
     pub(super) fn call(&self, call: Expr) -> Result<Expr> {
@@ -443,7 +383,7 @@ impl<'a> Typer<'a> {
                 let text = |value| self.convert(value, &DataType::Utf8);
                 return self.call(func.call(args.into_iter().map(text).collect::<Result<_>>()?));
             }
-            _ => check_repeats(name, &args)?,
+            _ => {}
         }
         if !scalar::is_builtin(&func) {
             return self.borrowed(ScalarFunction { func, args });

@@ -29,13 +29,10 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
-pub(crate) use expr::{Typer, check_repeats, check_size, compile, fold};
+pub(crate) use expr::{Typer, compile, fold};
 pub(crate) use time::are_wall_clock;
 
-use crate::{
-    error::{bad_sql, unsupported},
-    room::is_fixed,
-};
+use crate::error::{bad_sql, unsupported};
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
@@ -259,13 +256,9 @@ fn typed_values(values: Values, typer: &Typer) -> Result<LogicalPlan> {
     let mut types = Vec::new();
     for at in 0..values.schema.fields().len() {
         let column = typer.unified(values.values.iter().map(|row| row[at].clone()).collect())?;
-        // Those that are left were too large to be folded, or failed, and would be kept uncounted.
         for value in column.iter().filter(|it| it.as_literal().is_none()) {
             if value.exists(|node| Ok(matches!(node, Expr::ScalarSubquery(_))))? {
                 return Err(unsupported("\"VALUES\" cannot hold a subquery; use SELECT"));
-            }
-            if !is_fixed(&typer.type_of(value)?) {
-                expr::evaluate(value)?;
             }
         }
         types.push(column.first().map_or(Ok(DataType::Null), |first| typer.type_of(first))?);

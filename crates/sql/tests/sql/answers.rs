@@ -40,45 +40,30 @@ async fn a_full_memory_budget_is_an_error_and_not_a_shorter_answer() {
     let answer = database
         .ask("SELECT n, count(*) FROM (SELECT count(*) n FROM r GROUP BY id) g GROUP BY n")
         .await;
-    assert!(answer.starts_with("overloaded"), "{answer}");
+    assert!(answer.starts_with("too_large"), "{answer}");
 }
 
-/// A test's thread has as small a stack as a node's.
+/// A fragment is decoded outside any sandbox. A test's thread has as small a stack as a node's.
 #[tokio::test]
-async fn no_statement_overflows_the_stack_or_runs_away() {
-    let nested = |open: &str, close: &str, times: usize| {
-        format!("{}feeder{}", open.repeat(times), close.repeat(times))
-    };
+async fn what_is_sent_to_the_rows_is_bounded() {
     let database = Database::new();
-    for times in [4, 8, 13, 20, 45, 95, 190, 3000, 100_000] {
-        let doubling: String = (1..=times.min(500))
-            .map(|n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1))
-            .collect();
-        let statements = [
-            format!("SELECT max({}) FROM r", nested("(", ")", times)),
-            format!("SELECT max({}) FROM r", nested("", " * 1", times)),
-            format!("SELECT {} FROM r GROUP BY feeder", nested("", " * 1", times)),
-            format!("SELECT max({}) FROM r", nested("", "::int", times)),
-            format!("SELECT max({}) FROM r", nested("coalesce(", ", 1)", times)),
-            format!("SELECT max({}) FROM r", nested("nullif(", ", 1)", times)),
-            format!("SELECT max({}) FROM r", nested("abs(CASE WHEN ok THEN ", " END)", times)),
-            format!("SELECT count(*) FROM r WHERE {} = 0", nested("id = 1 OR ", "", times)),
-            format!("SELECT count(*) FROM r WHERE {} = 0", nested("id / id = 1 OR ", "", times)),
-            format!("SELECT count({}) FROM r", nested("(", " BETWEEN 0 AND 1)::int", times)),
-            format!(
-                "SELECT max(x) FROM {}r{}",
-                "(SELECT x % x AS x FROM ".repeat(times),
-                ") t".repeat(times)
-            )
-            .replace("x % x AS x FROM r", "id AS x FROM r"),
-            format!("SELECT 1{}", " UNION ALL SELECT 1".repeat(times)),
-            format!("SELECT 1 FROM (SELECT 1) t{}", " CROSS JOIN (SELECT 1)".repeat(times)),
-            format!("WITH t0 AS (SELECT 1 x){doubling} SELECT count(*) FROM t{}", times.min(500)),
-        ];
-        for sql in statements {
-            let answer = database.ask(&sql).await;
-            assert!(!answer.starts_with("internal"), "{sql:.80}: {answer:.200}");
-            assert!(times < 3000 || answer.starts_with("too_large"), "{sql:.80}: {answer:.200}");
-        }
+    let through_subqueries = |value: &str, times: usize| {
+        let open = format!("(SELECT {value} AS id FROM ").repeat(times);
+        format!("SELECT max(id) FROM {open}r{}", ") t".repeat(times))
+    };
+    let list = |count| format!("SELECT count(*) FROM r WHERE id IN (0{})", ", 0".repeat(count));
+    let hundred_deep = format!("id{}", " * 1".repeat(100));
+    let case = "CASE WHEN NULL THEN 0 ELSE id END";
+    let cases = [
+        (list(32_000), list(40_000)),
+        (through_subqueries("greatest(id, id)", 8), through_subqueries("greatest(id, id)", 16)),
+        (through_subqueries(&hundred_deep, 2), through_subqueries(&hundred_deep, 3)),
+        (through_subqueries(case, 10), through_subqueries(case, 20)),
+    ];
+    for (within, beyond) in cases {
+        let answer = database.ask(&within).await;
+        assert!(answer.parse::<i64>().is_ok(), "{within:.80}: {answer:.200}");
+        let answer = database.ask(&beyond).await;
+        assert!(answer.starts_with("too_large"), "{beyond:.80}: {answer:.200}");
     }
 }

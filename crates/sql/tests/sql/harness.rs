@@ -8,13 +8,13 @@ use arrow::{
     row::{RowConverter, SortField},
     util::display::{ArrayFormatter, FormatOptions},
 };
-use datafusion::{
-    execution::SendableRecordBatchStream, logical_expr::Expr,
-    physical_plan::stream::RecordBatchStreamAdapter,
+use datafusion::logical_expr::Expr;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
 };
-use futures::TryStreamExt;
 use tallyfold_model::{Catalog, Result, Snapshot, Table, TableId, View, ViewId};
-use tallyfold_sql::{Fragment, Planner, Query, Shape, Statement, error_of};
+use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, Statement};
 use tallyfold_summary::States;
 
 /// 2027-01-01 12:30 UTC.
@@ -35,7 +35,7 @@ const ROWS: [&str; 6] = [
 
 pub struct Database {
     pub planner: Planner,
-    pub catalog: Catalog,
+    pub catalog: Arc<Catalog>,
     pub table: Arc<Table>,
     rows: RecordBatch,
 }
@@ -65,7 +65,12 @@ impl Database {
         let view =
             View { id: ViewId(2), name: "hours".into(), table: table.id, select: VIEW.into() };
         let (tables, views) = ([(table.id, table.clone())].into(), [(view.id, view.into())].into());
-        Self { planner, catalog: Catalog { version: Snapshot(2), tables, views }, table, rows }
+        Self {
+            planner,
+            catalog: Catalog { version: Snapshot(2), tables, views }.into(),
+            table,
+            rows,
+        }
     }
 
     pub fn plan(&self, sql: &str) -> Result<Statement> {
@@ -85,11 +90,12 @@ impl Database {
     }
 
     async fn answer(&self, sql: &str) -> Result<String> {
-        let Statement::Query(mut query) = self.plan(sql)? else { return Ok("done".into()) };
-        while let Some(first) = query.take_prerequisite() {
-            query.supply(self.run(&first).await?).await?;
+        let planned = self.planner.sandboxed().plan(sql, &self.catalog, None, NOW_MICROS).await?;
+        let Planned::Query(mut query) = planned else { return Ok("done".into()) };
+        while !query.is_at_last_stage() {
+            query.supply(self.run(&query).await?).await?;
         }
-        let batches: Vec<_> = self.run(&query).await?.try_collect().await.map_err(error_of)?;
+        let batches: Vec<_> = self.run(&query).await?.try_collect().await?;
         let (mut lines, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));
         for batch in batches {
             let columns = batch
@@ -105,24 +111,22 @@ impl Database {
         Ok(lines.join("; "))
     }
 
-    async fn run(&self, query: &Query) -> Result<SendableRecordBatchStream> {
-        let mut inputs: Vec<SendableRecordBatchStream> = Vec::new();
+    async fn run(&self, query: &PlannedQuery) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+        let mut inputs = Vec::new();
         for fragment in &query.fragments {
             let received = self.planner.decode(&fragment.encode(&self.table)?, &self.catalog)?;
             assert_eq!(&received, fragment);
-            let result = self.fold(&received)?;
-            let schema = result.schema();
-            inputs.push(Box::pin(RecordBatchStreamAdapter::new(
-                schema,
-                futures::stream::iter([Ok(result)]),
-            )));
+            inputs.push(stream::iter([Ok(self.fold(&received)?)]).boxed());
         }
         query.finish(inputs).await
     }
 
     fn evaluate(&self, expr: &Expr, rows: &RecordBatch) -> Result<ArrayRef> {
-        let values = self.planner.compile(expr, &rows.schema())?.evaluate(rows);
-        values.and_then(|values| values.into_array(rows.num_rows())).map_err(error_of)
+        Ok(self
+            .planner
+            .compile(std::slice::from_ref(expr), &rows.schema())?
+            .evaluate(rows)?
+            .remove(0))
     }
 
     fn fold(&self, fragment: &Fragment) -> Result<RecordBatch> {

@@ -3,5 +3,4 @@
 mod answers;
 mod fragments;
 mod harness;
-mod memory;
 mod statements;

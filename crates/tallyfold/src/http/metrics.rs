@@ -1,6 +1,9 @@
 //! `/metrics`. Apart from the requests' own times, all is read when the page is asked for.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use axum::{
     extract::State,
@@ -25,6 +28,7 @@ use prometheus_client::{
 };
 use tallyfold_net::{Net, Traffic};
 use tallyfold_node::Node;
+use tallyfold_sandbox::{Pool, Totals};
 
 use super::Shared;
 
@@ -32,13 +36,14 @@ type Labels = Vec<(&'static str, String)>;
 
 pub struct Metrics {
     net: Net,
+    sandboxes: Arc<Pool>,
     request_seconds: Family<Labels, Histogram>,
 }
 
 impl Metrics {
-    pub fn new(net: Net) -> Self {
+    pub fn new(net: Net, sandboxes: Arc<Pool>) -> Self {
         let buckets: fn() -> Histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
-        Self { net, request_seconds: Family::new_with_constructor(buckets) }
+        Self { net, sandboxes, request_seconds: Family::new_with_constructor(buckets) }
     }
 
     pub fn observe(&self, route: &str, status: StatusCode, time: Duration) {
@@ -52,6 +57,7 @@ pub async fn page(State(app): Shared) -> impl IntoResponse {
     process(&mut registry);
     let ours = registry.sub_registry_with_prefix("tallyfold");
     node(ours, &app.node);
+    sandboxes(ours, app.metrics.sandboxes.totals());
     traffic(ours, &app.metrics.net.traffic());
     let help = "Time from a request's headers to its response's";
     ours.register("http_request_seconds", help, app.metrics.request_seconds.clone());
@@ -113,6 +119,17 @@ fn node(registry: &mut Registry, node: &Node) {
         let lacking = shards.iter().map(|shard| shard.lacking).sum();
         gauge("repair_backlog_batches", "Batches that it has yet to fetch", lacking);
     }
+}
+
+fn sandboxes(registry: &mut Registry, totals: Totals) {
+    let processes = ConstGauge::new(totals.processes as i64);
+    registry.register("sandboxes", "Child processes for queries", processes);
+    let memory = ConstGauge::new(totals.memory_bytes as i64);
+    registry.register("sandbox_memory_bytes", "Memory that they hold", memory);
+    let cpu = ConstCounter::new(totals.cpu_time.as_secs_f64());
+    registry.register("sandbox_cpu_seconds", "CPU time that they have used", cpu);
+    let ended = ConstCounter::new(totals.out_of_memory);
+    registry.register("queries_out_of_memory", "Queries ended because memory ran out", ended);
 }
 
 fn traffic(registry: &mut Registry, traffic: &Traffic) {

@@ -24,6 +24,7 @@ use futures::FutureExt;
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_net::Net;
 use tallyfold_node::Node;
+use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
 
 pub use cluster::Identity;
@@ -47,10 +48,16 @@ struct App {
 type Shared = State<Arc<App>>;
 type Reply<T = Response> = Result<T, Failure>;
 
-pub fn router(settings: &Settings, node: Node, net: Net, guard: Guard) -> Router {
+pub fn router(
+    settings: &Settings,
+    node: Node,
+    net: Net,
+    sandboxes: Arc<Pool>,
+    guard: Guard,
+) -> Router {
     let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
-    let metrics = Metrics::new(net);
+    let metrics = Metrics::new(net, sandboxes);
     let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, metrics });
     Router::new()
         .route("/", get(console::page))

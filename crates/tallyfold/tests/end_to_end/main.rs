@@ -7,6 +7,7 @@ mod bench;
 mod commands;
 mod documents;
 mod faults;
+mod greed;
 mod harness;
 mod interruptions;
 mod load;

@@ -118,6 +118,11 @@ pub struct Args {
     #[arg(long, help_heading = GROUPS, default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
     pub shrink: u64,
 
+    /// Instead of the benchmark, look for statements that harm a node: the known ones, and so many more
+    #[arg(long, help_heading = GREEDY, value_name = "COUNT")]
+    #[arg(conflicts_with_all = ["cluster", "gateways", "phases", "faults", "groups"])]
+    pub greedy: Option<u64>,
+
     /// Instead of the benchmark, break the cluster in one way after another and check each promise
     #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
     pub faults: bool,
@@ -131,6 +136,7 @@ const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
 const DEEP: &str = "The deep scale and the web log";
 const GROUPS: &str = "Many groups";
+const GREEDY: &str = "Greedy statements";
 const FAULTS: &str = "The fault run";
 const STARTING: [&str; 6] = ["nodes", "dir", "base_port", "binary", "set", "secure"];
 

@@ -36,9 +36,9 @@ use self::query::Mix;
 use self::report::{History, Report};
 use self::target::Target;
 use crate::client::Listed;
-use crate::faults;
 use crate::gateways::Gateways;
 use crate::meters::{Feed, Fleet, Scale, Schedule, Size, now_s};
+use crate::{faults, greedy};
 
 /// Runs the benchmark or the faults, and prints the report. Fails if the cluster broke a promise.
 ///
@@ -52,6 +52,10 @@ pub async fn run(args: Args) -> Result<()> {
     if args.faults {
         let (spec, lasts) = (args.cluster_spec(9)?, Duration::from_secs(args.seconds.unwrap_or(3)));
         return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
+    }
+
+    if let Some(count) = args.greedy {
+        return save(greedy::run(args.cluster_spec(3)?, args.seed, count).await?);
     }
 
     if let Some(trial) = args.groups {

@@ -27,7 +27,9 @@ const KERNEL_SENT: &str = "tallyfold_peer_kernel_sent_bytes_total";
 const KERNEL_SEGMENTS: &str = "tallyfold_peer_kernel_sent_segments_total";
 pub const KERNEL_RECEIVED: &str = "tallyfold_peer_kernel_received_bytes_total";
 const CPU: &str = "process_cpu_seconds_total";
+const SANDBOX_CPU: &str = "tallyfold_sandbox_cpu_seconds_total";
 const MEMORY: &str = "process_resident_memory_bytes";
+const SANDBOX_MEMORY: &str = "tallyfold_sandbox_memory_bytes";
 const INFO: &str = "tallyfold_node_info";
 
 /// What some sockets have sent.
@@ -167,8 +169,8 @@ impl Counters {
             payload_bytes_per_s,
             sent_bytes_per_s: spread(&|node| node.wire(None).bytes() / seconds),
             received_payload_bytes_per_s: spread(&|node| node.sum(KERNEL_RECEIVED, None) / seconds),
-            cores: spread(&|node| node.sum(CPU, None) / seconds),
-            memory_bytes: spread(&|node| node.1.total(MEMORY)),
+            cores: spread(&|node| (node.sum(CPU, None) + node.sum(SANDBOX_CPU, None)) / seconds),
+            memory_bytes: spread(&|node| node.1.total(MEMORY) + node.1.total(SANDBOX_MEMORY)),
             nodes_unheard: self.nodes.len() - nodes.len(),
         }
     }

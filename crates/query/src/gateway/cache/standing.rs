@@ -220,7 +220,9 @@ impl Standing {
     fn weigh(&self, work: &Work) {
         let mut status = self.status.lock();
         let of_work = work.as_ref().map_or(0, |(it, keys)| it.heap_bytes() + keys.heap_bytes());
-        status.heap_bytes = of_work + status.sheet.as_ref().map_or(0, |sheet| sheet.heap_bytes());
+        status.heap_bytes = self.plan.heap_bytes()
+            + of_work
+            + status.sheet.as_ref().map_or(0, |sheet| sheet.heap_bytes());
     }
 
     /// Where it ends early, it keeps what it can: to begin again would cost a first asking.

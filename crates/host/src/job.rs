@@ -1,0 +1,77 @@
+//! What a job can learn and do while it runs on one of a real machine's threads.
+//!
+//! A job that has started cannot be stopped from outside. One that may take long therefore asks now
+//! and then whether anybody still waits for it. On any other thread, the answer is always yes.
+
+use std::{cell::RefCell, sync::Arc, time::Duration};
+
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::block_in_place,
+};
+use tokio_util::sync::CancellationToken;
+
+/// So many jobs may wait in [`wait_for`] without a core. Each keeps its thread.
+pub const MOST_WAITING: usize = 32;
+/// A job that has waited so long lets another have its core.
+const LONG_WAIT: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static CURRENT: RefCell<Option<Running>> = const { RefCell::new(None) };
+}
+
+/// A job that has been given a thread.
+pub(crate) struct Running {
+    /// Cancelled when the future that waits for the job is dropped.
+    pub(crate) abandoned: CancellationToken,
+    /// Its turn at a core, or else its place among the waiting.
+    pub(crate) permit: Option<OwnedSemaphorePermit>,
+    /// The machine's [`MOST_WAITING`] places.
+    pub(crate) waiting: Arc<Semaphore>,
+}
+
+impl Running {
+    pub(crate) fn run(self, job: crate::Job) {
+        struct Finish;
+        impl Drop for Finish {
+            fn drop(&mut self) {
+                CURRENT.take();
+            }
+        }
+        CURRENT.set(Some(self));
+        let _even_after_a_panic = Finish;
+        job();
+    }
+}
+
+/// Whether the result of this thread's job is no longer wanted.
+pub fn is_abandoned() -> bool {
+    CURRENT.with_borrow(|job| job.as_ref().is_some_and(|job| job.abandoned.is_cancelled()))
+}
+
+/// Blocks this thread until `work` is done on a multi-threaded runtime. If the thread's job is
+/// abandoned first, `work` is dropped.
+pub fn wait_for<T>(runtime: &Handle, work: impl Future<Output = T>) -> Option<T> {
+    let abandoned = CURRENT.with_borrow(|job| job.as_ref().map(|job| job.abandoned.clone()));
+    let abandoned = abandoned.unwrap_or_default();
+    let waiting = async {
+        let mut work = std::pin::pin!(work);
+        if let Ok(done) = tokio::time::timeout(LONG_WAIT, &mut work).await {
+            return done;
+        }
+        give_up_core();
+        work.await
+    };
+    block_in_place(|| runtime.block_on(abandoned.run_until_cancelled(waiting)))
+}
+
+fn give_up_core() {
+    CURRENT.with_borrow_mut(|job| {
+        if let Some(job) = job
+            && let Ok(place) = job.waiting.clone().try_acquire_owned()
+        {
+            job.permit = Some(place);
+        }
+    });
+}

@@ -1,0 +1,63 @@
+//! What the operating system knows about a process. The readings need Linux's `/proc`.
+
+use std::{fmt::Display, fs, time::Duration};
+
+use nix::{
+    sys::resource::{Resource, UsageWho, getrusage, setrlimit},
+    sys::time::TimeValLike,
+    unistd::{SysconfVar, sysconf},
+};
+
+/// About a thirtieth of another thread's share of a core, like a long scan.
+const LOW_PRIORITY: i32 = 15;
+
+/// The memory of a process that is in RAM.
+pub(crate) struct Resident {
+    pub(crate) total_bytes: usize,
+    /// Without the pages of the program's file, which a node and its children share.
+    pub(crate) private_bytes: usize,
+}
+
+/// `process` is a process id, or `self`.
+pub(crate) fn resident(process: impl Display) -> Option<Resident> {
+    let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()?? as usize;
+    let text = fs::read_to_string(format!("/proc/{process}/statm")).ok()?;
+    let mut pages = text.split(' ').skip(1).map(str::parse::<usize>);
+    let total = pages.next()?.ok()?;
+    let shared = pages.next()?.ok()?;
+    Some(Resident {
+        total_bytes: total * page_bytes,
+        private_bytes: total.saturating_sub(shared) * page_bytes,
+    })
+}
+
+/// The time that all the threads of a process have spent on a core.
+pub(crate) fn cpu_time(pid: u32) -> Option<Duration> {
+    let ticks_a_second = sysconf(SysconfVar::CLK_TCK).ok()?? as u32;
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let (_, after_name) = text.rsplit_once(") ")?;
+    let user_and_system = after_name.split(' ').skip(11).take(2).map(str::parse::<u64>);
+    let ticks = user_and_system.sum::<Result<u64, _>>().ok()?;
+    Some(Duration::from_secs(ticks) / ticks_a_second)
+}
+
+/// The same for all the children that this process has reaped.
+pub(crate) fn cpu_time_of_reaped() -> Duration {
+    let usage = getrusage(UsageWho::RUSAGE_CHILDREN);
+    let micros = usage.map_or(0, |it| (it.user_time() + it.system_time()).num_microseconds());
+    Duration::from_micros(micros as u64)
+}
+
+/// Has a process run mostly when nothing else wants the core. It cannot be undone.
+#[allow(unsafe_code)]
+pub(crate) fn lower_priority(pid: u32) {
+    // Linux keeps a priority for each thread. A sandbox leads a process group, which names them all.
+    // SAFETY: the call touches no memory.
+    unsafe { libc::setpriority(libc::PRIO_PGRP, pid, LOW_PRIORITY) };
+}
+
+/// Makes this process the kernel's first choice when memory runs out, and forbids it a core dump.
+pub(crate) fn prepare_to_be_killed() {
+    fs::write("/proc/self/oom_score_adj", "1000").ok();
+    setrlimit(Resource::RLIMIT_CORE, 0, 0).ok();
+}

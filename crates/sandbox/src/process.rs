@@ -1,0 +1,332 @@
+//! A sandbox's process, as its node sees it.
+//!
+//! A task of its own starts the process, answers its allocator, kills it and reaps it.
+
+use std::{
+    ffi::OsString,
+    io,
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream as StdStream, process::ExitStatusExt},
+    },
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use tallyfold_model::{Code, Error, Result};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::UnixStream,
+    process::{Child, Command},
+    sync::{SetOnce, watch},
+    task::spawn_blocking,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    allocator::FIRST_GRANT_BYTES,
+    budget::{Account, Budget, MODEST_BYTES, Reservation, State},
+    os,
+};
+
+/// What a sandbox takes besides its heap: stacks, page tables and the program's writable data.
+const OVERHEAD_BYTES: usize = 4 << 20;
+/// The node needs no reservation to use so little for a reply.
+const UNRESERVED_BYTES: usize = 1 << 20;
+/// How often the kernel is asked about a process that is at work.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// Work leaves its slot in the pool after so long on a core. Time on the clock is no measure of it:
+/// on an overloaded machine every call would leave its slot, and start yet another process.
+const CPU_TIME_IN_SLOT: Duration = Duration::from_millis(30);
+/// A call leaves its slot after so long in any case, since its process may be stopped or starved.
+const LONGEST_IN_SLOT: Duration = Duration::from_secs(1);
+/// Work that has kept a core for so long goes on at a low priority.
+const LONG_CPU_TIME: Duration = Duration::from_millis(100);
+/// An idle sandbox ends after one or two of these, so that an idle worker has none.
+const IDLE_TIME: Duration = Duration::from_secs(15);
+
+/// How a node starts and limits its sandboxes.
+pub struct Config {
+    /// The program, which calls [`crate::serve`] and allocates through [`crate::Metered`].
+    pub program: PathBuf,
+    /// Its arguments. One more follows: a folder for its files, which is removed when it ends.
+    pub arguments: Vec<OsString>,
+    /// Where those folders go.
+    pub scratch_dir: PathBuf,
+    /// The limit for the node and its sandboxes together.
+    pub memory_bytes: usize,
+    /// How many quick calls may run at once.
+    pub slots: usize,
+    /// Whether one sandbox stays when it is idle, so that the next call need not wait for a start.
+    pub keeps_one: bool,
+    /// Returns the free pages of the node's allocator to the system. It is tried before a kill.
+    pub trim: fn(),
+}
+
+/// What a sandbox has used since it was leased. It is zero where there is no process to measure.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// By how much it has grown.
+    pub grown_bytes: usize,
+    /// Its time on a core, apart from the first few milliseconds.
+    pub cpu_time: Duration,
+}
+
+/// What a process shares with its task.
+struct Shared {
+    account: Account,
+    /// Set if the process ends by itself, or cannot start.
+    failure: SetOnce<Error>,
+}
+
+/// The process is killed when this is dropped.
+pub(crate) struct Process {
+    socket: BufReader<UnixStream>,
+    pub(crate) meter: Meter,
+}
+
+/// Keeps track of what a process uses.
+pub(crate) struct Meter {
+    shared: Arc<Shared>,
+    /// Tells the task that the process has been leased.
+    leases: watch::Sender<()>,
+    bytes_at_lease: usize,
+    next_sample: Instant,
+    first_cpu_reading: Option<Duration>,
+    cpu_time: Duration,
+}
+
+impl Process {
+    /// Must be called within the node's runtime. Requests may be sent at once.
+    pub(crate) fn start(config: Arc<Config>, budget: &Arc<Budget>, stays: bool) -> Result<Self> {
+        let (socket, child_end) = socket_pair().map_err(cannot_start)?;
+        let shared = Arc::new(Shared { account: budget.open(), failure: SetOnce::new() });
+        let (leases, leased) = watch::channel(());
+        tokio::spawn(supervise(config, shared.clone(), child_end, (!stays).then_some(leased)));
+        let meter = Meter {
+            shared,
+            leases,
+            bytes_at_lease: OVERHEAD_BYTES + FIRST_GRANT_BYTES,
+            next_sample: Instant::now() + SAMPLE_INTERVAL,
+            first_cpu_reading: None,
+            cpu_time: Duration::ZERO,
+        };
+        Ok(Self { socket: BufReader::new(socket), meter })
+    }
+
+    /// Sends a request and reads its reply, and calls `detach` if that takes long.
+    pub(crate) async fn call(
+        &mut self,
+        request: Bytes,
+        copies: usize,
+        detach: impl FnOnce(),
+    ) -> Result<Bytes> {
+        let shared = self.meter.shared.clone();
+        let exchange = async {
+            match exchange(&mut self.socket, &shared.account, request, copies).await {
+                Ok(reply) => reply,
+                // The process is ending, and its task is about to learn why.
+                Err(_) => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = exchange => reply,
+            () = shared.account.kill.cancelled() => {
+                Err(shared.failure.get().cloned().unwrap_or_else(|| shared.account.out_of_memory()))
+            }
+            () = self.meter.watch(detach) => unreachable!("it watches for ever"),
+        }
+    }
+}
+
+async fn exchange(
+    socket: &mut BufReader<UnixStream>,
+    account: &Account,
+    request: Bytes,
+    copies: usize,
+) -> io::Result<Result<Bytes>> {
+    let length = (request.len() as u64).to_be_bytes();
+    socket.write_all_buf(&mut Buf::chain(&length[..], request)).await?;
+    let length = socket.read_u64().await? as usize;
+    let reservation = match length.saturating_mul(copies) {
+        ..=UNRESERVED_BYTES => None,
+        bytes => match account.reserve(bytes).await {
+            Ok(reservation) => Some(reservation),
+            Err(error) => return Ok(Err(error)),
+        },
+    };
+    let mut body = vec![0; length];
+    socket.read_exact(&mut body).await?;
+    Ok(Ok(Bytes::from_owner(Reply { body, _reservation: reservation })))
+}
+
+struct Reply {
+    body: Vec<u8>,
+    _reservation: Option<Reservation>,
+}
+
+impl AsRef<[u8]> for Reply {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Meter {
+    /// Begins a new lease. False if the process is dead, or about to be.
+    pub(crate) fn lease(&mut self) -> bool {
+        self.leases.send_modify(|()| ());
+        self.bytes_at_lease = self.shared.account.bytes();
+        self.next_sample = Instant::now() + SAMPLE_INTERVAL;
+        self.first_cpu_reading = None;
+        self.cpu_time = Duration::ZERO;
+        self.enter(State::InSlot)
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        self.shared.account.clone()
+    }
+
+    pub(crate) fn enter(&self, state: State) -> bool {
+        self.shared.account.enter(state)
+    }
+
+    /// Runs beside a call, and never returns.
+    async fn watch(&mut self, detach: impl FnOnce()) {
+        let began = Instant::now();
+        while self.cpu_time < CPU_TIME_IN_SLOT && began.elapsed() < LONGEST_IN_SLOT {
+            self.sample().await;
+        }
+        self.enter(State::Detached);
+        detach();
+        loop {
+            self.sample().await;
+        }
+    }
+
+    /// Waits until a sample is due, and asks the kernel. Its count of memory includes what the
+    /// allocator does not see, such as deep stacks and fragmentation.
+    async fn sample(&mut self) {
+        sleep_until(self.next_sample).await;
+        self.next_sample = Instant::now() + SAMPLE_INTERVAL;
+        let Some(pid) = self.shared.account.pid() else { return };
+        if let Some(reading) = os::cpu_time(pid) {
+            let was_long = self.is_long();
+            self.cpu_time = reading.saturating_sub(*self.first_cpu_reading.get_or_insert(reading));
+            if self.is_long() && !was_long {
+                os::lower_priority(pid);
+            }
+        }
+        let resident_bytes = os::resident(pid).map_or(0, |it| it.private_bytes);
+        // If this fails, the call learns of the kill by itself.
+        self.shared.account.grow_to(resident_bytes).await.ok();
+    }
+
+    fn is_long(&self) -> bool {
+        self.cpu_time >= LONG_CPU_TIME
+    }
+
+    /// Whether the process is still small and quick. Ending it is the way to undo either.
+    pub(crate) fn is_reusable(&self) -> bool {
+        !self.is_long() && self.shared.account.bytes() <= MODEST_BYTES
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        let grown_bytes = self.shared.account.bytes().saturating_sub(self.bytes_at_lease);
+        Usage { grown_bytes, cpu_time: self.cpu_time }
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        self.shared.account.kill.cancel();
+    }
+}
+
+fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
+    let (ours, theirs) = StdStream::pair()?;
+    ours.set_nonblocking(true)?;
+    Ok((UnixStream::from_std(ours)?, theirs.into()))
+}
+
+fn cannot_start(error: io::Error) -> Error {
+    Error::new(Code::Overloaded, format!("cannot start a process for the query: {error}"))
+}
+
+/// The whole life of a process. With `leases`, it ends when the process has been idle for a while.
+async fn supervise(
+    config: Arc<Config>,
+    shared: Arc<Shared>,
+    requests: OwnedFd,
+    leases: Option<watch::Receiver<()>>,
+) {
+    let account = &shared.account;
+    let folder = config.scratch_dir.join(account.number.to_string());
+    if account.grow_to(OVERHEAD_BYTES + FIRST_GRANT_BYTES).await.is_ok() {
+        match spawn(&config, &folder, requests).await {
+            Err(error) => drop(shared.failure.set(cannot_start(error))),
+            Ok((mut child, grants)) => {
+                account.started(child.id());
+                tokio::select! {
+                    biased;
+                    () = account.kill.cancelled() => drop(child.kill().await),
+                    status = child.wait() => drop(shared.failure.set(failure(status))),
+                    () = serve_grants(account, grants) => {}
+                    () = end_when_idle(account, leases) => {}
+                }
+            }
+        }
+    }
+    account.close();
+    spawn_blocking(|| std::fs::remove_dir_all(folder));
+}
+
+async fn spawn(
+    config: &Config,
+    folder: &Path,
+    requests: OwnedFd,
+) -> io::Result<(Child, UnixStream)> {
+    let (grants, child_end) = socket_pair()?;
+    let mut command = Command::new(&config.program);
+    command.args(&config.arguments).arg(folder).stdin(requests).stdout(child_end);
+    // Ctrl-C is for the node, which lets the queries in hand finish.
+    command.process_group(0).kill_on_drop(true);
+    command.arg0(std::env::args_os().next().unwrap_or_default());
+    Ok((spawn_blocking(move || command.spawn()).await??, grants))
+}
+
+/// Never returns.
+async fn serve_grants(account: &Account, mut socket: UnixStream) {
+    while let Ok(heap_bytes) = socket.read_u64().await
+        && account.grow_to((heap_bytes as usize).saturating_add(OVERHEAD_BYTES)).await.is_ok()
+        && socket.write_u64(heap_bytes).await.is_ok()
+    {}
+    std::future::pending().await
+}
+
+/// Never returns.
+async fn end_when_idle(account: &Account, leases: Option<watch::Receiver<()>>) {
+    let Some(mut leases) = leases else { return std::future::pending().await };
+    loop {
+        leases.mark_unchanged();
+        sleep(IDLE_TIME).await;
+        if !leases.has_changed().unwrap_or(false) {
+            account.kill_if_idle();
+        }
+    }
+}
+
+/// Why a process has ended that the node did not kill.
+fn failure(status: io::Result<ExitStatus>) -> Error {
+    match status.ok().and_then(|status| status.signal()) {
+        // Rust aborts when a stack overflows.
+        Some(libc::SIGABRT | libc::SIGSEGV) => {
+            Error::new(Code::TooLarge, "the statement is nested too deeply")
+        }
+        Some(_) => Error::unavailable("the query's process was killed from outside"),
+        None => Error::met_a_bug(),
+    }
+}

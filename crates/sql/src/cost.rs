@@ -1,0 +1,198 @@
+//! An upper bound on the work of evaluating expressions, for those where one is evident.
+//!
+//! Work is measured in the bytes that the operators write or search, which bounds both their time
+//! and their memory. An expression has a bound only if all its operators are known to be linear in
+//! their input. Whatever is not recognised here has none and runs in a sandbox, so an omission
+//! costs only speed.
+
+use std::{iter::Sum, ops::Add, sync::Arc};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, ReturnFieldArgs, expr::ScalarFunction};
+
+use crate::{
+    scalar,
+    size::{constant_bytes, is_fixed},
+};
+
+/// Functions that go once over a text, perhaps looking for a constant at each place. Their result is
+/// at most [`GROWTH`] times as long as their arguments, plus [`FORMATTED_BYTES`].
+const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim cast character_length contains ends_with \
+    initcap left lower ltrim md5 octet_length reverse right rtrim split_part starts_with strpos \
+    substr to_char to_hex upper";
+/// A character may become three times as long in upper case.
+const GROWTH: usize = 3;
+/// The longest that a number or a time is as text.
+const FORMATTED_BYTES: usize = 64;
+const FIXED: Bytes = Bytes { per_row: size_of::<i64>(), per_text_byte: 0 };
+
+/// A number of bytes that is linear in the size of a batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Bytes {
+    per_row: usize,
+    /// For each byte of the columns whose values vary in length.
+    per_text_byte: usize,
+}
+
+/// What some expressions cost at most.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cost {
+    pub(crate) work: Bytes,
+    /// The size of their results.
+    pub(crate) output: Bytes,
+}
+
+/// The result of one node of an expression.
+struct Value {
+    data_type: DataType,
+    size: Bytes,
+}
+
+impl Cost {
+    /// `None` if any of the expressions has no evident bound.
+    pub(crate) fn of(exprs: &[Expr], schema: &Schema) -> Option<Self> {
+        let mut walk = Walk { schema, work: Bytes::default() };
+        let output = total_size(&walk.values(exprs)?);
+        Some(Self { work: walk.work, output })
+    }
+}
+
+struct Walk<'a> {
+    schema: &'a Schema,
+    work: Bytes,
+}
+
+impl Walk<'_> {
+    fn values<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Value>> {
+        exprs.into_iter().map(|expr| self.value(expr)).collect()
+    }
+
+    #[recursive::recursive]
+    fn value(&mut self, expr: &Expr) -> Option<Value> {
+        let (data_type, size) = match expr {
+            Expr::Column(column) => {
+                let field = self.schema.field_with_name(&column.name).ok()?;
+                (field.data_type().clone(), Bytes { per_row: 0, per_text_byte: 1 })
+            }
+            Expr::Literal(constant, _) => {
+                (constant.data_type(), Bytes::per_row(constant_bytes(constant)))
+            }
+            Expr::Not(operand) | Expr::IsNull(operand) | Expr::IsNotNull(operand) => {
+                self.value(operand)?;
+                (DataType::Boolean, FIXED)
+            }
+            // A list of constants becomes a hash set.
+            Expr::InList(among) => {
+                let is_set = among.list.iter().all(|item| item.as_literal().is_some());
+                self.values(among.list.iter().filter(|_| !is_set).chain([&*among.expr]))?;
+                (DataType::Boolean, FIXED)
+            }
+            Expr::Like(like) => self.search(&like.expr, &like.pattern)?,
+            Expr::BinaryExpr(binary) => self.binary(binary)?,
+            Expr::Case(case) if case.expr.is_none() => {
+                self.values(case.when_then_expr.iter().map(|(when, _)| &**when))?;
+                let results = case.when_then_expr.iter().map(|(_, then)| &**then);
+                let results = self.values(results.chain(case.else_expr.as_deref()))?;
+                let typed = results.iter().find(|result| !result.data_type.is_null());
+                (typed.map_or(DataType::Null, |it| it.data_type.clone()), total_size(&results))
+            }
+            Expr::ScalarFunction(call) => self.call(call)?,
+            _ => return None,
+        };
+        let size = if is_fixed(&data_type) { FIXED } else { size };
+        self.work = self.work + size;
+        Some(Value { data_type, size })
+    }
+
+    fn binary(&mut self, BinaryExpr { left, op, right }: &BinaryExpr) -> Option<(DataType, Bytes)> {
+        use Operator::*;
+        match op {
+            LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => self.search(left, right),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | And | Or => {
+                self.values([&**left, &**right])?;
+                Some((DataType::Boolean, FIXED))
+            }
+            StringConcat | BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft
+            | BitwiseShiftRight => {
+                let operands = self.values([&**left, &**right])?;
+                let typed = operands.iter().find(|operand| !operand.data_type.is_null())?;
+                Some((typed.data_type.clone(), total_size(&operands)))
+            }
+            _ => None,
+        }
+    }
+
+    /// `LIKE`, which at worst tries all of its pattern at each place in the text.
+    fn search(&mut self, text: &Expr, pattern: &Expr) -> Option<(DataType, Bytes)> {
+        let searched = self.value(text)?.size + FIXED;
+        self.work = self.work + searched.times(constant_bytes(pattern.as_literal()?));
+        Some((DataType::Boolean, FIXED))
+    }
+
+    fn call(&mut self, call: &ScalarFunction) -> Option<(DataType, Bytes)> {
+        let arguments = self.values(&call.args)?;
+        let field = |value: &Value| Arc::new(Field::new("", value.data_type.clone(), true));
+        let result = call.func.return_field_from_args(ReturnFieldArgs {
+            arg_fields: &Vec::from_iter(arguments.iter().map(field)),
+            scalar_arguments: &Vec::from_iter(call.args.iter().map(Expr::as_literal)),
+        });
+        let data_type = result.ok()?.data_type().clone();
+        let is_of_numbers = arguments.iter().all(|argument| is_fixed(&argument.data_type));
+        if is_fixed(&data_type) && (is_of_numbers || scalar::is_builtin(&call.func)) {
+            return Some((data_type, FIXED));
+        }
+        if arguments.iter().any(|argument| argument.data_type.is_nested()) {
+            return None;
+        }
+        if ["concat", "greatest", "least"].contains(&call.name()) {
+            return Some((data_type, total_size(&arguments)));
+        }
+        LINEAR_FUNCTIONS.split(' ').find(|name| *name == call.name())?;
+        for (expr, argument) in call.args.iter().zip(&arguments).skip(1) {
+            if !is_fixed(&argument.data_type) {
+                self.work = self.work + arguments[0].size.times(constant_bytes(expr.as_literal()?));
+            }
+        }
+        Some((data_type, total_size(&arguments).times(GROWTH) + Bytes::per_row(FORMATTED_BYTES)))
+    }
+}
+
+fn total_size(values: &[Value]) -> Bytes {
+    values.iter().map(|value| value.size).sum()
+}
+
+impl Bytes {
+    fn per_row(per_row: usize) -> Self {
+        Self { per_row, per_text_byte: 0 }
+    }
+
+    fn times(self, factor: usize) -> Self {
+        Self {
+            per_row: self.per_row.saturating_mul(factor),
+            per_text_byte: self.per_text_byte.saturating_mul(factor),
+        }
+    }
+
+    /// The number for a batch with so many rows, and so many bytes in columns of varying length.
+    pub(crate) fn of_batch(self, rows: usize, text_bytes: usize) -> usize {
+        let for_text = self.per_text_byte.saturating_mul(text_bytes);
+        self.per_row.saturating_mul(rows).saturating_add(for_text)
+    }
+}
+
+impl Add for Bytes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            per_row: self.per_row.saturating_add(other.per_row),
+            per_text_byte: self.per_text_byte.saturating_add(other.per_text_byte),
+        }
+    }
+}
+
+impl Sum for Bytes {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), Add::add)
+    }
+}

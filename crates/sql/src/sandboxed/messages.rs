@@ -1,0 +1,224 @@
+//! What a node and its sandbox say to each other. Both are the same program, so nothing is versioned.
+//!
+//! Rows and types travel as Arrow IPC. A reply's rows come first in its bytes, where they are
+//! aligned, so the node reads them without a copy.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::RecordBatch,
+    buffer::Buffer,
+    datatypes::{Schema, SchemaRef},
+    error::ArrowError,
+    ipc::{reader::StreamDecoder, writer::StreamWriter},
+};
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Catalog, Code, Error, Result, TableId};
+
+use crate::{Accuracy, Statement, Subject, System};
+
+/// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
+pub(super) const PIECE_BYTES: usize = 256 << 10;
+
+/// All that decides a plan.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Source {
+    /// Names the plan among those that a sandbox keeps.
+    pub(super) number: u64,
+    pub(super) sql: String,
+    /// The number of its catalog.
+    pub(super) catalog: u64,
+    pub(super) system: Option<SystemRows>,
+    pub(super) now_micros: i64,
+}
+
+/// A [`System`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct SystemRows {
+    tables: Vec<(String, Bytes)>,
+    settings: Vec<(String, String)>,
+}
+
+/// A plan that has been made before, though perhaps by another sandbox.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PlanRef {
+    pub(super) source: Arc<Source>,
+    /// A plan that is made again must have the same fragments, in the same order.
+    pub(super) fingerprint: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// The catalog for the requests that follow, and its number.
+    Catalog(u64, Arc<Catalog>),
+    Subject(String),
+    ParameterTypes {
+        sql: String,
+        catalog: u64,
+    },
+    Plan(Arc<Source>),
+    /// The fragments of the stage that follows those with these results.
+    Fragments {
+        plan: PlanRef,
+        supplied: Vec<Bytes>,
+    },
+    /// Begins to finish a stage, with what is at hand of each fragment's result.
+    Finish {
+        plan: PlanRef,
+        stage: usize,
+        inputs: Vec<Piece>,
+    },
+    /// Goes on with that, with the piece that it last asked for, if it did.
+    Resume(Option<Piece>),
+    Evaluate {
+        exprs: Bytes,
+        rows: Bytes,
+    },
+}
+
+/// The next rows of a fragment's result.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Piece {
+    pub(super) rows: Option<Bytes>,
+    pub(super) is_last: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    /// There is nothing to say beyond the attached rows, if any.
+    Done,
+    /// The request names a catalog that the sandbox does not have.
+    NeedsCatalog,
+    Subject(Subject),
+    /// The attached schema has a field for each parameter.
+    ParameterTypes {
+        are_known: Vec<bool>,
+    },
+    Change(Statement),
+    /// The attached schema is that of the answer.
+    Query(Outline, Option<Explanation>),
+    Fragments(Vec<Bytes>),
+    /// What follows the attached rows of an answer.
+    Rows(Next),
+}
+
+/// What the node needs to know of a query's plan.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outline {
+    pub(super) fingerprint: u64,
+    pub(super) bounds: Vec<Accuracy>,
+    /// How many subqueries are answered before the query itself. Each of them, and it, is a *stage*.
+    pub(super) prerequisites: usize,
+    /// Those of the first stage.
+    pub(super) fragments: Vec<Bytes>,
+}
+
+/// What `EXPLAIN` says of a plan.
+#[derive(Serialize, Deserialize)]
+pub struct Explanation {
+    /// Whether the query is to be run as well.
+    pub analyze: bool,
+    /// Each fragment's table and description, and its bytes unless it waits for a subquery.
+    pub fragments: Vec<(TableId, String, Option<Bytes>)>,
+    /// As [`crate::Query::steps`].
+    pub steps: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Next {
+    /// The sandbox waits to be told to go on.
+    More,
+    /// It needs the next piece of this input.
+    Input(usize),
+    End,
+    Failed(Error),
+}
+
+impl Request {
+    pub(super) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a request is plain data").into()
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes).map_err(malformed)
+    }
+
+    /// How many times the size of the reply the node may need for it.
+    pub(super) fn copies_of_reply(&self) -> usize {
+        match self {
+            // A fold copies values into its keys and states.
+            Self::Evaluate { .. } => 4,
+            // JSON may take six bytes for one, and is copied on its way out.
+            _ => 13,
+        }
+    }
+}
+
+impl Reply {
+    /// The rows, then the reply, then the length of the rows.
+    pub(super) fn encode(outcome: Result<(Self, Vec<u8>)>) -> Bytes {
+        let (reply, rows) = match outcome {
+            Ok((reply, rows)) => (Ok(reply), rows),
+            Err(error) => (Err(error), Vec::new()),
+        };
+        let length = rows.len() as u64;
+        let mut bytes = postcard::to_extend(&reply, rows).expect("a reply is plain data");
+        bytes.put_u64(length);
+        bytes.into()
+    }
+
+    pub(super) fn decode(mut bytes: Bytes) -> Result<(Self, Bytes)> {
+        let length = bytes.split_off(bytes.len() - size_of::<u64>()).get_u64();
+        let rows = bytes.split_to(length as usize);
+        let reply: Result<Self> = postcard::from_bytes(&bytes).map_err(malformed)?;
+        Ok((reply?, rows))
+    }
+}
+
+impl SystemRows {
+    pub(super) fn of(system: &System) -> Result<Self> {
+        let tables =
+            system.tables.iter().map(|(name, rows)| Ok((name.clone(), write_batch(rows)?.into())));
+        Ok(Self { tables: tables.collect::<Result<_>>()?, settings: system.settings.clone() })
+    }
+
+    pub(super) fn read(&self) -> Result<System> {
+        let tables =
+            self.tables.iter().map(|(name, rows)| Ok((name.clone(), read_batch(rows.clone())?)));
+        Ok(System { tables: tables.collect::<Result<_>>()?, settings: self.settings.clone() })
+    }
+}
+
+pub(super) fn write_rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Vec<u8>> {
+    let write = || -> Result<_, ArrowError> {
+        let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
+        batches.iter().try_for_each(|batch| writer.write(batch))?;
+        writer.into_inner()
+    };
+    write().map_err(malformed)
+}
+
+pub(super) fn read_rows(bytes: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let mut buffer = Buffer::from(bytes);
+    let mut decoder = StreamDecoder::new();
+    let mut batches = Vec::new();
+    // The schema was written by this program, so all that can be wrong with it is its depth.
+    let too_deep = |_| Error::new(Code::TooLarge, "a type is nested too deeply");
+    while let Some(batch) = decoder.decode(&mut buffer).map_err(too_deep)? {
+        batches.push(batch);
+    }
+    Ok((decoder.schema().ok_or_else(|| malformed("it has no schema"))?, batches))
+}
+
+pub(super) fn write_batch(batch: &RecordBatch) -> Result<Vec<u8>> {
+    write_rows(batch.schema_ref(), std::slice::from_ref(batch))
+}
+
+pub(super) fn read_batch(bytes: Bytes) -> Result<RecordBatch> {
+    read_rows(bytes)?.1.pop().ok_or_else(|| malformed("it has no rows"))
+}
+
+fn malformed(why: impl std::fmt::Display) -> Error {
+    Error::new(Code::Internal, format!("a message for or from a sandbox is malformed: {why}"))
+}

@@ -1,0 +1,197 @@
+//! Planning, finishing and evaluating in a [sandbox](tallyfold_sandbox).
+//!
+//! [`Sandboxed`] and [`PlannedQuery`] are the node's side, [`SqlService`] is the sandbox's, and
+//! `messages` is what passes between them.
+//!
+//! A query holds no sandbox while the workers fold its fragments, so hundreds can wait on a few
+//! processes. The sandbox that planned it keeps the plan, and is asked first to finish it. Any other
+//! can do so too, since every request says how to make the plan again.
+
+mod cursor;
+mod messages;
+mod query;
+mod service;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::DataType,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
+use tokio::runtime::Handle;
+
+use self::messages::{Reply, Request, Source, SystemRows};
+pub use self::{messages::Explanation, query::PlannedQuery, service::SqlService};
+use crate::{Statement, Subject, System, Weight, error_of, syntax};
+
+/// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.
+const VIEW_USAGE: Usage = Usage { grown_bytes: 8 << 20, cpu_time: Duration::from_millis(100) };
+
+/// A node's way to have statements planned and run by its sandboxes. Dropping any of the futures
+/// or streams that come from here ends their work.
+pub struct Sandboxed {
+    pool: Arc<Pool>,
+    /// The runtime that drives the sandboxes, if they are processes.
+    runtime: Option<Handle>,
+    /// The catalog of the last statement. A sandbox is sent it only if it lacks that number.
+    catalog: Mutex<Option<NumberedCatalog>>,
+    numbers: AtomicU64,
+}
+
+#[derive(Clone)]
+struct NumberedCatalog {
+    number: u64,
+    catalog: Arc<Catalog>,
+}
+
+/// A statement that a sandbox has planned.
+pub enum Planned {
+    /// A question.
+    Query(PlannedQuery),
+    /// `EXPLAIN`.
+    Explain(PlannedQuery, Explanation),
+    /// Any statement other than those two.
+    Change(Statement),
+}
+
+impl Sandboxed {
+    pub(crate) fn new(pool: Arc<Pool>) -> Arc<Self> {
+        let runtime = pool.isolates().then(Handle::current);
+        Arc::new(Self { pool, runtime, catalog: Mutex::default(), numbers: AtomicU64::new(0) })
+    }
+
+    pub(crate) fn runtime(&self) -> Option<&Handle> {
+        self.runtime.as_ref()
+    }
+
+    /// As [`crate::Planner::plan`], or with a `system` as [`crate::Planner::plan_system`].
+    pub async fn plan(
+        self: &Arc<Self>,
+        sql: &str,
+        catalog: &Arc<Catalog>,
+        system: Option<&System>,
+        now_micros: i64,
+    ) -> Result<Planned> {
+        syntax::check_text(sql).map_err(error_of)?;
+        let catalog = self.numbered(catalog);
+        let source = Arc::new(Source {
+            number: self.numbers.fetch_add(1, Relaxed),
+            sql: sql.into(),
+            catalog: catalog.number,
+            system: system.map(SystemRows::of).transpose()?,
+            now_micros,
+        });
+        let mut sandbox = self.pool.lease(None).await?;
+        match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
+            (Reply::Change(statement), _) => {
+                check_view(&statement, sandbox.usage())?;
+                Ok(Planned::Change(statement))
+            }
+            (Reply::Query(outline, explanation), columns) => {
+                let slot = sandbox.slot();
+                drop(sandbox);
+                let query =
+                    PlannedQuery::new(self.clone(), source, catalog, slot, outline, columns)
+                        .await?;
+                Ok(match explanation {
+                    Some(explanation) => Planned::Explain(query, explanation),
+                    None => Planned::Query(query),
+                })
+            }
+            _ => Err(Error::met_a_bug()),
+        }
+    }
+
+    /// As [`crate::Planner::subject`].
+    pub async fn subject(&self, sql: &str) -> Result<Subject> {
+        syntax::check_text(sql).map_err(error_of)?;
+        match call(&mut self.pool.lease(None).await?, &Request::Subject(sql.into())).await? {
+            (Reply::Subject(subject), _) => Ok(subject),
+            _ => Err(Error::met_a_bug()),
+        }
+    }
+
+    /// As [`crate::Planner::parameter_types`].
+    pub async fn parameter_types(
+        &self,
+        sql: &str,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Vec<Option<DataType>>> {
+        let catalog = self.numbered(catalog);
+        let request = Request::ParameterTypes { sql: sql.into(), catalog: catalog.number };
+        match call_with(&mut self.pool.lease(None).await?, &request, &catalog).await? {
+            (Reply::ParameterTypes { are_known }, schema) => {
+                let (schema, _) = messages::read_rows(schema)?;
+                let types = schema.fields().iter().map(|field| field.data_type().clone());
+                Ok(types
+                    .zip(are_known)
+                    .map(|(given, is_known)| is_known.then_some(given))
+                    .collect())
+            }
+            _ => Err(Error::met_a_bug()),
+        }
+    }
+
+    /// Sets memory aside for compiling fragments outside a sandbox, if they are heavy. It comes out of
+    /// the same budget, so this fails if they would be the greediest work on a full node.
+    pub async fn reserve(&self, weight: Weight) -> Result<Option<Reservation>> {
+        if weight.is_heavy() { self.pool.reserve(weight.compiled_bytes()).await } else { Ok(None) }
+    }
+
+    /// A column for each of the encoded expressions.
+    pub(crate) async fn evaluate(&self, exprs: Bytes, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let mut sandbox = self.pool.lease(None).await?;
+        let request = Request::Evaluate { exprs, rows: messages::write_batch(rows)?.into() };
+        let (_, results) = call(&mut sandbox, &request).await?;
+        Ok(messages::read_batch(results)?.columns().to_vec())
+    }
+
+    fn numbered(&self, catalog: &Arc<Catalog>) -> NumberedCatalog {
+        let mut last = self.catalog.lock();
+        last.take_if(|last| !Arc::ptr_eq(&last.catalog, catalog));
+        let new = || NumberedCatalog {
+            number: self.numbers.fetch_add(1, Relaxed),
+            catalog: catalog.clone(),
+        };
+        last.get_or_insert_with(new).clone()
+    }
+}
+
+/// Gives the reply and the rows that are attached to it.
+async fn call(sandbox: &mut Sandbox, request: &Request) -> Result<(Reply, Bytes)> {
+    Reply::decode(sandbox.call(request.encode(), request.copies_of_reply()).await?)
+}
+
+/// The same for a request that may need a catalog.
+async fn call_with(
+    sandbox: &mut Sandbox,
+    request: &Request,
+    NumberedCatalog { number, catalog }: &NumberedCatalog,
+) -> Result<(Reply, Bytes)> {
+    match call(sandbox, request).await? {
+        (Reply::NeedsCatalog, _) => {
+            call(sandbox, &Request::Catalog(*number, catalog.clone())).await?;
+            call(sandbox, request).await
+        }
+        reply => Ok(reply),
+    }
+}
+
+fn check_view(statement: &Statement, usage: Usage) -> Result<()> {
+    let is_costly =
+        usage.grown_bytes > VIEW_USAGE.grown_bytes || usage.cpu_time > VIEW_USAGE.cpu_time;
+    if is_costly && matches!(statement, Statement::CreateView { .. }) {
+        return Err(Error::new(Code::TooLarge, "the view takes too much time or memory to plan"));
+    }
+    Ok(())
+}

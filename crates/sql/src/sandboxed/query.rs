@@ -1,0 +1,205 @@
+//! The node's handle on a query whose plan is in a sandbox.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, datatypes::Schema};
+use bytes::Bytes;
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tallyfold_host::aside;
+use tallyfold_model::{Error, Result};
+use tallyfold_sandbox::{Sandbox, Slot};
+
+use super::{
+    NumberedCatalog, Sandboxed, call, call_with,
+    messages::{
+        Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, Source, read_rows, write_batch,
+        write_rows,
+    },
+};
+use crate::{
+    Fragment, OutputColumn,
+    query::check_listed,
+    session::BATCH_ROWS,
+    size::{batch_bytes, take_piece},
+    weight, wire,
+};
+
+type Rows = BoxStream<'static, Result<RecordBatch>>;
+
+/// A query, at one of its stages. The stages are its prerequisites, as in
+/// `WHERE ts = (SELECT max(ts) FROM t)`, and last the query itself.
+#[derive(Clone)]
+pub struct PlannedQuery {
+    /// The columns of the answer.
+    pub columns: Vec<OutputColumn>,
+    /// What this stage asks of the tables. All stages must read the same snapshot.
+    pub fragments: Vec<Fragment>,
+    sandboxed: Arc<Sandboxed>,
+    plan: PlanRef,
+    catalog: NumberedCatalog,
+    /// Where the plan was made.
+    slot: Slot,
+    prerequisites: usize,
+    /// The results of the stages so far.
+    supplied: Vec<Bytes>,
+}
+
+impl PlannedQuery {
+    pub(super) async fn new(
+        sandboxed: Arc<Sandboxed>,
+        source: Arc<Source>,
+        catalog: NumberedCatalog,
+        slot: Slot,
+        Outline { fingerprint, bounds, prerequisites, fragments }: Outline,
+        schema: Bytes,
+    ) -> Result<Self> {
+        let (schema, _) = read_rows(schema)?;
+        let columns = schema.fields().iter().zip(bounds).map(|(field, bound)| OutputColumn {
+            name: field.name().clone(),
+            data_type: field.data_type().clone(),
+            bound,
+        });
+        Ok(Self {
+            columns: columns.collect(),
+            fragments: decoded(&fragments, &catalog).await?,
+            sandboxed,
+            plan: PlanRef { source, fingerprint },
+            catalog,
+            slot,
+            prerequisites,
+            supplied: Vec::new(),
+        })
+    }
+
+    /// Whether the rows of this stage are the answer, rather than for [`Self::supply`].
+    pub fn is_at_last_stage(&self) -> bool {
+        self.supplied.len() == self.prerequisites
+    }
+
+    /// Takes the rows of this stage, and moves on to the next.
+    pub async fn supply(&mut self, mut rows: Rows) -> Result<()> {
+        let mut batches = Vec::new();
+        let mut count = 0;
+        let mut bytes: usize = self.supplied.iter().map(Bytes::len).sum();
+        while let Some(batch) = rows.try_next().await? {
+            count += batch.num_rows();
+            check_listed(count)?;
+            bytes += batch_bytes(&batch);
+            if bytes > weight::MOST_BYTES {
+                return Err(weight::too_heavy());
+            }
+            batches.push(batch);
+        }
+        let schema = batches.first().map_or_else(|| Arc::new(Schema::empty()), RecordBatch::schema);
+        self.supplied.push(write_rows(&schema, &batches)?.into());
+        let request =
+            Request::Fragments { plan: self.plan.clone(), supplied: self.supplied.clone() };
+        match call_with(&mut self.lease().await?, &request, &self.catalog).await? {
+            (Reply::Fragments(fragments), _) => {
+                self.fragments = decoded(&fragments, &self.catalog).await?
+            }
+            _ => return Err(Error::met_a_bug()),
+        }
+        Ok(())
+    }
+
+    /// The rows of this stage, from the result of each of its fragments.
+    pub async fn finish(&self, inputs: Vec<Rows>) -> Result<Rows> {
+        let mut inputs =
+            Vec::from_iter(inputs.into_iter().map(|rows| Input { rows, left_over: None }));
+        let mut at_hand = Vec::new();
+        for input in &mut inputs {
+            // Reading from a shuffle sets work going, which must wait until its rows are wanted.
+            at_hand.push(if input.is_in_memory() { input.next().await? } else { Piece::default() });
+        }
+        let stage = self.supplied.len();
+        let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
+        let mut sandbox = self.lease().await?;
+        let reply = call_with(&mut sandbox, &request, &self.catalog).await?;
+        let (rows, rest) = Finishing { sandbox, inputs, wanted: None }.receive(reply)?;
+        let later = stream::try_unfold(rest, |rest| async move {
+            match rest {
+                Some(rest) => rest?.resume().await.map(Some),
+                None => Ok(None),
+            }
+        });
+        let batches = stream::iter([Ok(rows)]).chain(later);
+        Ok(batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+    }
+
+    async fn lease(&self) -> Result<Sandbox> {
+        self.sandboxed.pool.lease(Some(self.slot)).await
+    }
+}
+
+async fn decoded(fragments: &[Bytes], catalog: &NumberedCatalog) -> Result<Vec<Fragment>> {
+    let is_slow = Fragment::is_slow_to_decode(fragments.iter().map(Bytes::len).sum());
+    let decoded = fragments.iter().map(|bytes| wire::decode(bytes, &catalog.catalog));
+    aside(is_slow, async { decoded.collect() }).await
+}
+
+/// A stage whose rows have not all come.
+struct Finishing {
+    sandbox: Sandbox,
+    inputs: Vec<Input>,
+    /// The input whose next piece the sandbox waits for.
+    wanted: Option<usize>,
+}
+
+/// Some rows, and unless they are the last, what follows them.
+type Progress = (Vec<RecordBatch>, Option<Result<Finishing>>);
+
+impl Finishing {
+    fn receive(mut self, (reply, rows): (Reply, Bytes)) -> Result<Progress> {
+        let Reply::Rows(next) = reply else { return Err(Error::met_a_bug()) };
+        let (_, rows) = read_rows(rows)?;
+        self.wanted = match next {
+            Next::End => return Ok((rows, None)),
+            Next::Failed(error) => return Ok((rows, Some(Err(error)))),
+            Next::More => None,
+            Next::Input(at) => Some(at),
+        };
+        // The client and the workers may now take their time.
+        self.sandbox.detach();
+        Ok((rows, Some(Ok(self))))
+    }
+
+    async fn resume(mut self) -> Result<Progress> {
+        let piece = match self.wanted {
+            Some(at) => Some(self.inputs[at].next().await?),
+            None => None,
+        };
+        let reply = call(&mut self.sandbox, &Request::Resume(piece)).await?;
+        self.receive(reply)
+    }
+}
+
+/// A fragment's result, on its way to the sandbox.
+struct Input {
+    rows: Rows,
+    /// Rows that did not fit the last piece.
+    left_over: Option<RecordBatch>,
+}
+
+impl Input {
+    fn is_in_memory(&self) -> bool {
+        self.rows.size_hint().1.is_some()
+    }
+
+    async fn next(&mut self) -> Result<Piece> {
+        let mut batch = match self.left_over.take() {
+            Some(batch) => batch,
+            None => match self.rows.try_next().await? {
+                Some(batch) => batch,
+                None => return Ok(Piece { rows: None, is_last: true }),
+            },
+        };
+        let piece = take_piece(&mut batch, BATCH_ROWS, PIECE_BYTES);
+        self.left_over = (batch.num_rows() > 0).then_some(batch);
+        let is_last = self.left_over.is_none() && self.rows.size_hint().1 == Some(0);
+        Ok(Piece { rows: Some(write_batch(&piece)?.into()), is_last })
+    }
+}

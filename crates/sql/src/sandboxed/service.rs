@@ -1,0 +1,255 @@
+//! The sandbox's side: it answers the node's requests with an ordinary [`Planner`].
+
+use std::{
+    any::Any,
+    collections::VecDeque,
+    hash::{DefaultHasher, Hash, Hasher},
+    panic::AssertUnwindSafe,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, RecordBatchOptions},
+    datatypes::{DataType, Field, Schema},
+};
+use bytes::Bytes;
+use datafusion::common::DFSchema;
+use futures::{FutureExt, future::BoxFuture};
+use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_sandbox::Service;
+
+use super::{
+    cursor::Cursor,
+    messages::{
+        Explanation, Outline, Piece, PlanRef, Reply, Request, Source, read_batch, read_rows,
+        write_batch, write_rows,
+    },
+};
+use crate::{Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, wire};
+
+/// So many plans wait for their fragments. Older ones are forgotten, and made again if need be.
+const MOST_KEPT: usize = 64;
+
+/// What runs in a node's sandboxes.
+pub struct SqlService {
+    planner: Planner,
+    catalog: Option<(u64, Arc<Catalog>)>,
+    kept: VecDeque<Arc<Plan>>,
+    cursor: Option<Cursor>,
+    /// The expressions that it last evaluated, since a scan sends the same with every batch.
+    compiled: Option<(Bytes, Arc<Schema>, Compiled)>,
+}
+
+struct Plan {
+    number: u64,
+    catalog: Arc<Catalog>,
+    query: Query,
+    stages: Vec<Query>,
+    fingerprint: u64,
+}
+
+/// A reply, and the rows that are attached to it.
+type Answer = (Reply, Vec<u8>);
+
+impl Service for SqlService {
+    fn handle(&mut self, request: Bytes) -> BoxFuture<'_, Bytes> {
+        let answering = AssertUnwindSafe(self.answer(request)).catch_unwind();
+        answering.map(|it| Reply::encode(it.unwrap_or_else(|panic| Err(of_panic(&*panic))))).boxed()
+    }
+}
+
+impl SqlService {
+    /// The arguments are those of [`Planner::new`].
+    pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
+        Self {
+            planner: Planner::new(memory_bytes, spill_dir),
+            catalog: None,
+            kept: VecDeque::new(),
+            cursor: None,
+            compiled: None,
+        }
+    }
+
+    async fn answer(&mut self, request: Bytes) -> Result<Answer> {
+        let request = Request::decode(&request)?;
+        // Any request but `Resume` shows that the node has lost interest in the last answer.
+        let cursor = self.cursor.take().filter(|_| matches!(request, Request::Resume(_)));
+        let reply = match request {
+            Request::Catalog(number, catalog) => {
+                self.catalog = Some((number, catalog));
+                Reply::Done
+            }
+            Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
+            Request::ParameterTypes { sql, catalog } => match self.catalog(catalog) {
+                Some(catalog) => return self.parameter_types(&sql, &catalog),
+                None => Reply::NeedsCatalog,
+            },
+            Request::Plan(source) => match self.catalog(source.catalog) {
+                Some(catalog) => return self.outline(&source, catalog),
+                None => Reply::NeedsCatalog,
+            },
+            Request::Fragments { plan, supplied } => match self.recall(&plan)? {
+                Some(plan) => Reply::Fragments(plan.fragments_after(supplied)?),
+                None => Reply::NeedsCatalog,
+            },
+            Request::Finish { plan, stage, inputs } => match self.recall(&plan)? {
+                Some(plan) => return self.finish(&plan, stage, inputs).await,
+                None => Reply::NeedsCatalog,
+            },
+            Request::Resume(piece) => {
+                return self.advance(cursor.ok_or_else(Error::met_a_bug)?, piece).await;
+            }
+            Request::Evaluate { exprs, rows } => return self.evaluate(exprs, &read_batch(rows)?),
+        };
+        Ok((reply, Vec::new()))
+    }
+
+    fn catalog(&self, wanted: u64) -> Option<Arc<Catalog>> {
+        self.catalog.clone().filter(|(number, _)| *number == wanted).map(|(_, catalog)| catalog)
+    }
+
+    fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Answer> {
+        let types = self.planner.parameter_types(sql, catalog)?;
+        let are_known = types.iter().map(Option::is_some).collect();
+        let schema = nameless(types.into_iter().map(|given| given.unwrap_or(DataType::Null)));
+        Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))
+    }
+
+    fn statement(&self, source: &Source, catalog: &Catalog) -> Result<Statement> {
+        let Source { sql, system, now_micros, .. } = source;
+        match system {
+            None => self.planner.plan(sql, catalog, *now_micros),
+            Some(system) => self
+                .planner
+                .plan_system(sql, catalog, &system.read()?, *now_micros)
+                .map(Statement::Query),
+        }
+    }
+
+    fn outline(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {
+        let (query, analyze) = match self.statement(source, &catalog)? {
+            Statement::Query(query) => (query, None),
+            Statement::Explain { analyze, query } => (query, Some(analyze)),
+            change => return Ok((Reply::Change(change), Vec::new())),
+        };
+        let plan = self.keep(source, catalog, query)?;
+        let outline = Outline {
+            fingerprint: plan.fingerprint,
+            bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
+            prerequisites: plan.stages.len() - 1,
+            fragments: plan.encoded(&plan.stages[0].fragments)?,
+        };
+        let explanation = analyze.map(|analyze| plan.explanation(analyze));
+        Ok((Reply::Query(outline, explanation), write_rows(&plan.query.schema(), &[])?))
+    }
+
+    fn keep(&mut self, source: &Source, catalog: Arc<Catalog>, query: Query) -> Result<Arc<Plan>> {
+        let stages = query.clone().stages();
+        let fragments = || stages.iter().flat_map(|stage| &stage.fragments);
+        Weight::of(fragments()).check()?;
+        let mut hasher = DefaultHasher::new();
+        fragments().for_each(|fragment| fragment.hash(&mut hasher));
+        let fingerprint = hasher.finish();
+        let plan = Arc::new(Plan { number: source.number, catalog, query, stages, fingerprint });
+        self.kept.truncate(MOST_KEPT - 1);
+        self.kept.push_front(plan.clone());
+        Ok(plan)
+    }
+
+    /// The plan, which is made again unless it has been kept. `None` if that needs its catalog.
+    fn recall(&mut self, PlanRef { source, fingerprint }: &PlanRef) -> Result<Option<Arc<Plan>>> {
+        if let Some(plan) = self.kept.iter().find(|plan| plan.number == source.number) {
+            return Ok(Some(plan.clone()));
+        }
+        let Some(catalog) = self.catalog(source.catalog) else { return Ok(None) };
+        let plan = match self.statement(source, &catalog)? {
+            Statement::Query(query) | Statement::Explain { query, .. } => {
+                Some(self.keep(source, catalog, query)?)
+            }
+            _ => None,
+        };
+        plan.filter(|plan| plan.fingerprint == *fingerprint).ok_or_else(Error::met_a_bug).map(Some)
+    }
+
+    async fn finish(&mut self, plan: &Plan, stage: usize, inputs: Vec<Piece>) -> Result<Answer> {
+        if stage + 1 == plan.stages.len() {
+            self.kept.retain(|kept| kept.number != plan.number);
+        }
+        let query = &plan.stages[stage];
+        let inputs = query.fragments.iter().zip(inputs).map(|(fragment, first)| {
+            Ok((fragment.output_schema(&plan.catalog.tables[&fragment.table])?, first))
+        });
+        let cursor = Cursor::open(query, inputs.collect::<Result<_>>()?).await?;
+        self.advance(cursor, None).await
+    }
+
+    async fn advance(&mut self, mut cursor: Cursor, piece: Option<Piece>) -> Result<Answer> {
+        let (rows, next) = cursor.advance(piece).await;
+        let rows = write_rows(&cursor.schema(), &rows)?;
+        self.cursor = next.goes_on().then_some(cursor);
+        Ok((Reply::Rows(next), rows))
+    }
+
+    fn evaluate(&mut self, exprs: Bytes, rows: &RecordBatch) -> Result<Answer> {
+        let schema = rows.schema();
+        let compiled = match self.compiled.take() {
+            Some((last, last_schema, compiled)) if last == exprs && last_schema == schema => {
+                compiled
+            }
+            _ => Compiled::new(
+                &wire::decode_expressions(&exprs, schema.clone())?,
+                &DFSchema::try_from(schema.clone()).map_err(error_of)?,
+            )?,
+        };
+        let results = batch_of(compiled.evaluate(rows)?, rows.num_rows())?;
+        self.compiled = Some((exprs, schema, compiled));
+        Ok((Reply::Done, write_batch(&results)?))
+    }
+}
+
+impl Plan {
+    fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {
+        fragments.iter().map(|it| it.encode(&self.catalog.tables[&it.table])).collect()
+    }
+
+    fn fragments_after(&self, supplied: Vec<Bytes>) -> Result<Vec<Bytes>> {
+        let mut query = self.query.clone();
+        for rows in supplied {
+            query.take_prerequisite();
+            query.supply(&read_rows(rows)?.1)?;
+        }
+        let fragments = query.take_prerequisite().unwrap_or(query).fragments;
+        Weight::of(&fragments).check()?;
+        self.encoded(&fragments)
+    }
+
+    fn explanation(&self, analyze: bool) -> Explanation {
+        let fragments = self.stages.iter().flat_map(|stage| &stage.fragments).map(|fragment| {
+            let encoded = fragment.encode(&self.catalog.tables[&fragment.table]).ok();
+            (fragment.table, fragment.to_string(), encoded)
+        });
+        Explanation { analyze, fragments: fragments.collect(), steps: self.query.steps() }
+    }
+}
+
+/// Arrow panics when a column would pass 2 GiB, often before it has asked for any memory.
+fn of_panic(panic: &(dyn Any + Send)) -> Error {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    let message = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+    match message.contains("offset overflow") || message.contains("capacity overflow") {
+        true => Error::new(Code::TooLarge, "the values of one column are too large together"),
+        false => Error::met_a_bug(),
+    }
+}
+
+fn nameless(types: impl Iterator<Item = DataType>) -> Schema {
+    Schema::new(Vec::from_iter(types.map(|data_type| Field::new("", data_type, true))))
+}
+
+fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let schema = nameless(columns.iter().map(|column| column.data_type().clone()));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema.into(), columns, &options)
+        .map_err(|error| error_of(error.into()))
+}

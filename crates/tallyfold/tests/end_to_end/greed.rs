@@ -1,0 +1,135 @@
+//! Statements that ask for too much. How soon they end is measured by `tallyfold bench --greedy`.
+#![cfg(target_os = "linux")]
+
+use std::{io::Write, net::TcpStream, path::Path};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tallyfold_workload::{
+    client::Question,
+    greedy::{MEMORY_BYTES, Rig, known, sandboxes_of},
+};
+
+use crate::harness::{Cluster, eventually, refusal, signal};
+
+/// Each keeps a core for hours inside one call of a library: in planning, in finishing, and in a scan.
+const ENDLESS: [&str; 3] = [
+    "SELECT abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(\
+     abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(1))))))))))))))))))))))))))))))))))",
+    "SELECT count(*) FROM generate_series(1, 500000) a, generate_series(1, 500000) b WHERE a + b < 0",
+    "SELECT count(*) FROM t WHERE repeat(word, 5000000) ~ '(é?b?){900}\\b[^éb]{2}'",
+];
+
+fn small(nodes: usize) -> Cluster {
+    Cluster::with_settings(nodes, &[&format!("memory_bytes={MEMORY_BYTES}")])
+}
+
+async fn with_one_word() -> Cluster {
+    let cluster = small(1);
+    cluster.ask("CREATE TABLE t (word TEXT)").await;
+    cluster.put(0, 0, "word\néb\n").await.unwrap();
+    cluster
+}
+
+/// Sends a statement that has an hour, and gives its connection and the process that is stuck in it.
+fn begin(cluster: &Cluster, sql: &str) -> (TcpStream, u32) {
+    let node = cluster.node(0);
+    let body = json!({"sql": sql, "timeout_ms": 3_600_000}).to_string();
+    let mut client = TcpStream::connect(node.http).unwrap();
+    write!(client, "POST /v1/query HTTP/1.1\r\nconnection: close\r\n").unwrap();
+    write!(client, "content-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let mut stuck = None;
+    eventually("a sandbox works on it at a low priority", || {
+        stuck = sandboxes_of(node.pid).into_iter().find(|&pid| has_low_priority(pid));
+        stuck.is_some()
+    });
+    (client, stuck.unwrap())
+}
+
+fn stat_field(pid: u32, after_name: usize) -> Option<String> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(stat.rsplit_once(") ")?.1.split(' ').nth(after_name)?.into())
+}
+
+fn has_low_priority(pid: u32) -> bool {
+    stat_field(pid, 16).is_some_and(|niceness| niceness == "15")
+}
+
+fn has_ended(pid: u32) -> bool {
+    stat_field(pid, 0).is_none_or(|state| state == "Z")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twelve_of_a_greedy_statement_harm_no_node() {
+    let cluster = small(3);
+    let rig = Rig::load(cluster.local.nodes().unwrap()).await.unwrap();
+    for (name, sql) in known::first_five() {
+        assert_eq!(rig.trial(&sql).await.unwrap().lasting_harms(), [""; 0], "{name}");
+    }
+    for (name, sql) in known::too_large() {
+        let question = Question { timeout_ms: Some(600_000), ..Question::new(sql) };
+        assert_eq!(refusal(cluster.client(0).ask(&question).await).code, "too_large", "{name}");
+    }
+    let long = "SELECT length(repeat(word, 10000000)) FROM (SELECT min(word) word FROM t) least";
+    assert_eq!(cluster.rows(long).await, json!([[20_000_000]]));
+}
+
+#[tokio::test]
+async fn work_that_cannot_be_interrupted_ends_with_its_connection() {
+    let cluster = with_one_word().await;
+    for sql in ENDLESS {
+        let (client, sandbox) = begin(&cluster, sql);
+        assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE word ~ 'b$'").await, json!([[1]]));
+        drop(client);
+        eventually("its process is killed", || has_ended(sandbox));
+        let impatient = Question { timeout_ms: Some(300), ..Question::new(sql) };
+        assert_eq!(refusal(cluster.client(0).ask(&impatient).await).code, "timeout");
+    }
+}
+
+#[tokio::test]
+async fn a_sandbox_that_dies_costs_only_its_query_and_none_outlives_its_node() {
+    let cluster = with_one_word().await;
+    let node = cluster.node(0);
+    let (client, sandbox) = begin(&cluster, ENDLESS[1]);
+    signal(sandbox, Signal::SIGKILL);
+    assert!(std::io::read_to_string(client).unwrap().starts_with("HTTP/1.1 503"));
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+
+    sandboxes_of(node.pid).into_iter().for_each(|idle| signal(idle, Signal::SIGKILL));
+    eventually("they have been reaped", || sandboxes_of(node.pid).is_empty());
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+
+    let (_client, sandbox) = begin(&cluster, ENDLESS[0]);
+    signal(node.pid, Signal::SIGKILL);
+    eventually("the orphan ends", || has_ended(sandbox));
+}
+
+#[tokio::test]
+async fn a_sort_spills_and_its_files_go_with_its_process() {
+    let cluster = small(1);
+    let sorted = "SELECT lpad(n::text, 1000) FROM generate_series(1, 150000) n ORDER BY 1 DESC";
+    let sql = format!("SELECT count(*) FROM ({sorted}) sorted");
+    let question = Question { timeout_ms: Some(600_000), ..Question::new(sql) };
+    assert_eq!(json!(cluster.client(0).ask(&question).await.unwrap().rows), json!([[150_000]]));
+    let is_empty = |folder: &Path| folder.read_dir().unwrap().next().is_none();
+    eventually("nothing is left", || is_empty(&cluster.node(0).data_dir.join("sorts")));
+}
+
+#[tokio::test]
+async fn no_statement_overflows_a_stack_that_matters() {
+    let cluster = with_one_word().await;
+    let statements = [
+        format!("SELECT max(length(word){}) FROM t", " * 1".repeat(100_000)),
+        format!("SELECT max(word{}) FROM t", "::text".repeat(100_000)),
+        format!("SELECT count(*) FROM t WHERE {}true", "word = '' OR ".repeat(50_000)),
+        format!("SELECT {}1{}", "(SELECT ".repeat(100_000), ")".repeat(100_000)),
+        format!("SELECT 1{}", " UNION SELECT 1".repeat(60_000)),
+        // Every worker would plan this view for itself.
+        "CREATE MATERIALIZED VIEW v AS SELECT word, sum(length(repeat('x', 50000000))) FROM t GROUP BY 1".into(),
+    ];
+    for sql in statements {
+        let question = Question { timeout_ms: Some(600_000), ..Question::new(&sql) };
+        assert_eq!(refusal(cluster.client(0).ask(&question).await).code, "too_large", "{sql:.80}");
+    }
+}
