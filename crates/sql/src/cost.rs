@@ -10,16 +10,16 @@ use std::{iter::Sum, ops::Add, sync::Arc};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, ReturnFieldArgs, expr::ScalarFunction};
 
-use crate::{
-    scalar,
-    size::{constant_bytes, is_fixed},
-};
+use crate::size::{constant_bytes, is_fixed};
 
 /// Functions that go once over a text, perhaps looking for a constant at each place. Their result is
 /// at most [`GROWTH`] times as long as their arguments, plus [`FORMATTED_BYTES`].
-const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim cast character_length contains ends_with \
-    initcap left lower ltrim md5 octet_length reverse right rtrim split_part starts_with strpos \
-    substr to_char to_hex upper";
+const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim cast character_length chr contains \
+    date_part date_trunc ends_with extract initcap instant_as_text instant_in_zone left lower ltrim \
+    md5 numeric octet_length parse_wall_clock reverse right rtrim split_part starts_with strpos \
+    substr timezone to_char to_hex upper";
+/// Functions whose result is at most all their arguments together.
+const JOINING_FUNCTIONS: [&str; 4] = ["||", "concat", "greatest", "least"];
 /// A character may become three times as long in upper case.
 const GROWTH: usize = 3;
 /// The longest that a number or a time is as text.
@@ -138,13 +138,13 @@ impl Walk<'_> {
         });
         let data_type = result.ok()?.data_type().clone();
         let is_of_numbers = arguments.iter().all(|argument| is_fixed(&argument.data_type));
-        if is_fixed(&data_type) && (is_of_numbers || scalar::is_builtin(&call.func)) {
+        if is_fixed(&data_type) && is_of_numbers {
             return Some((data_type, FIXED));
         }
         if arguments.iter().any(|argument| argument.data_type.is_nested()) {
             return None;
         }
-        if ["concat", "greatest", "least"].contains(&call.name()) {
+        if JOINING_FUNCTIONS.contains(&call.name()) {
             return Some((data_type, total_size(&arguments)));
         }
         LINEAR_FUNCTIONS.split(' ').find(|name| *name == call.name())?;
@@ -194,5 +194,60 @@ impl Add for Bytes {
 impl Sum for Bytes {
     fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
         all.fold(Self::default(), Add::add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::{Catalog, Snapshot, Table, TableId};
+
+    use super::*;
+    use crate::{Planner, Shape, Statement};
+
+    fn is_bounded(value: &str) -> bool {
+        let planner = Planner::default();
+        let ddl = "CREATE TABLE t (n INT, d DECIMAL(9,2), s TEXT, ts TIMESTAMP)";
+        let Ok(Statement::CreateTable { spec, .. }) = planner.plan(ddl, &Catalog::default(), 0)
+        else {
+            panic!("{ddl}")
+        };
+        let schema = spec.arrow_schema();
+        let table = Table { id: TableId(1), spec, created: Snapshot(1), floor: Default::default() };
+        let catalog = Catalog { tables: [(table.id, table.into())].into(), ..Catalog::default() };
+        let sql = format!("SELECT {value} FROM t LIMIT 1");
+        let Statement::Query(query) = planner.plan(&sql, &catalog, 0).unwrap() else {
+            panic!("{sql}")
+        };
+        let Shape::Rows { columns, .. } = &query.fragments[0].shape else { panic!("{sql}") };
+        Cost::of(columns, &schema).is_some()
+    }
+
+    #[test]
+    fn what_dashboards_compute_needs_no_sandbox() {
+        for value in [
+            "round(d * n / 7, 1) BETWEEN 1 AND 2 OR n IN (1, 2) OR s IS NULL",
+            "date_trunc('day', ts AT TIME ZONE 'Europe/Zurich') AT TIME ZONE 'Europe/Zurich'",
+            "extract(hour FROM ts), to_char(ts, 'YYYY-MM'), date_bin('5 minutes', ts, '2000-01-01')",
+            "upper(s) || '-' || n, coalesce(substr(s, 2), 'none'), split_part(s, '/', 1)::int",
+            "s LIKE 'a%', s NOT ILIKE '%b_', length(trim(s))",
+        ] {
+            assert!(is_bounded(value), "{value}");
+        }
+    }
+
+    #[test]
+    fn what_may_grow_or_backtrack_has_no_bound() {
+        for value in [
+            "repeat(s, 2)",
+            "lpad('a', n)",
+            "replace(s, 'a', s)",
+            "strpos(s, s)",
+            "s LIKE s",
+            "s ~ 'a*b'",
+            "regexp_count('aaa', 'a*b', n)",
+            "s IN (repeat('x', 100000), 'a')",
+        ] {
+            assert!(!is_bounded(value), "{value}");
+        }
     }
 }

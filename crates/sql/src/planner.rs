@@ -119,6 +119,18 @@ impl Planner {
         guarded(sql, || self.statement(syntax::parse(sql)?, catalog, now_micros))
     }
 
+    /// The first half of planning a query, which holds at any time of asking. `None` for another
+    /// kind of statement, for one that is wrong, and for one whose `FROM` reads the clock.
+    pub(crate) fn draft(&self, sql: &str, catalog: &Catalog) -> Option<LogicalPlan> {
+        let names = Names { catalog, system: None, now_micros: None };
+        guarded(sql, || names.plan(syntax::parse_query(sql)?)).ok()
+    }
+
+    /// The second half.
+    pub(crate) fn complete(&self, sql: &str, draft: LogicalPlan, now_micros: i64) -> Result<Query> {
+        guarded(sql, || self.query(typing::typed(draft, Some(now_micros))?))
+    }
+
     /// Whether a statement is for [`Self::plan`] or for [`Self::plan_system`].
     pub fn subject(&self, sql: &str) -> Result<Subject> {
         guarded(sql, || Subject::of(sql))

@@ -14,7 +14,7 @@ use datafusion::{
 };
 
 use crate::{
-    error::bad_sql,
+    error::{bad_sql, unsupported},
     names::in_memory,
     scalar,
     types::{INTERVAL, TIMESTAMP, digits, wall_clock, with_timestamps},

@@ -14,7 +14,7 @@ use arrow::{
     datatypes::{DataType, Field, Schema},
 };
 use bytes::Bytes;
-use datafusion::common::DFSchema;
+use datafusion::{common::DFSchema, logical_expr::LogicalPlan};
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sandbox::Service;
@@ -30,11 +30,16 @@ use crate::{Fragment, Planner, Query, Statement, Weight, error_of, program::Comp
 
 /// So many plans wait for their fragments. Older ones are forgotten, and made again if need be.
 const MOST_KEPT: usize = 64;
+/// Dashboards repeat their texts, so the drafts of so many short ones are kept for a catalog.
+const MOST_DRAFTS: usize = 256;
+const LONGEST_DRAFTED_BYTES: usize = 2 << 10;
 
 /// What runs in a node's sandboxes.
 pub struct SqlService {
     planner: Planner,
     catalog: Option<(u64, Arc<Catalog>)>,
+    /// By their text, the most recently used first.
+    drafts: VecDeque<(String, LogicalPlan)>,
     kept: VecDeque<Arc<Plan>>,
     cursor: Option<Cursor>,
     /// The expressions that it last evaluated, since a scan sends the same with every batch.
@@ -65,6 +70,7 @@ impl SqlService {
         Self {
             planner: Planner::new(memory_bytes, spill_dir),
             catalog: None,
+            drafts: VecDeque::new(),
             kept: VecDeque::new(),
             cursor: None,
             compiled: None,
@@ -78,6 +84,7 @@ impl SqlService {
         let reply = match request {
             Request::Catalog(number, catalog) => {
                 self.catalog = Some((number, catalog));
+                self.drafts.clear();
                 Reply::Done
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
@@ -116,15 +123,31 @@ impl SqlService {
         Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))
     }
 
-    fn statement(&self, source: &Source, catalog: &Catalog) -> Result<Statement> {
+    fn statement(&mut self, source: &Source, catalog: &Catalog) -> Result<Statement> {
         let Source { sql, system, now_micros, .. } = source;
         match system {
-            None => self.planner.plan(sql, catalog, *now_micros),
+            None => match self.draft(sql, catalog) {
+                Some(draft) => self.planner.complete(sql, draft, *now_micros).map(Statement::Query),
+                None => self.planner.plan(sql, catalog, *now_micros),
+            },
             Some(system) => self
                 .planner
                 .plan_system(sql, catalog, &system.read()?, *now_micros)
                 .map(Statement::Query),
         }
+    }
+
+    /// `catalog` must be the one that this sandbox was last sent.
+    fn draft(&mut self, sql: &str, catalog: &Catalog) -> Option<LogicalPlan> {
+        if sql.len() > LONGEST_DRAFTED_BYTES {
+            return None;
+        }
+        let draft = match self.drafts.iter().position(|(text, _)| text == sql) {
+            Some(at) => self.drafts.remove(at)?,
+            None => (sql.to_owned(), self.planner.draft(sql, catalog)?),
+        };
+        self.drafts.truncate(MOST_DRAFTS - 1);
+        Some(self.drafts.push_front_mut(draft).1.clone())
     }
 
     fn outline(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {

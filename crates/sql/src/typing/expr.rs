@@ -54,7 +54,7 @@ pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn Physical
     create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
 }
 
-fn evaluate(constant: &Expr) -> Result<Expr> {
+pub(super) fn evaluate(constant: &Expr) -> Result<Expr> {
     let one_row = RecordBatchOptions::new().with_row_count(Some(1));
     let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &one_row)?;
     let compiled = compile(constant, &DFSchema::empty())?;

@@ -1,11 +1,15 @@
 //! What a node and its sandboxes use together, as Linux tells. The node itself is not asked.
 
-use std::{fs, time::Duration};
+use std::{fs, ops::Range, time::Duration};
 
 use nix::{
     sys::signal::{self, Signal},
     unistd::{Pid, SysconfVar, sysconf},
 };
+
+/// Where `/proc` gives user and system time, for a process and for the children that it has reaped.
+const OWN: Range<usize> = 11..13;
+const REAPED: Range<usize> = 13..15;
 
 /// A reading of one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,14 +41,22 @@ impl Footprint {
                 .split(|&it| it == 0)
                 .any(|it| it == b"sandbox");
         let pages = if with_shared_pages { resident } else { resident - shared };
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // User and system time, of the process and of the children that it has reaped.
-        let ticks = numbers(stat.rsplit_once(") ")?.1).get(11..15)?.iter().sum();
         Some(Self {
             memory_bytes: if is_starting { 0 } else { pages * constant(SysconfVar::PAGE_SIZE)? },
-            cpu_time: Duration::from_secs(ticks) / constant(SysconfVar::CLK_TCK)? as u32,
+            cpu_time: cpu_time(pid, OWN)? + cpu_time(pid, REAPED)?,
         })
     }
+}
+
+/// The CPU time of a node's sandboxes that have ended.
+pub fn cpu_time_of_ended_sandboxes(pid: u32) -> Option<Duration> {
+    cpu_time(pid, REAPED)
+}
+
+fn cpu_time(pid: u32, fields: Range<usize>) -> Option<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let ticks = numbers(stat.rsplit_once(") ")?.1).get(fields)?.iter().sum();
+    Some(Duration::from_secs(ticks) / constant(SysconfVar::CLK_TCK)? as u32)
 }
 
 /// The process ids of a node's children.

@@ -120,7 +120,7 @@ fn in_finishing() -> Vec<(&'static str, String)> {
         ),
         (
             "a search without end",
-            format!("SELECT regexp_like(repeat('éb', 3000000), '(é?b?){{900}}\\b[^éb]{{2}}')"),
+            "SELECT regexp_like(repeat('éb', 3000000), '(é?b?){900}\\b[^éb]{2}')".into(),
         ),
         ("a constant in every row", format!("SELECT {text} FROM {ROWS}")),
         ("a constant in every value", over_rows(&format!("n || {text}"))),

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 pub use self::{
-    footprint::{Footprint, sandboxes_of},
+    footprint::{Footprint, cpu_time_of_ended_sandboxes, sandboxes_of},
     trial::{MEMORY_BYTES, Outcome, Rig},
 };
 use crate::cluster::{LocalCluster, Spec};

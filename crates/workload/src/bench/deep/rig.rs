@@ -14,6 +14,7 @@ use super::report::{Figures, Unit};
 use crate::bench::Args;
 use crate::client::Client;
 use crate::cluster::{DiskUsage, LocalCluster, Node};
+use crate::greedy;
 
 /// How long the cluster may take over anything: a query, a restart, or coming to rest.
 pub const PATIENCE: Duration = Duration::from_secs(3_600);
@@ -70,7 +71,7 @@ impl Rig {
 
     /// The CPU time of all nodes, each since it last started.
     pub fn cpu_s(&self) -> Result<f64> {
-        self.cluster.nodes()?.iter().map(|node| process_cpu_s(node.pid)).sum()
+        self.cluster.nodes()?.iter().map(|node| node_cpu_s(node.pid)).sum()
     }
 
     /// What all nodes have written to disk, each since it last started.
@@ -229,6 +230,13 @@ impl Saving {
         }
         Ok(())
     }
+}
+
+/// The CPU time of a node and its sandboxes.
+fn node_cpu_s(pid: u32) -> Result<f64> {
+    let ended = greedy::cpu_time_of_ended_sandboxes(pid).unwrap_or_default();
+    let living = greedy::sandboxes_of(pid).into_iter().filter_map(|it| process_cpu_s(it).ok());
+    Ok(process_cpu_s(pid)? + living.sum::<f64>() + ended.as_secs_f64())
 }
 
 /// The CPU time of a process, to the nanosecond: a scan may take less than one tick of `/proc`.
