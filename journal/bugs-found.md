@@ -267,3 +267,14 @@ subscripts, the order of `*` under `USING` and `round(avg(x))` all gave other va
 - `upper('ß')` was `SS`, `concat(true)` was `true`, `to_hex(-1)` had 16 digits, `chr(0)` and `'1e400'::float8` gave values, and `substring('a12' FROM '1')` took the pattern for a position.
 - `string_agg(DISTINCT x, ',')` came in the order of a hash table, and so could differ between two runs.
 - `lpad('a', -1)` panicked.
+
+## By asking for too much
+
+**A token that could only read could stop all saving, or take a node far past its memory.** What followed the aggregate ran on the threads that also serve sockets and the ledger, and planning could not be stopped once it had begun.
+Twelve running medians held every such thread, and acknowledgements took 8.7 s; 98 series under `UNION ALL` took a node of 512 MiB to 2.4 GiB while they were planned. The tests missed it because each tried a statement
+for which we had written a limit, one at a time, and looked only at its error. None saved a batch meanwhile, or measured the process. Statements now run in [sandboxes](isolation.md), and `tallyfold bench --greedy` watches the nodes from outside.
+It found six relatives on the old code at once: an answer of 1,600 columns stalled saving, two kinds of pattern went on after their timeouts, and 200,000 operators, 1,000 keys and 600 sketches each passed the memory.
+
+**A worker's slices counted states and not keys.** A fold looked at its budget after each million states, so 1,000 keys or 600 sketches in twelve queries took gigabytes between two looks. A slice now has 65,536 values of either kind.
+
+**A join with a long series was refused for memory that it did not use.** DataFusion cut the series into slices and counted all of it for each. The limit on a series had hidden that. It is now made in batches.

@@ -1,5 +1,7 @@
 # One statement, all of a node's memory
 
+The room described here has been replaced by [sandboxes](isolation.md). What it says of batches still holds.
+
 **The problem.** Queues and groups had budgets, but what a query *computes* had none. We wrote 54 greedy statements and two floods of Parquet,
 and sent each to a node with `memory_bytes` of 1 GiB and a hard limit of 5 GB. 24 killed it, and 12 more ended in a panic.
 The shortest was `SELECT length(repeat(repeat(repeat(repeat('x',1000),1000),1000),1000))`. Others: a long constant in every row, a window function that keeps
@@ -11,8 +13,8 @@ A materialized view could be one of them too.
 1. **Watch the process, and fail queries when it is full.** It would make `memory_bytes` a true limit, but the allocation that kills is often the first.
    An allocator cannot refuse one either: Rust then aborts. Not built.
 2. **Bound each value when planning.** A column's text has no length until it is read, and a bound for ten nested `replace` is absurd. Not built.
-3. **Claim before making, and count what was made while it lives.** Chosen. One [room](../crates/sql/src/room.rs) for each node, and two ways to pay:
-   [every call](../crates/sql/src/weighed.rs), in a constant, a scan or the gateway alike, and [the steps that multiply or hoard rows](../crates/sql/src/swell.rs).
+3. **Claim before making, and count what was made while it lives.** Chosen. One room for each node, and two ways to pay:
+   every call, in a constant, a scan or the gateway alike, and the steps that multiply or hoard rows.
    The room holds weak references to arrays, so no code that passes them on had to change.
 
 A call's bound is crude: for `replace`, the product of the lengths. That refuses nothing, because a call whose bound is over 1 MiB is made on fewer rows

@@ -12,8 +12,7 @@ pub fn all() -> Vec<(&'static str, String)> {
 /// Those for which no list of limits sufficed, and so queries were moved into sandboxes.
 pub fn first_five() -> Vec<(&'static str, String)> {
     let subqueries = |innermost: &str| nested("(SELECT ", innermost, ")", 18);
-    let keys =
-        list(32, |n| format!("lpad((g + {n})::text, 1000) || repeat(lpad(g::text, 1000), 15)"));
+    let keys = list(32, |n| format!("repeat(lpad('{n}', 1000), 16)"));
     let cubes = nested(
         "(SELECT x FROM ",
         "generate_series(1, 100) AS s(x)",
