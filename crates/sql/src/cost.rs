@@ -24,6 +24,7 @@ const JOINING_FUNCTIONS: [&str; 4] = ["||", "concat", "greatest", "least"];
 const GROWTH: usize = 3;
 /// The longest that a number or a time is as text.
 const FORMATTED_BYTES: usize = 64;
+const LONGEST_PATTERN_BYTES: usize = 64;
 const FIXED: Bytes = Bytes { per_row: size_of::<i64>(), per_text_byte: 0 };
 
 /// A number of bytes that is linear in the size of a batch.
@@ -144,6 +145,13 @@ impl Walk<'_> {
         if arguments.iter().any(|argument| argument.data_type.is_nested()) {
             return None;
         }
+        if call.name() == "regexp_like" {
+            let mut constants = call.args.iter().skip(1).map(|it| it.as_literal()?.try_as_str()?);
+            let pattern = constants.next()?.filter(|pattern| is_plain_pattern(pattern))?;
+            constants.all(|flags| flags.is_some()).then_some(())?;
+            self.work = self.work + (arguments[0].size + FIXED).times(pattern.len());
+            return Some((data_type, FIXED));
+        }
         if JOINING_FUNCTIONS.contains(&call.name()) {
             return Some((data_type, total_size(&arguments)));
         }
@@ -155,6 +163,12 @@ impl Walk<'_> {
         }
         Some((data_type, total_size(&arguments).times(GROWTH) + Bytes::per_row(FORMATTED_BYTES)))
     }
+}
+
+/// Whether a regular expression compiles quickly, to an automaton of about its own length. Finding
+/// out if that matches is linear in the text. A count in braces would multiply its length.
+fn is_plain_pattern(pattern: &str) -> bool {
+    pattern.len() <= LONGEST_PATTERN_BYTES && !pattern.contains('{')
 }
 
 fn total_size(values: &[Value]) -> Bytes {
@@ -229,7 +243,7 @@ mod tests {
             "date_trunc('day', ts AT TIME ZONE 'Europe/Zurich') AT TIME ZONE 'Europe/Zurich'",
             "extract(hour FROM ts), to_char(ts, 'YYYY-MM'), date_bin('5 minutes', ts, '2000-01-01')",
             "upper(s) || '-' || n, coalesce(substr(s, 2), 'none'), split_part(s, '/', 1)::int",
-            "s LIKE 'a%', s NOT ILIKE '%b_', length(trim(s))",
+            "s LIKE 'a%', s NOT ILIKE '%b_', length(trim(s)), s ~* '^a+(b|c)$'",
         ] {
             assert!(is_bounded(value), "{value}");
         }
@@ -243,7 +257,8 @@ mod tests {
             "replace(s, 'a', s)",
             "strpos(s, s)",
             "s LIKE s",
-            "s ~ 'a*b'",
+            "s ~ '(a{200}){200}'",
+            "s ~ s",
             "regexp_count('aaa', 'a*b', n)",
             "s IN (repeat('x', 100000), 'a')",
         ] {

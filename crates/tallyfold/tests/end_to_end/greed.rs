@@ -17,7 +17,7 @@ const ENDLESS: [&str; 3] = [
     "SELECT abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(\
      abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(1))))))))))))))))))))))))))))))))))",
     "SELECT count(*) FROM generate_series(1, 500000) a, generate_series(1, 500000) b WHERE a + b < 0",
-    "SELECT count(*) FROM t WHERE repeat(word, 5000000) ~ '(é?b?){900}\\b[^éb]{2}'",
+    "SELECT max(regexp_count(repeat(word, 5000000), 'b(.*z)?')) FROM t",
 ];
 
 fn small(nodes: usize) -> Cluster {

@@ -138,12 +138,8 @@ impl Draw {
 
     fn condition(&mut self) -> String {
         match self.below(5) {
-            0 => format!(
-                "({} || 'é') !~ '(a?b?){{{}}}\\b[^\\w ]{{2}}'",
-                self.text(2),
-                self.count(1000)
-            ),
-            1 => format!("s !~ ('(a|b){{{}}}z' || n)", self.count(1000)),
+            0 => format!("regexp_count({}, '[a1 ](.*z)?') >= 0", self.text(2)),
+            1 => format!("s !~ ('(a|b){{{}}}z' || n)", self.count(255)),
             2 => format!("{} NOT ILIKE '{}z'", self.text(2), "%a_".repeat(self.count(1000))),
             3 => format!("n NOT IN ({})", list(self.count(60_000), |at| (at * 7).to_string())),
             _ => format!("{} >= 0", self.number(3)),

@@ -117,10 +117,7 @@ fn in_finishing() -> Vec<(&'static str, String)> {
             "a join that filters",
             format!("SELECT count(*) FROM {ROWS}, generate_series(1, 100000) m WHERE n + m < 0"),
         ),
-        (
-            "a search without end",
-            "SELECT regexp_like(repeat('éb', 3000000), '(é?b?){900}\\b[^éb]{2}')".into(),
-        ),
+        ("a search without end", "SELECT regexp_count(repeat('a', 3000000), 'a(.*z)?')".into()),
         ("a constant in every row", format!("SELECT {text} FROM {ROWS}")),
         ("a constant in every value", over_rows(&format!("n || {text}"))),
         ("a subquery in every row", over_rows(&format!("(SELECT {LONG})"))),
@@ -155,8 +152,12 @@ fn on_workers() -> Vec<(&'static str, String)> {
     let count_where = |condition: &str| format!("SELECT count(*) FROM t WHERE {condition}");
     vec![
         ("a pattern for each row", count_where("word ~ ('(a|b){200}' || id)")),
-        ("a slow pattern", count_where("repeat(note || 'é', 10) ~ '(a?b?){900}\\b[^abé]{2}'")),
+        ("a slow pattern", count_where("regexp_count(note, 'a(.*z)?') < 0")),
         ("a slow LIKE", count_where(&format!("note LIKE '{}z'", "%a_".repeat(2000)))),
+        (
+            "many short patterns",
+            count_where(&vec![r"note ~* '(.*a?.*b?)*\w\w\w\W\y'"; 150].join(" OR ")),
+        ),
         ("a long list", count_where(&format!("id IN ({})", list(30_000, |n| n.to_string())))),
         (
             "a long list of texts",
