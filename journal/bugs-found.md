@@ -278,3 +278,6 @@ It found six relatives on the old code at once: an answer of 1,600 columns stall
 **A worker's slices counted states and not keys.** A fold looked at its budget after each million states, so 1,000 keys or 600 sketches in twelve queries took gigabytes between two looks. A slice now has 65,536 values of either kind.
 
 **A join with a long series was refused for memory that it did not use.** DataFusion cut the series into slices and counted all of it for each. The limit on a series had hidden that. It is now made in batches.
+
+**Twenty-four statements of a million tokens took a gateway to 2.1 GiB over the PostgreSQL port**, even with sandboxes. A session kept a statement's words while it ran, and with them the memory of all its tokens.
+The fuzzer speaks only HTTP, so a trial by hand found it. A session now keeps the first 2,048 words.

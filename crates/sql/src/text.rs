@@ -57,7 +57,14 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
         other => other.to_string().to_lowercase(),
     };
-    Ok(tokens(sql)?.take(MOST_WORDS).map(word).collect())
+    // A prefix may end in the middle of a few tokens, so it serves only if it has many to spare.
+    let prefix = &sql[..sql.floor_char_boundary(LONG_TEXT_BYTES)];
+    let suffices =
+        prefix.len() < sql.len() && tokens(prefix).is_ok_and(|it| it.count() > 2 * MOST_WORDS);
+    // `collect` would keep the memory of all the tokens, for as long as the statement runs.
+    let mut words = Vec::new();
+    words.extend(tokens(if suffices { prefix } else { sql })?.take(MOST_WORDS).map(word));
+    Ok(words)
 }
 
 /// A text as a constant. It has no type until it meets one.
@@ -156,6 +163,15 @@ mod tests {
         assert_eq!(parameter_count(sql).unwrap(), 2);
         let bound = bind(found[0], &["1".into(), quoted("it's $1")]).unwrap();
         assert_eq!(bound, "SELECT 'é;$1',  'it''s $1' ");
+    }
+
+    #[test]
+    fn the_words_of_a_long_statement_are_few_wherever_they_begin() {
+        for comment in [String::new(), format!("/*{}*/", "é".repeat(LONG_TEXT_BYTES))] {
+            let words = words(&format!("{comment}SELECT 1{}", ",1".repeat(100_000))).unwrap();
+            assert_eq!(words[..3], ["select", "1", ","]);
+            assert!(words.len() == MOST_WORDS && words.capacity() <= 2 * MOST_WORDS);
+        }
     }
 
     #[test]
