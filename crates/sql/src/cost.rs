@@ -259,7 +259,7 @@ mod tests {
             "s LIKE s",
             "s ~ '(a{200}){200}'",
             "s ~ s",
-            "regexp_count('aaa', 'a*b', n)",
+            "regexp_count(s, 'a*b')",
             "s IN (repeat('x', 100000), 'a')",
         ] {
             assert!(!is_bounded(value), "{value}");
