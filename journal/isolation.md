@@ -5,7 +5,12 @@ We sent twelve of each at once, with a timeout of 1 s, to three nodes with `memo
 
 | | `54f7501`: ended after, peak, slowest acknowledgement | now |
 | --- | --- | --- |
-TABLE
+| nested scalar subqueries | over 10 s, 88 MiB, over 10 s | 1.0 s, 156 MiB, 79 ms |
+| a running median | over 10 s, 119 MiB, 8.7 s | 1.0 s, 160 MiB, 87 ms |
+| a rank by wide keys | one alone: 13.5 s, 4,080 MiB | 0.6 s, 441 MiB, 81 ms |
+| nested cubes | 1.0 s but went on, 808 MiB, 74 ms | 1.0 s, 135 MiB, 82 ms |
+| a union of series | 1.1 s, 2,391 MiB, 117 ms | 1.0 s, 529 MiB, 87 ms |
+| the worst of 56 known statements and 60 drawn ones | | 1.5 s, 537 MiB, 128 ms |
 
 Both columns are from a machine that was several times overbooked. Two causes lay behind all of it. What follows the aggregate ran on the threads for sockets. And DataFusion has loops,
 in planning too, that neither pause nor tell anyone what they allocate.
@@ -35,9 +40,16 @@ busy child's size from the kernel every 20 ms, for stacks and fragmentation. Its
 
 ## What it costs
 
-CPU of the whole cluster for one query, three nodes, a million rows:
+CPU of the whole cluster for one query, three nodes, a million rows (`crates/sandbox/trial.py` in TRIAL_COMMIT):
 
-COSTS
+| | `54f7501` | now |
+| --- | --- | --- |
+| a dashboard of 24 rows, repeated | 2.61 ms | 2.71 ms |
+| `count(*)`, repeated | 1.72 ms | 1.76 ms |
+| 240 rows, repeated | 3.00 ms | 3.13 ms |
+| a first asking with 5 groups; with 20,000 | 59.5 ms; 34.1 ms | 60.6 ms; 33.5 ms |
+
+An idle worker has no sandbox, and the same 25 MiB. A gateway's idle sandbox takes 5.5 MiB, besides 44 MiB of the program's pages, which all share.
 
 **A wrong guess.** From the 7 µs we expected no difference. A repeated query cost 22 to 40% more, spread over two more switches of process, cold caches, and encoding its fragments and rows. Parsing and resolving names
 was 24% of it, and does not depend on the time of asking, so a sandbox now keeps that half of the plan for its last 256 texts.
