@@ -65,4 +65,5 @@ separators, constants in `VALUES`, a row of an answer, and the catalog's functio
 - Groups are still folded and merged in the node, under estimates of their size. The fuzzer holds those to the same 1.25.
 - Every node plans a view outside a sandbox. A view is therefore refused if planning it in one was costly.
 - Long queries share the idle cores equally, and nothing limits how many one client sends.
+- The PostgreSQL port cuts a message into statements in the node, two long ones at a time, before their timeout begins. Twelve of a million tokens each, with a timeout of 1 s, ended after 3 s.
 - A sort may spill 100 GB before its timeout.

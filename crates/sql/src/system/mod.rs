@@ -2,7 +2,7 @@
 //!
 //! Tools find tables by asking PostgreSQL's catalog, in SQL that only PostgreSQL runs as it stands.
 //! We rewrite it into ours and give it to the planner that takes every other query, so it has the
-//! same limits, and no function with which to reach a file:
+//! same sandbox, and no function with which to reach a file:
 //!
 //! 1. `empty` takes out whatever reads a list of things that we never have, such as indexes.
 //! 2. `respell` writes out the catalog's own functions, casts and operators.
