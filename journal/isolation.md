@@ -17,7 +17,7 @@ in planning too, that neither pause nor tell anyone what they allocate.
 
 ## Options
 
-The trial of the first four is `crates/sandbox/trial.rs` in TRIAL_COMMIT.
+The trial of the first four is `crates/sandbox/trial.rs` in a1a833d.
 
 1. **Unwind from the allocator.** Rust forbids it, and the compiler relies on that: in an optimized build the `catch_unwind` around the allocation was gone, and the process ended.
    The hook that may unwind is unstable. Neither would stop a search that allocates nothing, and `regexp_count` can do that for hours.
@@ -40,7 +40,7 @@ busy child's size from the kernel every 20 ms, for stacks and fragmentation. Its
 
 ## What it costs
 
-CPU of the whole cluster for one query, three nodes, a million rows (`crates/sandbox/trial.py` in TRIAL_COMMIT):
+CPU of the whole cluster for one query, three nodes, a million rows (`crates/sandbox/trial.py` in a1a833d):
 
 | | `54f7501` | now |
 | --- | --- | --- |
