@@ -154,6 +154,11 @@ impl Kind {
         matches!(self, Self::Count | Self::Sum | Self::Moments)
     }
 
+    /// Whether it may grow with each value that it is given.
+    pub fn holds_values(self) -> bool {
+        !self.is_made_of_totals() && !matches!(self, Self::Min | Self::Max)
+    }
+
     /// Whether a value that comes again leaves the state as it was.
     pub fn ignores_repeats(self) -> bool {
         matches!(self, Self::Min | Self::Max | Self::DistinctValues | Self::DistinctSketch)

@@ -19,6 +19,9 @@ use tallyfold_summary::Kind;
 
 use super::{Cells, StateColumn, local_groups::LocalGroups};
 
+/// A slice adds at most this many keys, states and values in states, which may take some hundred bytes
+/// each. Budgets are looked at between slices.
+const VALUES_A_SLICE: usize = 1 << 16;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
 const ROWS_WORTH_SORTING: usize = 8;
 
@@ -56,8 +59,11 @@ enum Digest {
 }
 
 impl TileFold<'_> {
-    /// Takes some or all of a tile's rows, and begins at most `most_groups` groups with them.
-    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_groups: usize) -> Result<()> {
+    /// Takes some or all of a tile's rows, and grows by no more than `most_rows` rows could make it.
+    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
+        let rows_within =
+            |values_each: usize| most_rows.min(VALUES_A_SLICE.div_ceil(values_each.max(1)));
+        let most_groups = rows_within(self.keys.len() + self.arguments.len());
         let key = |key| tile.only_value(key).map_or(Key::Varying(key), Key::Fixed);
         let keys: Vec<Key> = self.keys.iter().map(key).collect();
         let level = keys.iter().fold(Level::Constant, |level, key| match key {
@@ -75,9 +81,12 @@ impl TileFold<'_> {
             return self.add_rows(cells, &keys, &tile.next_slice(most_groups)?);
         }
         let needs_no_rows = tile.has_only_coarse_conditions()
-            && tile.series() <= most_groups
             && self.arguments.iter().all(|argument| argument.needs_no_rows(tile));
-        let most_rows = if needs_no_rows { usize::MAX } else { most_groups };
+        let most_rows = match () {
+            () if tile.series() > most_groups => most_groups,
+            () if needs_no_rows => usize::MAX,
+            () => rows_within(self.arguments.iter().filter(|it| it.kind.holds_values()).count()),
+        };
         self.add_runs(cells, &keys, &tile.next_slice(most_rows)?)
     }
 

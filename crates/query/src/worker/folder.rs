@@ -18,8 +18,6 @@ use crate::{
     region::Region,
 };
 
-/// A budget is looked at again before more states than this have been begun.
-const STATES_A_SLICE: usize = 1 << 20;
 /// A group with more rows than this is never smaller as rows: for each state of a fixed size, and for
 /// each that holds values.
 const TAIL_ROWS_PER_STATE: [u32; 2] = [16, 4096];
@@ -44,10 +42,8 @@ impl Folder {
         let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
         let mut cells = if has_tail { cells.with_tail() } else { cells };
         if self.passing == Passing::Measured {
-            let is_fixed =
-                |kind: Kind| kind.is_made_of_totals() || matches!(kind, Kind::Min | Kind::Max);
             let rows_of =
-                |&(kind, _): &(Kind, _)| TAIL_ROWS_PER_STATE[usize::from(!is_fixed(kind))];
+                |(kind, _): &(Kind, _)| TAIL_ROWS_PER_STATE[usize::from(kind.holds_values())];
             cells.limit_tail(self.plan.types.states.iter().map(rows_of).sum::<u32>().max(1))?;
         }
         Ok(cells)
@@ -58,8 +54,8 @@ impl Folder {
         self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
     }
 
-    /// Folds some or all of a tile's rows, and begins at most `most_groups` groups with them.
-    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_groups: usize) -> Result<()> {
+    /// Folds some or all of a tile's rows, and grows by no more than `most_rows` rows could make it.
+    pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
         let GroupPlan { inputs, types, selection, .. } = &*self.plan;
         let (keys, arguments) = inputs.split_at(types.keys.len());
         let numberings = self.lexicons.iter().map(|lexicon| {
@@ -74,7 +70,7 @@ impl Folder {
         });
         let fold =
             TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads };
-        fold.add(cells, tile, most_groups.min(STATES_A_SLICE.div_ceil(types.states.len() + 1)))
+        fold.add(cells, tile, most_rows)
     }
 
     /// Folds rows that a tail had kept.
