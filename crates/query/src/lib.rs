@@ -10,6 +10,7 @@
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
 mod cell_shape;
+mod checkpoint;
 mod error;
 mod fingerprint;
 mod fold;
@@ -35,7 +36,7 @@ pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
 pub use rounds::RoundsConfig;
-pub use worker::{Passing, ScanConfig, Worker};
+pub use worker::{Passing, ScanConfig, SummaryConfig, Worker};
 
 /// The limits that a node's queries run under.
 #[derive(Clone, Debug)]
@@ -52,16 +53,18 @@ pub struct QueryConfig {
     pub slice_bytes: usize,
     /// When rows are sent in the place of states.
     pub passing: Passing,
-    /// The most memory that a worker's rollups take. One that does not fit sheds its oldest buckets.
+    /// The most memory that a worker's rollups take. The pages that do not fit stay on disk.
     pub rollups_budget_bytes: usize,
-    /// The most memory that a worker's lists of each column's values take.
-    pub lexicons_budget_bytes: usize,
+    /// The most memory that a worker's key dictionaries take.
+    pub dictionaries_budget_bytes: usize,
     /// The most memory that standing questions take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,
     /// When a scan is long, and what it may then take.
     pub scans: ScanConfig,
+    /// How rollups and key dictionaries are built and stored.
+    pub summaries: SummaryConfig,
 }
 
 impl QueryConfig {
@@ -77,10 +80,11 @@ impl QueryConfig {
             slice_bytes: (memory_bytes / 48).min(16 << 20),
             passing: Passing::default(),
             rollups_budget_bytes: 3 * sixteenth,
-            lexicons_budget_bytes: 2 * sixteenth,
+            dictionaries_budget_bytes: 2 * sixteenth,
             cache_budget_bytes: sixteenth,
             rounds: RoundsConfig::default(),
             scans: ScanConfig::with_forks_budget(sixteenth),
+            summaries: SummaryConfig::default(),
         }
     }
 }

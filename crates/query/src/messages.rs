@@ -174,6 +174,8 @@ pub struct Census {
 #[derive(Serialize, Deserialize)]
 pub struct Values {
     pub through: Snapshot,
+    /// How many values the shard holds in all, which tells a directory how many of its own have expired.
+    pub held: u64,
     pub fingerprints: Bytes,
 }
 

@@ -45,7 +45,14 @@ impl<K: Ord + Clone, V> Recent<K, V> {
             return;
         }
         entries.insert(key, Entry { value, weight, used: Instant::now() });
-        while entries.values().map(|entry| entry.weight).sum::<usize>() > self.most_weight
+        drop(entries);
+        self.shrink_to(self.most_weight);
+    }
+
+    /// Forgets the least recently used entries until the rest weigh no more than this.
+    pub fn shrink_to(&self, most_weight: usize) {
+        let mut entries = self.entries.lock();
+        while entries.values().map(|entry| entry.weight).sum::<usize>() > most_weight
             && let Some(oldest) =
                 entries.iter().min_by_key(|(_, it)| it.used).map(|(key, _)| key.clone())
         {

@@ -8,6 +8,7 @@
 //! - [`doors`] lets the clients in.
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
 //! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
+//! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -17,6 +18,7 @@
 mod audit;
 mod doors;
 mod fading;
+mod mixing;
 mod reseating;
 mod scene;
 mod storm;
@@ -152,6 +154,7 @@ mod tests {
     fn a_few_seeds_keep_every_promise() {
         let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
         let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
+        let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 

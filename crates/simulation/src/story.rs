@@ -7,7 +7,7 @@ use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
-use crate::{audit, fading::Fading, reseating, scene, storm, world::World};
+use crate::{audit, fading::Fading, mixing, reseating, scene, storm, world::World};
 
 const PACE: Pace = Pace {
     producers: 4,
@@ -23,9 +23,11 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     audit::healthy(&world).await?;
     let load = Load::start(world.clone(), seed, PACE).await?;
     let trouble = match seed % 2 {
-        _ if seed >= reseating::FIRST_SEED => reseating::play(&world, &load).await,
-        0 => trouble(&world, &load).await,
-        _ => Fading::during(&world, trouble(&world, &load)).await,
+        _ if (reseating::FIRST_SEED..mixing::FIRST_SEED).contains(&seed) => {
+            reseating::play(&world, &load).await
+        }
+        0 => trouble(&world, &load, seed).await,
+        _ => Fading::during(&world, trouble(&world, &load, seed)).await,
     };
     let history = load.finish().await;
     let ending = trouble.and(audit::replicated(&world).await);
@@ -33,7 +35,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     Ok((history, ending))
 }
 
-async fn trouble(world: &World, load: &Load<World>) -> Result<()> {
+async fn trouble(world: &World, load: &Load<World>, seed: u64) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
     scene::play(world, load).await?;
 
@@ -47,6 +49,9 @@ async fn trouble(world: &World, load: &Load<World>) -> Result<()> {
     audit::healthy(world).await?;
     if rollup.is_err() {
         load.add_rollup().await?;
+    }
+    if seed >= mixing::FIRST_SEED {
+        mixing::play(world).await?;
     }
     load.fault_healed();
     sleep(Duration::from_secs(1)).await;

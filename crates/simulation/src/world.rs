@@ -10,7 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Config, Node};
-use tallyfold_query::{RoundsConfig, ScanConfig};
+use tallyfold_query::{RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::sleep;
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
@@ -135,6 +135,7 @@ impl World {
             config.query.fan_in = 2;
             config.query.rounds = RoundsConfig::EAGER;
             config.query.scans = ScanConfig::EAGER;
+            config.query.summaries = SummaryConfig::EAGER;
         }
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);
@@ -171,6 +172,11 @@ impl World {
         slot.host.take().inspect(|host| host.stop());
         slot.node = None;
         slot.machine = next_life(&slot.machine);
+    }
+
+    /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
+    pub fn is_cramped(&self) -> bool {
+        self.state.lock().is_cramped
     }
 
     /// A node that is running.

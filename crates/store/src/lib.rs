@@ -14,6 +14,7 @@
 //! This crate must not know about the network: others bring it entries and missing copies.
 
 mod batch;
+mod blobs;
 mod compaction;
 mod folder;
 mod frame;
@@ -31,6 +32,7 @@ mod store;
 mod upkeep;
 
 pub use batch::Wanted;
+pub use blobs::Blobs;
 pub use holdings::Status;
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};

@@ -121,7 +121,8 @@ pub struct Settings {
     gather_bytes: Option<usize>,
     slice_bytes: Option<usize>,
     rollups_budget_bytes: Option<usize>,
-    lexicons_budget_bytes: Option<usize>,
+    #[serde(alias = "lexicons_budget_bytes")]
+    dictionaries_budget_bytes: Option<usize>,
     cache_budget_bytes: Option<usize>,
     /// For the benchmark only, which compares the fixed rules with the usual one.
     #[serde(skip_serializing)]
@@ -161,7 +162,7 @@ impl Default for Settings {
             slice_bytes: None,
             passing: query.passing,
             rollups_budget_bytes: None,
-            lexicons_budget_bytes: None,
+            dictionaries_budget_bytes: None,
             cache_budget_bytes: None,
             log: "warn,openraft=error,tallyfold=info".into(),
             log_format: crate::log::Format::Auto,
@@ -218,9 +219,9 @@ impl Settings {
             gather_bytes: self.gather_bytes.unwrap_or(shares.gather_bytes),
             slice_bytes: self.slice_bytes.unwrap_or(shares.slice_bytes),
             rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(shares.rollups_budget_bytes),
-            lexicons_budget_bytes: self
-                .lexicons_budget_bytes
-                .unwrap_or(shares.lexicons_budget_bytes),
+            dictionaries_budget_bytes: self
+                .dictionaries_budget_bytes
+                .unwrap_or(shares.dictionaries_budget_bytes),
             cache_budget_bytes: self.cache_budget_bytes.unwrap_or(shares.cache_budget_bytes),
             ..shares
         }

@@ -18,7 +18,7 @@ use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Config, Front, Node, json};
-use tallyfold_query::{Gateway, Passing, Question, RoundsConfig, ScanConfig};
+use tallyfold_query::{Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -65,6 +65,12 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
     SHUFFLED,
     IN_ROUNDS,
+    Setup {
+        name: "paged",
+        nodes: 2,
+        sites: 1,
+        tune: |it| it.query.summaries = SummaryConfig::EAGER,
+    },
     Setup { name: "forked", nodes: 1, sites: 1, tune: fork_every_scan },
     Setup {
         name: "forked_rows",
@@ -105,7 +111,7 @@ pub const PLAIN: Setup = Setup {
     sites: 1,
     tune: |it| {
         it.query.rollups_budget_bytes = 0;
-        it.query.lexicons_budget_bytes = 0;
+        it.query.dictionaries_budget_bytes = 0;
         it.query.cache_budget_bytes = 0;
         it.query.passing = Passing::Never;
         it.store.quiet_segment_bytes = u64::MAX;
@@ -170,12 +176,19 @@ impl Cluster {
         Self { setup, wires, ledger, machines, hosts, fronts, requests: AtomicUsize::new(0) }
     }
 
-    /// Kills a node that is not a gateway, and starts it again on its disk.
+    /// Kills a node, and starts it again on its disk.
     pub async fn restart(&mut self, NodeId(id): NodeId) {
         let (host, machine) = (&mut self.hosts[id as usize], &mut self.machines[id as usize]);
         host.stop();
         *machine = machine.restart();
-        *host = self.setup.boot(id, machine, &self.wires).await.host().clone();
+        let node = self.setup.boot(id, machine, &self.wires).await;
+        *host = node.host().clone();
+        if let Ok(front) = node.front() {
+            self.fronts[id as usize] = front.clone();
+        }
+        if id == 0 {
+            self.ledger = node.ledger().unwrap().clone();
+        }
     }
 
     /// Each request goes to the next gateway.

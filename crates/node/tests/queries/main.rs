@@ -11,8 +11,8 @@
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
-//! - `shedding` gives a rollup too little memory.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
+//! - `summaries::*` restarts nodes on summaries that are whole, damaged, old or too large for memory.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
 //! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
@@ -30,9 +30,9 @@ mod random;
 mod repeats;
 mod rounds;
 mod script;
-mod shedding;
 mod shortcuts;
 mod shuffles;
+mod summaries;
 mod tiles;
 
 use std::ops::Range;
@@ -59,13 +59,13 @@ fn main() {
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
         ("shuffles", shuffles::STORIES),
+        ("summaries", summaries::STORIES),
         ("darkness", darkness::STORIES),
     ] {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));
         }
     }
-    trials.push(trial("shedding".into(), shedding::run));
     trials.push(trial("frozen".into(), frozen::run));
     trials.push(trial("cold".into(), frozen::cold));
     trials.push(trial("busy".into(), frozen::busy));

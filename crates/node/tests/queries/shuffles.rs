@@ -277,7 +277,7 @@ async fn private_groups() -> Result<()> {
         nodes: 9,
         sites: 3,
         tune: |it| {
-            it.query.lexicons_budget_bytes = 60_000;
+            it.query.dictionaries_budget_bytes = 60_000;
             (it.query.groups_budget_bytes, it.query.gather_bytes) = (1 << 20, 0);
         },
     };

@@ -220,8 +220,7 @@ impl Export {
             let new = members(news, state).of(group);
             let sent = strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays);
             if !sent.is_empty() {
-                let numbers: Vec<usize> = sent.iter().map(|number| number as usize).collect();
-                states.add(&vec![at; numbers.len()], &lexicon.values(&numbers)?)?;
+                states.add(&vec![at; sent.len() as usize], &lexicon.values(&sent)?)?;
             }
         }
         let tally = |strays: &RoaringBitmap, group| {

@@ -11,7 +11,7 @@ use tallyfold_model::{Result, Span, Table, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
-use super::{Passing, lexicon::Lexicon};
+use super::{Passing, dictionary::KeyDictionary};
 use crate::{
     fold::{Argument, Cells, Numbering, TileFold},
     plan::{GroupPlan, Plan},
@@ -29,13 +29,13 @@ const TAIL_ROWS_PER_STATE: [u32; 2] = [16, 4096];
 pub struct Folder {
     pub plan: Arc<GroupPlan>,
     /// For each state, the lexicon whose numbers it is kept in, if it is.
-    pub lexicons: Vec<Option<Arc<Lexicon>>>,
+    pub lexicons: Vec<Option<Arc<KeyDictionary>>>,
     /// Unless this is `Never`, its cells have a tail.
     pub passing: Passing,
 }
 
 impl Folder {
-    pub fn new(groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<Lexicon>>>) -> Self {
+    pub fn new(groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<KeyDictionary>>>) -> Self {
         Self { plan: groups.clone(), lexicons, passing: Passing::Never }
     }
 
@@ -90,7 +90,7 @@ impl Folder {
     }
 }
 
-pub fn is_same(one: &Option<Arc<Lexicon>>, other: &Option<Arc<Lexicon>>) -> bool {
+pub fn is_same(one: &Option<Arc<KeyDictionary>>, other: &Option<Arc<KeyDictionary>>) -> bool {
     one.as_ref().map(Arc::as_ptr) == other.as_ref().map(Arc::as_ptr)
 }
 

@@ -1,14 +1,14 @@
 //! A worker's side of a question: fold its own shards, and merge others' partials.
 //!
-//! All that it keeps in memory (rollups, lexicons, memos, plans, lists of strays) is a shortcut, and
-//! is made again from its rows or fetched again from the gateway. So any replica can take over a
+//! All else that it keeps (rollups, key dictionaries, memos, plans, lists of strays) is a shortcut,
+//! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! standing question at any point.
 
+mod dictionary;
 mod export;
 mod focus;
 mod folder;
 mod folds;
-mod lexicon;
 mod parked;
 mod passing;
 mod piece;
@@ -16,6 +16,7 @@ mod readiness;
 mod rollup;
 mod scan;
 mod strays;
+mod summaries;
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,15 +32,14 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
 use self::{
-    lexicon::Lexicons,
     parked::{Lot, Room},
     piece::{Folding, Memo},
     readiness::Readiness,
-    rollup::{Lag, Rollups},
     scan::Scanner,
     strays::StrayLists,
+    summaries::{Maintenance, ShardSummaries, Summaries},
 };
-pub use self::{passing::Passing, scan::ScanConfig};
+pub use self::{passing::Passing, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
     log::Log,
@@ -63,12 +63,10 @@ pub struct Worker {
     tree: Tree,
     net: Net,
     scanner: Scanner,
-    store: Store,
     follower: Follower,
     planner: Arc<Planner>,
     readiness: Readiness,
-    rollups: Rollups,
-    lexicons: Lexicons,
+    summaries: Summaries,
     memos: Recent<(Shard, Bytes), Memo>,
     standing: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
@@ -93,13 +91,13 @@ impl Worker {
         let scanner = Scanner::new(host.clone(), config.scans);
         let worker = Arc::new(Self {
             readiness: Readiness::new(store.clone()),
-            rollups: Rollups::new(
+            summaries: Summaries::new(
                 host.clone(),
+                store.clone(),
                 scanner.clone(),
                 planner.clone(),
-                config.rollups_budget_bytes,
+                &config,
             ),
-            lexicons: Lexicons::new(scanner.clone(), config.lexicons_budget_bytes),
             memos: Recent::new(config.cache_budget_bytes),
             standing: Recent::new(MOST_PLANS),
             strays: StrayLists::new(net.clone()),
@@ -110,11 +108,11 @@ impl Worker {
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             net: net.clone(),
             scanner,
-            store,
             follower,
             planner,
         });
         host.spawn(worker.clone().keep_house());
+        host.spawn(worker.clone().maintain_summaries());
         let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
         net.serve(move |_, request: Fold| {
             let mut line = folder.log.begin(request.task.query(), "fold", None);
@@ -141,20 +139,21 @@ impl Worker {
 
     async fn keep_house(self: Arc<Self>) {
         Lot::sweep(&self.tree.host).await;
-        let mut lag = Lag::default();
         loop {
             tokio::time::sleep(HOUSEKEEPING).await;
-            let (catalog, mut shards) = (self.follower.catalog(), self.store.shards());
-            // Until it has heard from the ledger a worker knows of no views, and would think itself warm.
-            shards.retain(|shard| catalog.tables.contains_key(&shard.table));
-            let readers = lag.step(&self.store, &shards);
-            self.lexicons.retain(|shard| shards.contains(&shard));
-            self.rollups.advance(&catalog, &readers, &self.lexicons).await;
-            self.readiness.note_warm(lag.keeping_up());
             self.memos.forget_idle();
             self.standing.forget_idle();
             self.strays.forget_idle();
             self.lot.forget_idle();
+        }
+    }
+
+    async fn maintain_summaries(self: Arc<Self>) {
+        let mut maintenance = Maintenance::new(&self.summaries);
+        loop {
+            maintenance.rest().await;
+            maintenance.round(&self.follower.catalog()).await;
+            self.readiness.note_warm(maintenance.warm());
         }
     }
 
@@ -184,6 +183,11 @@ impl Worker {
         self.readiness.reader(shard, through, batches).await.ok_or_else(|| {
             Error::unavailable(format!("{} has not caught up with {shard}", self.net.me()))
         })?
+    }
+
+    async fn summaries(&self, shard: Shard, reader: &ShardReader) -> Result<Arc<ShardSummaries>> {
+        let table = self.table(shard.table)?;
+        Ok(self.summaries.of(shard, reader, &self.follower.catalog(), &table).await)
     }
 
     /// The asker's catalog may be newer than ours, so an unknown table is no fault of the question.
@@ -246,6 +250,7 @@ impl Worker {
             plan,
             strays,
             shard,
+            summaries: self.summaries(shard, &reader).await?,
             reader,
             piece,
             room: Arc::new(room),
@@ -279,9 +284,11 @@ impl Worker {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
         let table = self.table(shard.table)?;
-        let lexicon = self.lexicons.get_or_bare(&table, shard, column, &reader).await?;
-        let mut values =
-            self.tree.host.compute(move || lexicon?.census(span.after, is_trial)).await;
+        let summaries = self.summaries(shard, &reader).await?;
+        let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
+            return Ok(None);
+        };
+        let mut values = self.tree.host.compute(move || keys.census(span.after, is_trial)).await?;
         // Only within the span is it proven that the asker's batches have not expired here.
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
             values.through = span.through;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -12,10 +12,10 @@ use super::{
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
-    lexicon::Lexicon,
     parked::Room,
-    rollup::Taken,
+    rollup::{Gap, Taken},
     strays::StraySet,
+    summaries::ShardSummaries,
 };
 use crate::{
     fold::{Cells, FirstRows, RowLimit, identifying_column},
@@ -46,6 +46,7 @@ pub struct Folding<'a> {
     pub strays: Vec<Arc<StraySet>>,
     pub shard: Shard,
     pub reader: ShardReader,
+    pub summaries: Arc<ShardSummaries>,
     pub piece: Piece,
     pub room: Arc<Room>,
     pub rows_scanned: u64,
@@ -111,7 +112,7 @@ impl Folding<'_> {
         let (nothing, exporting) = (folder.empty()?, export.clone());
         if !export.known.needs_whole() {
             let all = move |news| exporting.all(&news);
-            return self.scan_then(&export, nothing, (span, None), all).await;
+            return self.scan_then(&export, nothing, Gap::of(span), all).await;
         }
 
         let (mut whole, lacks_news) = match self.recall(&folder) {
@@ -126,7 +127,7 @@ impl Folding<'_> {
             }
             Ok((exporting.changes(news, &whole)?, whole))
         };
-        let (states, whole) = self.scan_then(&export, nothing, (span, None), update).await?;
+        let (states, whole) = self.scan_then(&export, nothing, Gap::of(span), update).await?;
         self.remember(folder, whole);
         Ok(states)
     }
@@ -153,7 +154,7 @@ impl Folding<'_> {
         let Some(Memo { through: after, cells, .. }) = memo else {
             return self.whole(export).await;
         };
-        self.scan(export, cells, Span { after, ..self.piece.span }, None).await
+        self.scan(export, cells, Gap::of(Span { after, ..self.piece.span })).await
     }
 
     pub async fn export(
@@ -165,7 +166,7 @@ impl Folding<'_> {
         let known = self.learn(task, groups).await?;
         let (mut folder, salt) =
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
-        // Others grow the lexicons too, and under a higher floor they hold other values.
+        // Others grow the dictionaries too, and under a higher floor they hold other values.
         self.reader.check_floor()?;
         // A later wave may send what replaces, and nobody has the rows that that was made of.
         if self.piece.span.after == Snapshot::EMPTY {
@@ -183,11 +184,10 @@ impl Folding<'_> {
         let (spec, grouping) = (&plan.table.spec, &groups.grouping);
         for ((proof, listing), strays) in proofs.iter().zip(&self.piece.listings).zip(&self.strays)
         {
-            let unseen = Span { after: listing.registered, through: self.piece.span.through };
-            if !unseen.is_empty() {
-                let (lexicons, reader) = (&self.worker.lexicons, &self.reader);
-                let lexicon = lexicons.get_or_bare(&plan.table, self.shard, proof.column, reader);
-                self.is_unregistered |= needed(lexicon.await?)?.grew_in(unseen);
+            if listing.registered < self.piece.span.through {
+                let keys =
+                    self.summaries.dictionaries.keys(&plan.table, proof.column, &self.reader);
+                self.is_unregistered |= needed(keys.await?)?.grew_after(listing.registered);
             }
             let column = Some(proof.column);
             let keys = (0..)
@@ -203,16 +203,16 @@ impl Folding<'_> {
 
     /// Distinct values are numbered where a tally needs that, or where it costs nothing more.
     async fn folder(&self, groups: &Arc<GroupPlan>, known: &Known) -> Result<Folder> {
-        let (Worker { lexicons, .. }, table) = (self.worker, &self.plan.table);
+        let Self { plan, reader, summaries, .. } = self;
+        let dictionaries = &summaries.dictionaries;
+        let get = |column| dictionaries.dictionary(&plan.table, column, reader, reader.changed());
         let mut chosen = Vec::new();
         for (at, need) in groups.grouping.needs.iter().enumerate() {
-            chosen.push(match need.counted_column(&table.spec) {
+            chosen.push(match need.counted_column(&plan.table.spec) {
                 Some(column) if known.counts.iter().any(|(state, ..)| *state == at) => {
-                    Some(needed(lexicons.get(table, self.shard, column, &self.reader).await?)?)
+                    Some(needed(get(column).await?)?)
                 }
-                Some(column) if lexicons.has(self.shard, column) => {
-                    lexicons.get(table, self.shard, column, &self.reader).await?
-                }
+                Some(column) if dictionaries.is_built(column) => get(column).await?,
                 _ => None,
             });
         }
@@ -221,52 +221,49 @@ impl Folding<'_> {
 
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
     pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
-        let (worker, folder, through) = (self.worker, &export.folder, self.piece.span.through);
-        let Some(taken) = worker
-            .rollups
-            .take(&self.plan, folder, self.shard, (through, self.reader.floor()))
-            .await?
-        else {
-            let _admitted = worker.admit_scan(self.may_decline)?;
-            return self.scan(export, folder.empty()?, Span::through(through), None).await;
+        let through = self.piece.span.through;
+        let taken = self.summaries.take(&self.plan, &export.folder, through, self.reader.floor());
+        let (mut cells, gaps) = match taken.await? {
+            Some(Taken { cells, gaps }) => (cells, gaps),
+            None => (
+                export.folder.empty()?,
+                vec![Gap { is_long: true, ..Gap::of(Span::through(through)) }],
+            ),
         };
-        let Taken { mut cells, through: after, edges } = taken;
-        for edge in edges {
-            cells = self.scan(export, cells, Span::through(after), Some(edge)).await?;
+        let worker = self.worker;
+        let is_long = gaps.iter().any(|gap| gap.is_long);
+        let _admitted = is_long.then(|| worker.admit_scan(self.may_decline)).transpose()?;
+        for gap in gaps {
+            cells = self.scan(export, cells, gap).await?;
         }
-        self.scan(export, cells, Span { after, through }, None).await
+        Ok(cells)
     }
 
-    async fn scan(
-        &mut self,
-        export: &Arc<Export>,
-        cells: Cells,
-        span: Span,
-        edge: Option<TimeSpan>,
-    ) -> Result<Cells> {
-        if span.is_empty() {
+    async fn scan(&mut self, export: &Arc<Export>, cells: Cells, gap: Gap) -> Result<Cells> {
+        if gap.span.is_empty() {
             return Ok(cells);
         }
-        self.scan_then(export, cells, (span, edge), Ok).await
+        self.scan_then(export, cells, gap, Ok).await
     }
 
     async fn scan_then<T: Send + 'static>(
         &mut self,
         export: &Arc<Export>,
         cells: Cells,
-        (span, edge): (Span, Option<TimeSpan>),
+        Gap { span, times, is_long }: Gap,
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let fold = GroupsFold { export: export.clone(), cells, room: Some(self.room.clone()) };
-        let rows = rows_for(&self.plan, &self.reader, span, edge);
+        let rows = rows_for(&self.plan, &self.reader, span, times);
+        let scheduled_as = if is_long { Span::through(span.through) } else { span };
         let (finished, rows) =
-            self.worker.scanner.fold(span, fold, rows, |it| finish(it.cells)).await?;
+            self.worker.scanner.fold(scheduled_as, fold, rows, |it| finish(it.cells)).await?;
         self.rows_scanned += rows;
         Ok(finished)
     }
 }
 
 /// `Conflict` tells the gateway to do without the directory.
-fn needed(lexicon: Option<Arc<Lexicon>>) -> Result<Arc<Lexicon>> {
-    lexicon.ok_or_else(|| Error::new(Code::Conflict, "a column has too many values to list"))
+fn needed<T>(keys: Option<T>) -> Result<T> {
+    keys.ok_or_else(|| Error::new(Code::Conflict, "a column has too many values to list"))
 }

@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_net::Net;
 
-use super::lexicon::Lexicon;
+use super::dictionary::KeyDictionary;
 use crate::{
     fingerprint,
     messages::{Listing, Origin, Piece, Privacy, Strays, Task},
@@ -20,8 +20,8 @@ const MOST_FINGERPRINTS: usize = 8 << 20;
 const LIST_WEIGHT: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A lexicon, its length at the time, and the strays as its numbers.
-type Numbered = (Arc<Lexicon>, usize, Arc<RoaringBitmap>);
+/// A dictionary, its length at the time, and the strays as its numbers.
+type Numbered = (Arc<KeyDictionary>, usize, Arc<RoaringBitmap>);
 
 /// One version of one partition's list.
 pub struct StraySet {
@@ -35,21 +35,21 @@ impl StraySet {
         Self { fingerprints: list.iter().copied().collect(), list, numbered: Mutex::default() }
     }
 
-    pub fn numbers(&self, lexicon: &Arc<Lexicon>) -> Arc<RoaringBitmap> {
+    pub fn numbers(&self, dictionary: &Arc<KeyDictionary>) -> Arc<RoaringBitmap> {
         let mut numbered = self.numbered.lock();
-        let known = numbered.take().filter(|(of, ..)| Arc::ptr_eq(of, lexicon));
+        let known = numbered.take().filter(|(of, ..)| Arc::ptr_eq(of, dictionary));
         let (first, mut numbers) =
             known.map(|(_, length, numbers)| (length, numbers)).unwrap_or_default();
-        let length = lexicon.len();
+        let length = dictionary.len();
         if first < length {
-            *Arc::make_mut(&mut numbers) |= lexicon.matching(&self.fingerprints, first);
+            *Arc::make_mut(&mut numbers) |= dictionary.matching(&self.fingerprints, first);
         }
-        numbered.insert((lexicon.clone(), length, numbers)).2.clone()
+        numbered.insert((dictionary.clone(), length, numbers)).2.clone()
     }
 
     /// The numbers of those that were listed after an earlier version.
-    pub fn numbers_since(&self, version: u32, lexicon: &Lexicon) -> RoaringBitmap {
-        lexicon.matching(&self.list.iter().skip(version as usize).copied().collect(), 0)
+    pub fn numbers_since(&self, version: u32, dictionary: &KeyDictionary) -> RoaringBitmap {
+        dictionary.matching(&self.list.iter().skip(version as usize).copied().collect(), 0)
     }
 }
 

@@ -8,23 +8,32 @@
 //!
 //! "Private" is proven only once every partition asked has registered all that it was asked about.
 //! Workers say in their replies when they have not, and the gateway then takes a census of those
-//! and asks again. Each value crosses the network once, and a directory can always be made again.
+//! and asks again. Each value crosses the network once, and is `stored` for the next start. A directory
+//! can always be made again.
 
 mod register;
+mod stored;
 pub mod upkeep;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{
     Code, Error, KeySet, PartitionId, Placement, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_summary::Kind;
+use tokio::sync::OnceCell;
 
-use self::register::Register;
+use self::{register::Register, stored::Manifest};
 use super::Stats;
 use crate::{
     fingerprint,
@@ -52,6 +61,11 @@ pub struct Directory {
     pub register: Mutex<Register>,
     /// One census at a time, or every waiting question would take its own.
     counting: tokio::sync::Mutex<()>,
+    /// What the disk has of it. That is read before the first census.
+    stored: OnceCell<Mutex<Manifest>>,
+    /// Whether a census has ever come to its end. The first may wait for workers to read their whole
+    /// history, and only a query that would make the directory itself waits with it.
+    is_filled: AtomicBool,
 }
 
 impl Directory {
@@ -62,6 +76,8 @@ impl Directory {
             table,
             register: register.into(),
             counting: Default::default(),
+            stored: OnceCell::new(),
+            is_filled: AtomicBool::new(false),
         })
     }
 
@@ -79,12 +95,25 @@ impl Directory {
         shards: &[&ShardStatus],
         stats: &Stats,
     ) -> Result<Vec<(PartitionId, Error)>> {
+        let unreached = self.count_those_behind(tree, ledger, shards, stats).boxed().await?;
+        self.is_filled.fetch_or(!shards.is_empty(), Relaxed);
+        Ok(unreached)
+    }
+
+    async fn count_those_behind(
+        self: &Arc<Self>,
+        tree: &Tree,
+        ledger: &Ledger,
+        shards: &[&ShardStatus],
+        stats: &Stats,
+    ) -> Result<Vec<(PartitionId, Error)>> {
         let is_behind =
             |shard: &&ShardStatus| self.register.lock().registered(shard.partition) < shard.changed;
         if !shards.iter().any(is_behind) {
             return Ok(Vec::new());
         }
         let _counting = self.counting.lock().await;
+        self.stored.get_or_init(async || Mutex::new(self.restore(&tree.host).await)).await;
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
         let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
         if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
@@ -144,6 +173,7 @@ impl Directory {
             let fingerprints = fingerprint::decode(&values.fingerprints)?.into_iter().collect();
             let mut register = directory.register.lock();
             register.note(partition, values.through.max(changed), fingerprints);
+            register.note_held(partition, values.held);
             register.is_worthwhile().then_some(()).ok_or_else(not_worthwhile)
         };
         tree.host.compute(note).await
@@ -178,6 +208,15 @@ enum Slot {
     GivenUp(u64),
 }
 
+impl Slot {
+    fn directory(&self) -> Option<&Arc<Directory>> {
+        match self {
+            Self::InUse(directory) => Some(directory),
+            Self::GivenUp(_) => None,
+        }
+    }
+}
+
 impl Directories {
     /// The directories that could spare a question some bytes. `shards` are all of its table's.
     pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
@@ -208,12 +247,18 @@ impl Directories {
     ) -> Option<Arc<Directory>> {
         let Kept { by_column, made } = &mut *self.0.lock();
         let directory = match by_column.get(&(table.id, column)) {
-            Some(Slot::InUse(directory)) => directory.clone(),
+            Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
+                directory.clone()
+            }
+            Some(Slot::InUse(_)) => return None,
             Some(Slot::GivenUp(rows)) if total_rows(shards) < rows * 2 => return None,
             _ if !may_make || table.spec.placement == Placement::Scattered => return None,
-            _ => {
+            slot => {
                 *made += 1;
                 let directory = Directory::new(*made, table.id, column, Register::default());
+                if slot.is_some() {
+                    directory.ignore_disk();
+                }
                 by_column.insert((table.id, column), Slot::InUse(directory.clone()));
                 directory
             }
@@ -225,8 +270,33 @@ impl Directories {
     }
 
     pub fn give_up(&self, directory: &Directory, shards: &[ShardStatus]) {
-        let given_up = Slot::GivenUp(total_rows(shards).max(1));
-        self.0.lock().by_column.insert((directory.table, directory.column), given_up);
+        self.set_slot(directory, Slot::GivenUp(total_rows(shards).max(1)));
+    }
+
+    fn in_use(&self) -> Vec<Arc<Directory>> {
+        self.0.lock().by_column.values().filter_map(Slot::directory).cloned().collect()
+    }
+
+    /// An empty directory of the same column, which takes nothing from the disk.
+    fn successor(&self, old: &Directory) -> Arc<Directory> {
+        let made = &mut self.0.lock().made;
+        *made += 1;
+        let new = Directory::new(*made, old.table, old.column, Register::default());
+        new.ignore_disk();
+        new
+    }
+
+    /// Says whether the old one was still in use.
+    fn replace(&self, old: &Directory, new: &Arc<Directory>) -> bool {
+        self.set_slot(old, Slot::InUse(new.clone()))
+    }
+
+    /// Does nothing if the directory has been replaced or given up meanwhile.
+    fn set_slot(&self, of: &Directory, new: Slot) -> bool {
+        let by_column = &mut self.0.lock().by_column;
+        let slot = by_column.get_mut(&(of.table, of.column));
+        let slot = slot.filter(|slot| slot.directory().is_some_and(|it| it.id == of.id));
+        slot.map(|slot| *slot = new).is_some()
     }
 
     pub fn retain(&self, exists: impl Fn(TableId) -> bool) {
@@ -235,10 +305,7 @@ impl Directories {
 
     /// A worker's request for its list.
     pub fn strays(&self, Strays { directory, partition, from, .. }: Strays) -> Result<Bytes> {
-        let found = self.0.lock().by_column.values().find_map(|slot| match slot {
-            Slot::InUse(kept) if kept.id == directory => Some(kept.clone()),
-            _ => None,
-        });
+        let found = self.in_use().into_iter().find(|kept| kept.id == directory);
         let found =
             found.ok_or_else(|| Error::new(Code::Conflict, "a directory has been given up"))?;
         Ok(fingerprint::encode(

@@ -11,6 +11,8 @@ use crate::fingerprint::SAMPLED_ONE_IN;
 const FEW_STRAYS: u64 = 1000;
 /// About 2 B each in memory.
 const MOST_VALUES: u64 = 128 << 20;
+/// A register is stale once the partitions no longer hold one in this many of its values.
+const STALE_AT_ONE_IN: u64 = 8;
 
 /// Fingerprints are only ever added, so a value that is a stray stays one.
 #[derive(Default)]
@@ -28,6 +30,8 @@ struct Holder {
     values: RoaringBitmap,
     /// Those of its values that another partition holds too, in the order they were found.
     strays: Vec<u32>,
+    /// How many of its values it no longer held at its last census.
+    expired: u64,
 }
 
 impl Register {
@@ -56,6 +60,34 @@ impl Register {
     /// The snapshot through which all of a partition's values are here.
     pub fn registered(&self, partition: PartitionId) -> Snapshot {
         self.holders.get(&partition).map_or(Snapshot::EMPTY, |holder| holder.registered)
+    }
+
+    /// Takes in how many values a partition holds, just after it has told of the new ones.
+    pub fn note_held(&mut self, partition: PartitionId, held: u64) {
+        let holder = self.holders.entry(partition).or_default();
+        holder.expired = holder.values.len().saturating_sub(held);
+    }
+
+    /// Whether so many values have expired that it pays to take the census anew.
+    pub fn is_stale(&self) -> bool {
+        let expired: u64 = self.holders.values().map(|holder| holder.expired).sum();
+        expired > FEW_STRAYS && expired * STALE_AT_ONE_IN >= self.values.len()
+    }
+
+    /// Whether a partition has registered just so many values, through just this snapshot.
+    pub fn has(&self, partition: PartitionId, registered: Snapshot, count: u64) -> bool {
+        let holder = self.holders.get(&partition);
+        holder.is_some_and(|it| it.registered == registered && it.values.len() == count)
+    }
+
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.holders.keys().copied().collect()
+    }
+
+    /// # Panics
+    /// Unless it is one of [`Self::partitions`].
+    pub fn values(&self, partition: PartitionId) -> &RoaringBitmap {
+        &self.holders[&partition].values
     }
 
     pub fn strays(&self, partition: PartitionId) -> &[u32] {

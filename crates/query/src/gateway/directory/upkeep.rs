@@ -1,27 +1,31 @@
-//! Keeps a directory ready for each column that a rollup counts, before anyone asks.
+//! Keeps a directory ready for each column that a rollup counts, before anyone asks. It also saves
+//! all directories, and replaces those that are full of expired keys.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyfold_model::{Catalog, Code, Result, Table};
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{Catalog, Code, Result, Table, TableId, View};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::{Directory, stored};
 use crate::{
     gateway::{Shared, Stats},
     worker::RollupPlan,
 };
 
 /// The pause between censuses while they find new values, and while they do not. In between, a
-/// question that meets new values takes its own.
+/// query that meets new values takes its own.
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
 const QUIET_PAUSE: Duration = Duration::from_secs(30);
-/// Questions wait for a census, and one of its calls may have been lost. The partitions that have
+const SAVE_PAUSE: Duration = Duration::from_secs(10);
+/// Queries wait for a census, and one of its calls may have been lost. The partitions that have
 /// answered by then stay registered.
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a start, the first censuses are waited for this long.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn run(gateway: Arc<Shared>) {
-    // A restarted gateway has forgotten its directories, and is no good to a dashboard without them.
+    // A gateway is no good to a dashboard until its directories have caught up.
     let warm_up = async {
         gateway.ledger.newest().await.ok();
         for (table, column) in counted_columns(&gateway, &gateway.ledger.catalog()) {
@@ -30,20 +34,24 @@ pub async fn run(gateway: Arc<Shared>) {
     };
     timeout(WARM_UP_TIMEOUT, warm_up).await.ok();
     gateway.is_warm.send_replace(true);
+    tokio::join!(biased; keep_counting(&gateway), keep_saving(&gateway));
+}
 
-    let (mut catalog, mut counted) = (Arc::<Catalog>::default(), Vec::new());
+async fn keep_counting(gateway: &Shared) {
+    let mut catalog = Arc::<Catalog>::default();
+    let mut counted = Vec::new();
     let mut quiet_until = BTreeMap::new();
     loop {
         sleep(BUSY_PAUSE).await;
         if catalog.version != gateway.ledger.catalog().version {
             catalog = gateway.ledger.catalog();
-            counted = counted_columns(&gateway, &catalog);
+            counted = counted_columns(gateway, &catalog);
             gateway.directories.retain(|table| catalog.tables.contains_key(&table));
             quiet_until.clear();
         }
         for (at, (table, column)) in counted.iter().enumerate() {
             if quiet_until.get(&at).is_none_or(|until| Instant::now() >= *until)
-                && let Ok(Ok(true)) = timeout(CENSUS_TIMEOUT, count(&gateway, table, *column)).await
+                && let Ok(Ok(true)) = timeout(CENSUS_TIMEOUT, count(gateway, table, *column)).await
             {
                 quiet_until.insert(at, Instant::now() + QUIET_PAUSE);
             }
@@ -51,13 +59,61 @@ pub async fn run(gateway: Arc<Shared>) {
     }
 }
 
+async fn keep_saving(gateway: &Shared) {
+    let host = &gateway.tree.host;
+    let mut swept_at = Default::default();
+    loop {
+        sleep(SAVE_PAUSE).await;
+        for directory in gateway.directories.in_use() {
+            let directory = renewed(gateway, directory).await;
+            if let Err(error) = directory.save(host).await {
+                tracing::debug!(%error, "a key directory cannot be saved");
+            }
+        }
+        let catalog = gateway.ledger.catalog();
+        if catalog.version > std::mem::replace(&mut swept_at, catalog.version) {
+            stored::retain(host, move |table| catalog.tables.contains_key(&table)).await;
+        }
+    }
+}
+
+/// A directory only ever adds keys. Once too many of them have expired, another is filled beside it
+/// and takes its place. Each key is thus sent a bounded number of times for each that expires.
+async fn renewed(gateway: &Shared, old: Arc<Directory>) -> Arc<Directory> {
+    if !old.register.lock().is_stale() {
+        return old;
+    }
+    let new = gateway.directories.successor(&old);
+    let Shared { ledger, tree, directories, .. } = gateway;
+    let Ok(shards) = shards_now(gateway, old.table) else { return old };
+    let all = Vec::from_iter(&shards);
+    let stats = Stats::default();
+    let census = loop {
+        if let Ok(census) =
+            timeout(CENSUS_TIMEOUT, new.take_census(tree, ledger, &all, &stats)).await
+        {
+            break census;
+        }
+    };
+    match census {
+        // The partitions that were out of reach register when a query next needs them.
+        Ok(_) if directories.replace(&old, &new) => return new,
+        Err(error) if error.code == Code::Conflict => directories.give_up(&old, &shards),
+        _ => {}
+    }
+    old
+}
+
+fn shards_now(gateway: &Shared, table: TableId) -> Result<Vec<ShardStatus>> {
+    gateway.ledger.shards(table, gateway.ledger.applied())
+}
+
 fn counted_columns(gateway: &Shared, catalog: &Catalog) -> Vec<(Arc<Table>, usize)> {
-    let of_view = |view: &Arc<tallyfold_model::View>| {
+    let of_view = |view: &Arc<View>| {
         let table = catalog.tables.get(&view.table)?;
         let rollup = RollupPlan::new(&gateway.planner, view, table).ok()?;
-        let columns =
-            rollup.groups.grouping.needs.iter().filter_map(|it| it.counted_column(&table.spec));
-        Some(columns.map(|column| (table.clone(), column)).collect::<Vec<_>>())
+        let columns = rollup.counted_columns().flatten();
+        Some(Vec::from_iter(columns.map(|column| (table.clone(), column))))
     };
     catalog.views.values().filter_map(of_view).flatten().collect()
 }
@@ -65,11 +121,12 @@ fn counted_columns(gateway: &Shared, catalog: &Catalog) -> Vec<(Arc<Table>, usiz
 /// Takes a census, and says whether there was one to take that found nothing new.
 async fn count(gateway: &Shared, table: &Table, column: usize) -> Result<bool> {
     let Shared { ledger, tree, directories, .. } = gateway;
-    let shards = ledger.shards(table.id, ledger.applied())?;
+    let shards = shards_now(gateway, table.id)?;
     let directory = directories.get(table, column, &shards, shards.len() > 1);
     let Some(directory) = directory else { return Ok(false) };
-    let (before, stats) = (directory.register.lock().counts(), Stats::default());
-    match directory.take_census(tree, ledger, &shards.iter().collect::<Vec<_>>(), &stats).await {
+    let before = directory.register.lock().counts();
+    let stats = Stats::default();
+    match directory.take_census(tree, ledger, &Vec::from_iter(&shards), &stats).await {
         Err(error) if error.code == Code::Conflict => directories.give_up(&directory, &shards),
         outcome => drop(outcome?),
     }

@@ -46,6 +46,11 @@ impl RollupPlan {
         (self.plan.table.spec.time_column_name() == Some(column)).then_some(*grain)
     }
 
+    /// For each state, the column whose distinct values it counts, if it does.
+    pub fn counted_columns(&self) -> impl Iterator<Item = Option<usize>> {
+        self.groups.grouping.needs.iter().map(|need| need.counted_column(&self.plan.table.spec))
+    }
+
     /// How to answer a question from these cells, and which state serves each that it needs.
     /// `serves` is given the positions of a state of ours and one of the question's, and the two.
     pub fn fit(

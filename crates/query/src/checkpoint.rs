@@ -1,0 +1,116 @@
+//! Checkpoints: how state that can be recomputed is kept on disk, so that a restart need not.
+//!
+//! A checkpoint is one small *manifest* and the immutable blobs that it names. A blob is named by the
+//! hash of its contents, so a manifest can only ever find the very bytes that it was written with.
+//! An old manifest beside new blobs, or files from two replicas, therefore look like a checkpoint
+//! with some blobs missing, and the reader recomputes those.
+//!
+//! New blobs are written first, then the manifest, and only then are the unnamed blobs removed. A
+//! crash at any step leaves a whole checkpoint.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_host::Host;
+use tallyfold_model::Result;
+use tallyfold_store::Blobs;
+use xxhash_rust::xxh3::xxh3_128;
+
+const MANIFEST: &str = "manifest";
+/// Raise this when a manifest, or the encoding of anything that it names, changes. A checkpoint in
+/// another format is ignored and recomputed.
+const FORMAT: u8 = 1;
+
+/// The hash of a blob's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlobId([u8; 16]);
+
+impl BlobId {
+    fn name(self) -> String {
+        format!("{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+/// The blobs of a checkpoint that is being put together.
+#[derive(Default)]
+pub struct Draft {
+    new: Vec<(BlobId, Vec<u8>)>,
+    named: BTreeSet<String>,
+}
+
+impl Draft {
+    /// Adds a blob that is not on the disk yet.
+    pub fn add(&mut self, contents: Vec<u8>) -> BlobId {
+        let id = BlobId(xxh3_128(&contents).to_be_bytes());
+        self.new.push((id, contents));
+        self.keep(id)
+    }
+
+    /// Keeps a blob of the last checkpoint.
+    pub fn keep(&mut self, id: BlobId) -> BlobId {
+        self.named.insert(id.name());
+        id
+    }
+}
+
+/// One folder's checkpoint. Many may read it, but only one task may commit. Cheap to clone.
+#[derive(Clone)]
+pub struct Checkpoint {
+    host: Host,
+    blobs: Blobs,
+}
+
+impl Checkpoint {
+    pub fn new(host: Host, blobs: Blobs) -> Self {
+        Self { host, blobs }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.blobs.is_removed()
+    }
+
+    /// The last manifest that was committed, if it can be read.
+    pub async fn manifest<M: DeserializeOwned>(&self) -> Option<M> {
+        let file = self.get(MANIFEST.into()).await?;
+        postcard::from_bytes(file.strip_prefix(&[FORMAT])?).ok()
+    }
+
+    /// A blob's contents, or `None` if they have been lost.
+    pub async fn blob(&self, id: BlobId) -> Option<Bytes> {
+        self.get(id.name()).await
+    }
+
+    /// A test of whether a blob has a file now. The file may still turn out to be damaged.
+    pub async fn listing(&self) -> impl Fn(BlobId) -> bool + use<> {
+        let blobs = self.blobs.clone();
+        let names = self.host.io(move || blobs.list()).await;
+        let names = BTreeSet::from_iter(names.unwrap_or_default());
+        move |id| names.contains(&id.name())
+    }
+
+    /// Replaces the checkpoint. After an error either the old or the new one is on the disk, whole.
+    pub async fn commit(&self, manifest: &impl Serialize, draft: Draft) -> Result<()> {
+        let manifest = postcard::to_extend(manifest, vec![FORMAT]);
+        let manifest = manifest.expect("plain data can be serialized");
+        let blobs = self.blobs.clone();
+        let commit = move || {
+            for (id, contents) in &draft.new {
+                blobs.put(&id.name(), contents)?;
+            }
+            blobs.put(MANIFEST, &manifest)?;
+            let is_unused = |name: &String| name != MANIFEST && !draft.named.contains(name);
+            for name in blobs.list().into_iter().flatten().filter(is_unused) {
+                // The new checkpoint stands even if this fails, and the next one tries again.
+                let _ = blobs.remove(&name);
+            }
+            Ok(())
+        };
+        self.host.io(commit).await
+    }
+
+    async fn get(&self, name: String) -> Option<Bytes> {
+        let blobs = self.blobs.clone();
+        self.host.io(move || blobs.get(&name)).await
+    }
+}

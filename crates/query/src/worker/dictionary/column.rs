@@ -1,0 +1,205 @@
+//! One column's dictionary and presence, and how they follow the shard.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use parking_lot::RwLock;
+use tallyfold_model::{Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table, TimeSpan};
+use tallyfold_store::{Scan, ShardReader};
+
+use super::{
+    KeyDictionary,
+    key_scan::{KeyScan, slot_of_rows},
+    presence::{Presence, Seen},
+};
+use crate::{
+    fingerprint,
+    messages::Values,
+    worker::summaries::{Context, Step, Stride},
+};
+
+/// A directory costs bytes for each value, so it pays only for values that come again and again.
+const FEWEST_ROWS_PER_VALUE: u64 = 3;
+const FEW_VALUES: u64 = 1024;
+/// A dictionary is copied without its expired values once they are one in this many.
+const FORGET_AT_ONE_IN: u64 = 8;
+
+/// What is known of the keys in one column of one shard.
+pub struct ColumnKeys {
+    context: Arc<Context>,
+    shard: Shard,
+    column: usize,
+    pub(super) state: RwLock<State>,
+    /// Whether it has ever caught up with the shard.
+    pub(super) is_built: AtomicBool,
+    /// Held by whoever is reading batches into it.
+    stride: tokio::sync::Mutex<Stride>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Without one, `presence` has fingerprints in the place of numbers.
+    pub dictionary: Option<Arc<KeyDictionary>>,
+    pub presence: Presence,
+    /// What this has added to the worker's count of its dictionaries' memory.
+    pub counted_bytes: usize,
+    /// The rows that it has read since it was last stored.
+    pub unsaved_rows: u64,
+}
+
+impl ColumnKeys {
+    pub(super) fn new(context: Arc<Context>, shard: Shard, column: usize, state: State) -> Self {
+        let stride = Stride::default().into();
+        let keys =
+            Self { context, shard, column, state: state.into(), is_built: false.into(), stride };
+        keys.count_memory(&mut keys.state.write());
+        keys
+    }
+
+    pub fn dictionary(&self) -> Option<Arc<KeyDictionary>> {
+        self.state.read().dictionary.clone()
+    }
+
+    /// Whether a directory that has all the keys of this snapshot may lack one.
+    pub fn grew_after(&self, snapshot: Snapshot) -> bool {
+        self.state.read().presence.grew_after(snapshot)
+    }
+
+    /// At least the keys that first came after a snapshot, unless a directory would not pay.
+    pub fn census(&self, after: Snapshot, is_trial: bool) -> Result<Option<Values>> {
+        let State { dictionary, presence, .. } = &*self.state.read();
+        let held = presence.held().len();
+        if held > FEW_VALUES && presence.rows() < held * FEWEST_ROWS_PER_VALUE {
+            return Ok(None);
+        }
+        let new = presence.arrived_after(after);
+        let mut new = match dictionary {
+            Some(dictionary) => dictionary.fingerprints(&new)?,
+            None => new.iter().collect(),
+        };
+        new.retain(|&it| !is_trial || fingerprint::is_sampled(it));
+        new.sort_unstable();
+        let fingerprints = fingerprint::encode(new.into_iter());
+        Ok(Some(Values { through: presence.through, held, fingerprints }))
+    }
+
+    /// Reads what it lacks of the batches through a snapshot, under the reader's floor. It goes in
+    /// steps, so a caller that gives up loses only the last. Fails with `TooLarge` over the budget.
+    pub(super) async fn catch_up(
+        self: &Arc<Self>,
+        table: &Table,
+        reader: &ShardReader,
+        through: Snapshot,
+    ) -> Result<()> {
+        let is_behind = || {
+            let (read, floor) = self.position();
+            read < through || floor != reader.floor()
+        };
+        while is_behind() {
+            let mut stride = self.stride.lock().await;
+            reader.check_floor()?;
+            let (after, floor) = self.position();
+            if floor > reader.floor() {
+                return Err(self.floors_differ());
+            } else if floor < reader.floor() {
+                self.expire(table, reader.floor()).await?;
+            } else if let Some(step) = stride.next(Span { after, through }) {
+                let (seen, rows) = self.scan(table, reader, step, None).await?;
+                stride.adapt(step, rows as f64 / self.context.config.step_rows as f64);
+                let mut state = self.state.write();
+                state.presence.extend(step.span.through, seen, rows);
+                state.unsaved_rows += rows;
+                self.count_memory(&mut state);
+            }
+        }
+        self.is_built.fetch_or(through >= reader.changed(), Relaxed);
+        Ok(())
+    }
+
+    fn position(&self) -> (Snapshot, Floor) {
+        let presence = &self.state.read().presence;
+        (presence.through, presence.floor)
+    }
+
+    /// Moves to a higher floor, reading only the batches that straddle it.
+    async fn expire(self: &Arc<Self>, table: &Table, floor: Floor) -> Result<()> {
+        // The caller's reader may be at an older snapshot than the batches that have been read.
+        let reader = self.context.store.local_reader(self.shard)?;
+        if reader.floor() != floor {
+            return Err(self.floors_differ());
+        }
+        let (through, times) = {
+            let presence = &self.state.read().presence;
+            let below = TimeSpan { last: floor.0 - 1, ..TimeSpan::ALL };
+            (presence.through.min(reader.through()), (!presence.has_untimed_rows).then_some(below))
+        };
+        let step = Step { span: Span::through(through), is_last: true };
+        let (straddlers, _) = self.scan(table, &reader, step, times).await?;
+
+        let (dictionary, held) = {
+            let mut state = self.state.write();
+            state.presence.raise(floor, through, straddlers);
+            self.count_memory(&mut state);
+            (state.dictionary.clone(), state.presence.held().clone())
+        };
+        let has_much_expired = |dictionary: &Arc<KeyDictionary>| {
+            let all = dictionary.len() as u64;
+            all > held.len() && (all - held.len()) * FORGET_AT_ONE_IN >= all
+        };
+        if let Some(dictionary) = dictionary.filter(has_much_expired) {
+            let smaller = self.context.host.compute(move || dictionary.retaining(&held)).await?;
+            let mut state = self.state.write();
+            state.dictionary = Some(Arc::new(smaller));
+            self.count_memory(&mut state);
+        }
+        Ok(())
+    }
+
+    async fn scan(
+        &self,
+        table: &Table,
+        reader: &ShardReader,
+        step: Step,
+        times: Option<TimeSpan>,
+    ) -> Result<(Seen, u64)> {
+        let timed = table.spec.time_column.zip(table.spec.retention);
+        let columns = [self.column].into_iter().chain(timed.map(|(column, _)| column)).collect();
+        let scan = Scan { span: step.span, times, keys: KeySet::Any, columns };
+        let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
+        let fold = KeyScan {
+            dictionary: self.dictionary(),
+            column: self.column,
+            floor: reader.floor(),
+            slot: slot_of_rows(timed),
+            limit_bytes: self.limit_bytes(),
+            seen: Seen::default(),
+        };
+        self.context.scanner.fold(step.scheduled_as(), fold, rows, |fold| Ok(fold.seen)).await
+    }
+
+    /// What the worker's budget leaves for this dictionary and a scan into it.
+    fn limit_bytes(&self) -> usize {
+        let state = self.state.read();
+        let others = self.context.dictionaries_bytes.load(Relaxed) - state.counted_bytes;
+        self.context.dictionaries_budget_bytes.saturating_sub(others + state.presence.heap_bytes())
+    }
+
+    fn count_memory(&self, state: &mut State) {
+        let dictionary_bytes = state.dictionary.as_ref().map_or(0, |it| it.heap_bytes());
+        let bytes = dictionary_bytes + state.presence.heap_bytes();
+        let more = bytes.wrapping_sub(std::mem::replace(&mut state.counted_bytes, bytes));
+        self.context.dictionaries_bytes.fetch_add(more, Relaxed);
+    }
+
+    fn floors_differ(&self) -> Error {
+        Error::unavailable(format!("the keys of {} are under another floor", self.shard))
+    }
+}
+
+impl Drop for ColumnKeys {
+    fn drop(&mut self) {
+        self.context.dictionaries_bytes.fetch_sub(self.state.get_mut().counted_bytes, Relaxed);
+    }
+}

@@ -1,0 +1,237 @@
+//! Answers a query from a rollup's pages, and says which rows must be scanned for the rest.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tallyfold_model::{Floor, Result, Snapshot, Span, TimeSpan};
+
+use super::{
+    Rollup,
+    pages::{Contents, Page, PageTable},
+};
+use crate::{
+    cell_shape::Fit,
+    checkpoint::BlobId,
+    fold::{Cells, Need},
+    plan::Plan,
+    worker::{folder::Folder, summaries::Context},
+};
+
+/// How many pages one query loads side by side.
+const LOADS_AT_ONCE: usize = 8;
+
+/// What a rollup gave towards an answer. With the rows of the `gaps` it is the whole answer.
+pub struct Taken {
+    pub cells: Cells,
+    pub gaps: Vec<Gap>,
+}
+
+/// The rows of some batches, or only those within some times.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    pub span: Span,
+    pub times: Option<TimeSpan>,
+    /// Whether it may be much of the shard, as during a backfill, and must wait its turn with scans.
+    pub is_long: bool,
+}
+
+impl Gap {
+    /// All rows of a few batches.
+    pub fn of(span: Span) -> Self {
+        Self { span, times: None, is_long: false }
+    }
+}
+
+/// A query about one shard.
+struct Request {
+    plan: Arc<Plan>,
+    folder: Folder,
+    at: Snapshot,
+    floor: Floor,
+}
+
+/// How a rollup's cells become a query's groups.
+struct Mapping {
+    rollup: Arc<Rollup>,
+    fit: Fit,
+    /// For each of the query's states, the rollup's that serves it.
+    states: Vec<usize>,
+}
+
+/// Which pages a query uses, and what they leave out.
+#[derive(Default)]
+struct Cover<'a> {
+    /// Each with the time before which its cells have expired, if it may have such cells.
+    pages: Vec<(&'a Page, Option<i64>)>,
+    gaps: Vec<Gap>,
+}
+
+/// An answer that has the pages which were in memory, and lacks those in `stored`.
+struct Begun {
+    mapping: Arc<Mapping>,
+    taken: Taken,
+    stored: Vec<(BlobId, Option<i64>)>,
+}
+
+/// The best that one of these rollups can give towards a query at a snapshot, under a floor.
+pub async fn take(
+    context: &Arc<Context>,
+    rollups: Vec<Arc<Rollup>>,
+    (plan, folder): (&Arc<Plan>, &Folder),
+    (at, floor): (Snapshot, Floor),
+) -> Result<Option<Taken>> {
+    let request = Arc::new(Request { plan: plan.clone(), folder: folder.clone(), at, floor });
+    loop {
+        let (request, rollups) = (request.clone(), rollups.clone());
+        let Some(begun) = context.host.compute(move || request.begin(rollups)).await? else {
+            return Ok(None);
+        };
+        // A page that cannot be loaded is noted as lost, so the next try does without it.
+        if let Some(taken) = begun.finish().await? {
+            return Ok(Some(taken));
+        }
+    }
+}
+
+impl Request {
+    fn begin(&self, rollups: Vec<Arc<Rollup>>) -> Result<Option<Begun>> {
+        let mappings = rollups.into_iter().filter_map(|rollup| self.map(rollup));
+        let costed = mappings.filter_map(|mapping| {
+            let cost = self.cover(&mapping, &mapping.rollup.table.read())?.cost();
+            Some((cost, mapping))
+        });
+        let Some((_, mapping)) = costed.min_by_key(|(cost, _)| *cost) else { return Ok(None) };
+        let Mapping { rollup, fit, states } = &mapping;
+
+        let table = rollup.table.read();
+        let Some(Cover { pages, gaps }) = self.cover(&mapping, &table) else {
+            return Ok(None);
+        };
+        let mut cells = self.folder.empty()?;
+        let mut stored = Vec::new();
+        for (page, since) in pages {
+            match &page.contents {
+                Contents::Empty => {}
+                Contents::Dirty(page) => page.answer(fit, states, since, &mut cells)?,
+                Contents::Stored(page) => stored.push((page.blob, since)),
+            }
+        }
+        drop(table);
+
+        let mut uncached = Vec::new();
+        for (blob, since) in stored {
+            match rollup.cached(blob) {
+                Some(page) => page.answer(fit, states, since, &mut cells)?,
+                None => uncached.push((blob, since)),
+            }
+        }
+        let taken = Taken { cells, gaps };
+        Ok(Some(Begun { mapping: Arc::new(mapping), taken, stored: uncached }))
+    }
+
+    fn map(&self, rollup: Arc<Rollup>) -> Option<Mapping> {
+        // Numbered values are exact, so they serve either kind of distinct count.
+        let serves = |(ours, had): (usize, &Need), (theirs, need): (usize, &Need)| {
+            let lineage = self.folder.lexicons[theirs].as_ref().map(|it| it.lineage);
+            rollup.layout.lineages[ours] == lineage
+                && (had.includes(need) || lineage.is_some() && had.argument == need.argument)
+        };
+        let (fit, states) = rollup.layout.view.fit(&rollup.context.planner, &self.plan, serves)?;
+        Some(Mapping { rollup, fit, states })
+    }
+
+    /// `None` if the rollup has nothing to give.
+    fn cover<'a>(&self, mapping: &Mapping, table: &'a PageTable) -> Option<Cover<'a>> {
+        let Mapping { rollup, fit, .. } = mapping;
+        let grain = rollup.layout.view.age_grain();
+        let since = table.right_since(grain, self.floor)?;
+        let cut = table.through.min(self.at);
+        let lost = rollup.lost.lock();
+        // The snapshot through which a page can stand in for rows.
+        let reach = |page: &Page| {
+            let is_lost = page.blob().is_some_and(|blob| lost.contains(&blob));
+            if is_lost || page.changed > cut { Snapshot::EMPTY } else { page.through.min(cut) }
+        };
+        let mut cover = Cover::default();
+
+        // No row without a time passes a window of time.
+        if grain.is_none() || self.plan.region.times.is_none() {
+            let untimed = &table.pages[&None];
+            (reach(untimed) > Snapshot::EMPTY).then_some(())?;
+            cover.pages.push((untimed, None));
+        }
+        let window = self.plan.region.times.unwrap_or(TimeSpan::ALL);
+        if let Some(last) = since.checked_sub(1) {
+            let expired = TimeSpan { last, ..TimeSpan::ALL };
+            cover.add_gap(Span::through(cut), expired.intersection(window), false);
+        }
+        for (nth, (range, page)) in table.timed().enumerate() {
+            let times = TimeSpan { first: range.first.max(since), ..range }.intersection(window);
+            if times.first > times.last {
+                continue;
+            }
+            let reach = reach(page);
+            cover.add_gap(Span { after: reach, through: cut }, times, true);
+            if reach > Snapshot::EMPTY {
+                let may_have_expired = since > i64::MIN && (nth == 0 || range.first < since);
+                cover.pages.push((page, may_have_expired.then_some(since)));
+                for edge in &fit.edges {
+                    cover.add_gap(Span::through(reach), edge.intersection(times), false);
+                }
+            }
+        }
+        if cut < self.at {
+            let is_long = rollup.progress.lock().is_behind;
+            cover.gaps.push(Gap { is_long, ..Gap::of(Span { after: cut, through: self.at }) });
+        }
+        (!cover.pages.is_empty()).then_some(cover)
+    }
+}
+
+impl Cover<'_> {
+    /// Joins the gap to the last one if it can, so that both are one scan.
+    fn add_gap(&mut self, span: Span, times: TimeSpan, is_long: bool) {
+        if span.is_empty() || times.first > times.last {
+            return;
+        }
+        match self.gaps.last_mut() {
+            Some(Gap { span: same, times: Some(before), is_long: was_long })
+                if *same == span && before.last.checked_add(1) == Some(times.first) =>
+            {
+                before.last = times.last;
+                *was_long |= is_long;
+            }
+            _ => self.gaps.push(Gap { span, times: Some(times), is_long }),
+        }
+    }
+
+    /// The less the better.
+    fn cost(&self) -> (bool, usize, usize) {
+        let edges = self.gaps.iter().filter(|gap| gap.times.is_some()).count();
+        (
+            self.gaps.iter().any(|gap| gap.is_long),
+            edges,
+            self.pages.iter().map(|(page, _)| page.cells()).sum(),
+        )
+    }
+}
+
+impl Begun {
+    /// Loads and merges the remaining pages. Gives `None` if one of them is gone.
+    async fn finish(self) -> Result<Option<Taken>> {
+        let Self { mapping, mut taken, stored } = self;
+        let rollup = &mapping.rollup;
+        let load = |(blob, since)| async move { Some((rollup.load(blob).await?, since)) };
+        let mut loads = stream::iter(stored).map(load).buffered(LOADS_AT_ONCE);
+        while let Some(loaded) = loads.next().await {
+            let Some((page, since)) = loaded else { return Ok(None) };
+            let mapping = mapping.clone();
+            let merge = move || {
+                page.answer(&mapping.fit, &mapping.states, since, &mut taken.cells).map(|()| taken)
+            };
+            taken = rollup.context.host.compute(merge).await?;
+            rollup.context.scanner.note_progress();
+        }
+        Ok(Some(taken))
+    }
+}

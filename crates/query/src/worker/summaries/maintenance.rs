@@ -1,0 +1,224 @@
+//! The task that keeps a worker's summaries up with its shards, and decides when they are saved.
+//!
+//! A round first folds the newest batches into every rollup. It then takes one step of one backfill,
+//! so a new view delays the others by a step at most, and all backfills together use the cores of
+//! one background scan. Rounds are a second apart, or follow at once while a backfill remains.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyfold_model::{Catalog, Shard, Table};
+use tallyfold_store::ShardReader;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{ShardSummaries, Summaries, lag::Lag};
+use crate::worker::rollup::Task;
+
+const TICK: Duration = Duration::from_secs(1);
+/// A shard that has had no rows for this long is saved however little has changed.
+const IDLE: Duration = Duration::from_secs(30);
+/// The pause after a checkpoint that failed.
+const RETRY: Duration = Duration::from_secs(5);
+/// After a checkpoint that was forced by a lack of memory, the task rests this many times as long.
+/// Otherwise a working set larger than the budget would keep a core and the disk busy for good.
+const REST_PER_FORCED_SAVE: u32 = 4;
+
+/// What has changed in a shard's summaries since their last checkpoint.
+#[derive(Clone, Copy, Default)]
+pub struct Unsaved {
+    /// The rows that a restart would fold again.
+    pub rows: u64,
+    /// The memory that a checkpoint would have to encode.
+    pub bytes: usize,
+    pub is_changed: bool,
+}
+
+impl Unsaved {
+    pub fn include(&mut self, other: Self) {
+        self.rows = self.rows.max(other.rows);
+        self.bytes += other.bytes;
+        self.is_changed |= other.is_changed;
+    }
+}
+
+/// A shard as one round sees it.
+struct Target {
+    shard: Shard,
+    table: Arc<Table>,
+    reader: ShardReader,
+    summaries: Arc<ShardSummaries>,
+}
+
+/// When a shard's unsaved rows last changed, or it was last saved, and how many they were.
+struct Activity {
+    at: Instant,
+    rows: u64,
+    has_failed: bool,
+}
+
+pub struct Maintenance<'a> {
+    summaries: &'a Summaries,
+    lag: Lag,
+    /// What each shard's rollups may take in, as of the last tick.
+    readers: Vec<(Shard, ShardReader)>,
+    next_tick: Instant,
+    is_backfilling: bool,
+    /// The shards whose rollups have all caught up at some time since the start.
+    built: BTreeSet<Shard>,
+    activity: BTreeMap<Shard, Activity>,
+}
+
+impl<'a> Maintenance<'a> {
+    pub fn new(summaries: &'a Summaries) -> Self {
+        Self {
+            summaries,
+            lag: Lag::default(),
+            readers: Vec::new(),
+            next_tick: Instant::now() + TICK,
+            is_backfilling: false,
+            built: BTreeSet::new(),
+            activity: BTreeMap::new(),
+        }
+    }
+
+    /// The shards for which this worker would not have to scan.
+    pub fn warm(&self) -> impl Iterator<Item = Shard> {
+        self.lag.keeping_up().filter(|shard| self.built.contains(shard))
+    }
+
+    /// Waits until the next round is due.
+    pub async fn rest(&self) {
+        match self.is_backfilling {
+            true => tokio::task::yield_now().await,
+            false => sleep_until(self.next_tick).await,
+        }
+    }
+
+    pub async fn round(&mut self, catalog: &Catalog) {
+        if Instant::now() >= self.next_tick {
+            self.tick(catalog);
+        }
+        let mut targets = Vec::new();
+        for (shard, reader) in &self.readers {
+            let Some(table) = catalog.tables.get(&shard.table) else { continue };
+            let summaries = self.summaries.of(*shard, reader, catalog, table).await;
+            summaries.follow_catalog(catalog, table);
+            let reader = reader.under_newest_floor();
+            targets.push(Target { shard: *shard, table: table.clone(), reader, summaries });
+        }
+        self.is_backfilling = self.advance(&targets).await;
+        self.save_those_due(&targets).await;
+        self.make_room(&targets).await;
+    }
+
+    fn tick(&mut self, catalog: &Catalog) {
+        let context = &self.summaries.context;
+        let mut shards = context.store.shards();
+        // Until it has heard from the ledger a worker knows of no views, and would think itself warm.
+        shards.retain(|shard| catalog.tables.contains_key(&shard.table));
+        self.readers = self.lag.step(&context.store, &shards);
+        self.summaries.shards.lock().retain(|_, summaries| !summaries.is_removed());
+        self.built.retain(|shard| shards.contains(shard));
+        self.activity.retain(|shard, _| shards.contains(shard));
+        context.pages.forget_idle();
+        self.next_tick = Instant::now() + TICK;
+    }
+
+    /// Says whether it took a step of a backfill.
+    async fn advance(&mut self, targets: &[Target]) -> bool {
+        let mut backfills = Vec::new();
+        for target in targets {
+            let Target { table, reader, summaries, .. } = target;
+            for rollup in summaries.rollups() {
+                rollup.prune(reader.floor()).await;
+                let routine = rollup.tasks(reader).into_iter().find(Task::is_routine);
+                if let Some(task) = routine
+                    && self.make_room(targets).await
+                {
+                    summaries.advance(table, &rollup, task, reader).await;
+                }
+            }
+            // A routine task may have replaced its rollup, so the list is taken again.
+            let waiting = backfills.len();
+            for rollup in summaries.rollups() {
+                let shortest = rollup.tasks(reader).into_iter().min_by_key(|task| task.remaining);
+                backfills.extend(shortest.map(|task| (target, rollup, task)));
+            }
+            let is_built = backfills.len() == waiting;
+            self.built.extend(is_built.then_some(target.shard));
+        }
+
+        // The shortest goes first, so that a rollup which is only late does not wait for a new one.
+        backfills.sort_by_key(|(.., task)| task.remaining);
+        for (Target { table, reader, summaries, .. }, rollup, task) in backfills {
+            if self.make_room(targets).await
+                && summaries.advance(table, &rollup, task, reader).await
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Keeps the dirty and the cached pages within their budget, and says whether it could.
+    async fn make_room(&mut self, targets: &[Target]) -> bool {
+        let context = &self.summaries.context;
+        let dirty_bytes = |target: &Target| -> usize {
+            target.summaries.rollups().iter().map(|rollup| rollup.unsaved().bytes).sum()
+        };
+        loop {
+            let all_bytes = targets.iter().map(dirty_bytes).sum();
+            if let Some(free_bytes) = context.rollups_budget_bytes.checked_sub(all_bytes) {
+                context.pages.shrink_to(free_bytes);
+                return true;
+            }
+            let began = Instant::now();
+            let largest = targets.iter().max_by_key(|target| dirty_bytes(target));
+            let largest = largest.expect("some shard has dirty pages");
+            let before = dirty_bytes(largest);
+            if !self.save(largest).await || dirty_bytes(largest) >= before {
+                return false;
+            }
+            sleep(began.elapsed() * REST_PER_FORCED_SAVE).await;
+        }
+    }
+
+    async fn save_those_due(&mut self, targets: &[Target]) {
+        let config = self.summaries.context.config;
+        for target in targets {
+            let Unsaved { rows, bytes, is_changed } = target.summaries.unsaved();
+            let activity = self.activity_of(target.shard);
+            if std::mem::replace(&mut activity.rows, rows) != rows && !activity.has_failed {
+                activity.at = Instant::now();
+            }
+            let is_idle = is_changed && activity.at.elapsed() >= IDLE;
+            let pays =
+                rows >= config.checkpoint_rows.max(bytes as u64 * config.checkpoint_rows_per_byte);
+            if is_idle || pays {
+                self.save(target).await;
+            }
+        }
+    }
+
+    /// Says whether the checkpoint was written.
+    async fn save(&mut self, Target { shard, table, summaries, .. }: &Target) -> bool {
+        let last = self.activity_of(*shard);
+        if last.has_failed && last.at.elapsed() < RETRY {
+            return false;
+        }
+        let saved = summaries.save(table).await;
+        if let Some(error) = saved.as_ref().err().filter(|_| !last.has_failed) {
+            tracing::warn!(%shard, %error, "summaries cannot be saved, and will be tried again");
+        }
+        *last = Activity { at: Instant::now(), rows: 0, has_failed: saved.is_err() };
+        saved.is_ok()
+    }
+
+    fn activity_of(&mut self, shard: Shard) -> &mut Activity {
+        let new = || Activity { at: Instant::now(), rows: 0, has_failed: false };
+        self.activity.entry(shard).or_insert_with(new)
+    }
+}

@@ -1,0 +1,229 @@
+//! The dictionaries and rollups of one shard, and the checkpoint that holds them together.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Catalog, Error, Floor, Result, Shard, Snapshot, Table, View, ViewId};
+use tallyfold_store::ShardReader;
+use tokio::sync::OnceCell;
+
+use super::{Context, Unsaved};
+use crate::{
+    checkpoint::{Checkpoint, Draft},
+    plan::Plan,
+    worker::{
+        dictionary::{Dictionaries, Lineage, StoredKeys},
+        folder::Folder,
+        rollup::{self, Layout, Rollup, RollupPlan, StoredRollup, Taken, Task},
+    },
+};
+
+/// Rollups are numbered by dictionaries, and one manifest for both keeps them in step.
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    dictionaries: Vec<StoredKeys>,
+    rollups: Vec<StoredRollup>,
+}
+
+pub struct ShardSummaries {
+    context: Arc<Context>,
+    shard: Shard,
+    checkpoint: Checkpoint,
+    restored: OnceCell<()>,
+    pub dictionaries: Dictionaries,
+    /// `None` for a view that was given up on, which is not tried again until a restart.
+    rollups: Mutex<BTreeMap<ViewId, Option<Arc<Rollup>>>>,
+    /// The views that the checkpoint on the disk has.
+    stored_views: Mutex<Vec<ViewId>>,
+}
+
+impl ShardSummaries {
+    pub(super) fn new(context: Arc<Context>, shard: Shard, reader: &ShardReader) -> Self {
+        Self {
+            checkpoint: Checkpoint::new(context.host.clone(), reader.summaries()),
+            dictionaries: Dictionaries::new(context.clone(), shard),
+            context,
+            shard,
+            restored: OnceCell::new(),
+            rollups: Mutex::default(),
+            stored_views: Mutex::default(),
+        }
+    }
+
+    pub(super) fn is_removed(&self) -> bool {
+        self.checkpoint.is_removed()
+    }
+
+    /// The best that a rollup can give towards a query at a snapshot, under a floor.
+    pub async fn take(
+        &self,
+        plan: &Arc<Plan>,
+        folder: &Folder,
+        at: Snapshot,
+        floor: Floor,
+    ) -> Result<Option<Taken>> {
+        rollup::take(&self.context, self.rollups(), (plan, folder), (at, floor)).await
+    }
+
+    pub(super) fn rollups(&self) -> Vec<Arc<Rollup>> {
+        self.rollups.lock().values().flatten().cloned().collect()
+    }
+
+    /// Begins a rollup for each new view, and drops those of views that are gone.
+    pub(super) fn follow_catalog(&self, catalog: &Catalog, table: &Arc<Table>) {
+        self.rollups.lock().retain(|view, _| catalog.views.contains_key(view));
+        for view in catalog.views_of(table.id) {
+            if self.rollups.lock().contains_key(&view.id) {
+                continue;
+            }
+            match RollupPlan::new(&self.context.planner, view, table) {
+                Ok(plan) => {
+                    let lineages = vec![None; plan.groups.grouping.needs.len()];
+                    self.install(Layout { id: view.id, view: Arc::new(plan), lineages });
+                }
+                Err(error) => self.give_up(view.id, &error),
+            }
+        }
+    }
+
+    /// Does one task of a rollup, and says whether it could. A rollup that fails for a reason that
+    /// will not pass is given up.
+    pub(super) async fn advance(
+        &self,
+        table: &Table,
+        rollup: &Arc<Rollup>,
+        task: Task,
+        reader: &ShardReader,
+    ) -> bool {
+        let outcome = self.try_advance(table, rollup, task, reader).await;
+        if let Some(error) = outcome.as_ref().err().filter(|it| !it.code.is_retryable()) {
+            self.give_up(rollup.layout.id, error);
+        }
+        outcome.is_ok()
+    }
+
+    async fn try_advance(
+        &self,
+        table: &Table,
+        rollup: &Arc<Rollup>,
+        task: Task,
+        reader: &ShardReader,
+    ) -> Result<()> {
+        let Layout { id, view, lineages } = &rollup.layout;
+        let mut dictionaries = Vec::new();
+        for (column, lineage) in view.counted_columns().zip(lineages) {
+            // A rollup that has done without a dictionary is rebuilt only once queries use one.
+            let is_numbered = |&column: &usize| {
+                rollup.is_empty() || lineage.is_some() || self.dictionaries.is_built(column)
+            };
+            let through = task.step.span.through;
+            dictionaries.push(match column.filter(is_numbered) {
+                Some(column) => {
+                    self.dictionaries.dictionary(table, column, reader, through).await?
+                }
+                None => None,
+            });
+        }
+        let current = Vec::from_iter(dictionaries.iter().map(|it| Some(it.as_ref()?.lineage)));
+        let folder = Folder::new(&view.groups, dictionaries);
+        if current == *lineages {
+            return rollup.advance(task, folder, reader).await;
+        }
+        // The cells mean nothing under other numbers, so the rollup begins again.
+        let fresh = self.install(Layout { id: *id, view: view.clone(), lineages: current });
+        fresh.prune(reader.floor()).await;
+        let is_covered = |first: &Task| first.step.span.through <= task.step.span.through;
+        match fresh.tasks(reader).into_iter().find(is_covered) {
+            Some(first) => fresh.advance(first, folder, reader).await,
+            None => Ok(()),
+        }
+    }
+
+    fn install(&self, layout: Layout) -> Arc<Rollup> {
+        let rollup = Arc::new(Rollup::new(self.context.clone(), self.checkpoint.clone(), layout));
+        self.rollups.lock().insert(rollup.layout.id, Some(rollup.clone()));
+        rollup
+    }
+
+    fn give_up(&self, view: ViewId, error: &Error) {
+        tracing::warn!(%view, shard = %self.shard, %error, "not keeping a rollup");
+        self.rollups.lock().insert(view, None);
+    }
+
+    pub(super) async fn restore_once(&self, catalog: &Catalog, table: &Arc<Table>) {
+        self.restored.get_or_init(|| self.restore(catalog, table)).await;
+    }
+
+    async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
+        let Some(manifest) = self.checkpoint.manifest::<Manifest>().await else { return };
+        let has_file = self.checkpoint.listing().await;
+        for stored in manifest.dictionaries {
+            self.dictionaries.restore(table, &self.checkpoint, stored).await;
+        }
+        for stored in &manifest.rollups {
+            let view = catalog.views_of(table.id).find(|view| view.id == stored.view);
+            if let Some(layout) = view.and_then(|view| self.stored_layout(table, view, stored)) {
+                self.install(layout).restore(stored, &has_file);
+            }
+        }
+        *self.stored_views.lock() = manifest.rollups.iter().map(|it| it.view).collect();
+    }
+
+    /// `None` if a dictionary that the stored cells are numbered by has been lost.
+    fn stored_layout(
+        &self,
+        table: &Arc<Table>,
+        view: &View,
+        stored: &StoredRollup,
+    ) -> Option<Layout> {
+        let plan = RollupPlan::new(&self.context.planner, view, table).ok()?;
+        let lineage =
+            |(state, column): (usize, Option<usize>)| match stored.is_numbered.get(state)? {
+                true => self.dictionaries.lineage(column?).map(Some),
+                false => Some(None),
+            };
+        let lineages = plan.counted_columns().enumerate().map(lineage).collect::<Option<_>>()?;
+        Some(Layout { id: view.id, view: Arc::new(plan), lineages })
+    }
+
+    pub(super) fn unsaved(&self) -> Unsaved {
+        let rollups = self.rollups();
+        let mut unsaved = self.dictionaries.unsaved();
+        rollups.iter().for_each(|rollup| unsaved.include(rollup.unsaved()));
+        let is_kept = |view: &ViewId| rollups.iter().any(|rollup| rollup.layout.id == *view);
+        unsaved.is_changed |= !self.stored_views.lock().iter().all(is_kept);
+        unsaved
+    }
+
+    /// Writes a checkpoint. No rollup may be advanced meanwhile.
+    pub(super) async fn save(self: &Arc<Self>, table: &Table) -> Result<()> {
+        let summaries = self.clone();
+        let retention = table.spec.retention;
+        let encode = move || {
+            let mut draft = Draft::default();
+            summaries.dictionaries.draft(retention, &mut draft).map(|keys| (draft, keys))
+        };
+        let (mut draft, mut keys) = self.context.host.compute(encode).await?;
+        let mut manifest =
+            Manifest { dictionaries: mem::take(&mut keys.entries), rollups: Vec::new() };
+        let mut rollups = self.rollups();
+        rollups.retain(|rollup| is_numbered_by(&rollup.layout, &keys.lineages));
+        for rollup in &rollups {
+            manifest.rollups.push(rollup.draft(&mut draft).await?);
+        }
+        self.checkpoint.commit(&manifest, draft).await?;
+
+        self.dictionaries.note_committed(keys);
+        *self.stored_views.lock() = manifest.rollups.iter().map(|it| it.view).collect();
+        for (rollup, stored) in rollups.into_iter().zip(manifest.rollups) {
+            self.context.host.compute(move || rollup.note_committed(&stored)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Whether every dictionary that a rollup's cells are numbered by is among these.
+fn is_numbered_by(layout: &Layout, dictionaries: &[Lineage]) -> bool {
+    layout.lineages.iter().flatten().all(|lineage| dictionaries.contains(lineage))
+}
