@@ -152,9 +152,10 @@ impl Meters {
         Ok(files.iter().try_for_each(|(path, bytes)| disk.replace(path, bytes))?)
     }
 
-    /// What the first node reads in its first seconds, after the store has opened.
+    /// What the first node reads in its first seconds, once the store and the ledger have opened.
     async fn bytes_read_after_restart(&mut self) -> Result<u64> {
         self.cluster.restart(NodeId(0)).await;
+        sleep(Duration::from_millis(100)).await;
         let before = self.cluster.read_bytes();
         catch_up().await;
         Ok(self.cluster.read_bytes() - before)
