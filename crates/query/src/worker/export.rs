@@ -87,8 +87,9 @@ impl Export {
         let with_rows = news.keys().len();
         // A value that has become a stray was counted as private, in every group that has it.
         for (state, strays, used) in &self.known.counts {
-            let lexicon = self.folder.lexicons[*state].as_ref().expect("a tally has a lexicon");
-            let fresh = strays.numbers_since(*used, lexicon);
+            let dictionary =
+                self.folder.dictionaries[*state].as_ref().expect("a tally has a dictionary");
+            let fresh = strays.numbers_since(*used, dictionary);
             let (members, groups) = (members(whole, *state), 0..whole.keys().len());
             let hit = groups.take_while(|_| !fresh.is_empty());
             let hit: Vec<usize> =
@@ -204,7 +205,7 @@ impl Export {
         (news, groups): (&Cells, &[usize]),
         (whole, in_whole): (&Cells, &[usize]),
     ) -> Result<(States, Vec<Tally>)> {
-        let Some(lexicon) = &self.folder.lexicons[state] else {
+        let Some(dictionary) = &self.folder.dictionaries[state] else {
             let wholes = Some((whole.states()[state].summaries(), in_whole));
             return Ok((
                 news.states()[state].summaries().lightened(groups, wholes, self.salt),
@@ -212,7 +213,7 @@ impl Export {
             ));
         };
         let strays = self.known.counts.iter().find(|(counted, ..)| *counted == state);
-        let strays = strays.map(|(_, strays, _)| strays.numbers(lexicon));
+        let strays = strays.map(|(_, strays, _)| strays.numbers(dictionary));
         let (kind, input) = &self.folder.plan.types.states[state];
         let mut states = States::new(*kind, input)?;
         states.resize(groups.len());
@@ -220,7 +221,7 @@ impl Export {
             let new = members(news, state).of(group);
             let sent = strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays);
             if !sent.is_empty() {
-                states.add(&vec![at; sent.len() as usize], &lexicon.values(&sent)?)?;
+                states.add(&vec![at; sent.len() as usize], &dictionary.values(&sent)?)?;
             }
         }
         let tally = |strays: &RoaringBitmap, group| {
@@ -238,6 +239,6 @@ fn picked(groups: &[usize], positions: &[usize]) -> Vec<usize> {
 fn members(cells: &Cells, state: usize) -> &Members {
     match &cells.states()[state] {
         StateColumn::Members(members) => members,
-        StateColumn::Summaries(_) => unreachable!("a state with a lexicon is kept as members"),
+        StateColumn::Summaries(_) => unreachable!("a state with a dictionary is kept as members"),
     }
 }

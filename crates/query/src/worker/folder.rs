@@ -28,19 +28,19 @@ const TAIL_ROWS_PER_STATE: [u32; 2] = [16, 4096];
 #[derive(Clone)]
 pub struct Folder {
     pub plan: Arc<GroupPlan>,
-    /// For each state, the lexicon whose numbers it is kept in, if it is.
-    pub lexicons: Vec<Option<Arc<KeyDictionary>>>,
+    /// For each state, the key dictionary whose numbers it is kept in, if it is.
+    pub dictionaries: Vec<Option<Arc<KeyDictionary>>>,
     /// Unless this is `Never`, its cells have a tail.
     pub passing: Passing,
 }
 
 impl Folder {
-    pub fn new(groups: &Arc<GroupPlan>, lexicons: Vec<Option<Arc<KeyDictionary>>>) -> Self {
-        Self { plan: groups.clone(), lexicons, passing: Passing::Never }
+    pub fn new(groups: &Arc<GroupPlan>, dictionaries: Vec<Option<Arc<KeyDictionary>>>) -> Self {
+        Self { plan: groups.clone(), dictionaries, passing: Passing::Never }
     }
 
     pub fn empty(&self) -> Result<Cells> {
-        let cells = Cells::new(&self.plan.types, |state| self.lexicons[state].is_some())?;
+        let cells = Cells::new(&self.plan.types, |state| self.dictionaries[state].is_some())?;
         let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
         let mut cells = if has_tail { cells.with_tail() } else { cells };
         if self.passing == Passing::Measured {
@@ -55,15 +55,18 @@ impl Folder {
 
     /// Whether the other's cells can be merged with this one's.
     pub fn numbers_like(&self, other: &Self) -> bool {
-        self.lexicons.iter().zip(&other.lexicons).all(|(ours, theirs)| is_same(ours, theirs))
+        self.dictionaries
+            .iter()
+            .zip(&other.dictionaries)
+            .all(|(ours, theirs)| is_same(ours, theirs))
     }
 
     /// Folds some or all of a tile's rows, and begins at most `most_groups` groups with them.
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_groups: usize) -> Result<()> {
         let GroupPlan { inputs, types, selection, .. } = &*self.plan;
         let (keys, arguments) = inputs.split_at(types.keys.len());
-        let numberings = self.lexicons.iter().map(|lexicon| {
-            lexicon.as_ref().map(|lexicon| |values: &ArrayRef| lexicon.numbers(values))
+        let numberings = self.dictionaries.iter().map(|dictionary| {
+            dictionary.as_ref().map(|dictionary| |values: &ArrayRef| dictionary.numbers(values))
         });
         let numberings: Vec<_> = numberings.collect();
         let states = arguments.iter().zip(&types.states).zip(&numberings);
@@ -81,9 +84,9 @@ impl Folder {
     pub fn add_kept_rows(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
         let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
-        for (values, lexicon) in arguments.iter_mut().zip(&self.lexicons) {
-            if let Some(lexicon) = lexicon {
-                *values = lexicon.numbers(values)?;
+        for (values, dictionary) in arguments.iter_mut().zip(&self.dictionaries) {
+            if let Some(dictionary) = dictionary {
+                *values = dictionary.numbers(values)?;
             }
         }
         cells.add(&columns, passed.columns()).map(drop)

@@ -132,7 +132,7 @@ impl Request {
     fn map(&self, rollup: Arc<Rollup>) -> Option<Mapping> {
         // Numbered values are exact, so they serve either kind of distinct count.
         let serves = |(ours, had): (usize, &Need), (theirs, need): (usize, &Need)| {
-            let lineage = self.folder.lexicons[theirs].as_ref().map(|it| it.lineage);
+            let lineage = self.folder.dictionaries[theirs].as_ref().map(|it| it.lineage);
             rollup.layout.lineages[ours] == lineage
                 && (had.includes(need) || lineage.is_some() && had.argument == need.argument)
         };
