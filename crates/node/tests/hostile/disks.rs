@@ -1,7 +1,10 @@
-//! A ledger's files with changed contents and true checksums.
+//! The files of the ledger and of summaries, with changed contents and true checksums.
 
-use crc32c::crc32c;
+use std::time::Duration;
+
+use crc32c::{crc32c, crc32c_append};
 use tallyfold_mutate::{Mutator, excusing, for_cases};
+use tokio::time::sleep;
 
 use crate::{
     MOST_BYTES,
@@ -38,5 +41,34 @@ fn a_node_starts_from_a_forged_log_ballot_checkpoint_index_or_card() {
         disks[0].files.insert(path.clone(), forge(file, &mut mutator));
         let life = async { Cluster::on(disks).await?.work().await };
         excusing(is_in_raft, || runtime().block_on(life)).ok();
+    });
+}
+
+#[test]
+fn a_node_starts_from_a_forged_manifest_page_dictionary_or_directory() {
+    const COUNTS: &str =
+        "SELECT date_trunc('day', ts), count(DISTINCT id), avg(x) FROM t GROUP BY 1";
+    let sound = runtime().block_on(async {
+        let cluster = Cluster::filled_for_rounds().await;
+        cluster.ask(&format!("CREATE MATERIALIZED VIEW counts AS {COUNTS}"), None).await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        cluster.disks()
+    });
+    let is_summary = |path: &str| path.contains("/summaries/") || path.starts_with("directories/");
+    let files = Vec::from_iter(sound[0].files.iter().filter(|(path, _)| is_summary(path)));
+    for_cases(24, MOST_BYTES, |mut mutator| {
+        let &(path, file) = mutator.pick(&files);
+        let name = path.rsplit('/').next().unwrap();
+        let mut forged = mutator.bytes(&file[..file.len() - 4]);
+        forged.extend(crc32c_append(crc32c(name.as_bytes()), &forged).to_le_bytes());
+        let mut disks = sound.clone();
+        disks[0].files.insert(path.clone(), forged);
+        let life = async {
+            let cluster = Cluster::on(disks).await?;
+            cluster.work().await?;
+            sleep(Duration::from_secs(4)).await;
+            cluster.ask(COUNTS, None).await
+        };
+        runtime().block_on(life).ok();
     });
 }
