@@ -53,7 +53,12 @@ impl Members {
 
     pub fn write(&self, groups: &[usize], out: &mut Writer) -> Result<()> {
         let mut bytes = Vec::new();
-        groups.iter().try_for_each(|&group| self.sets[group].serialize_into(&mut bytes))?;
+        for &group in groups {
+            // Numbers that were added one by one are still single bits, however they run.
+            let mut set = self.sets[group].clone();
+            set.optimize();
+            set.serialize_into(&mut bytes)?;
+        }
         out.bytes(&bytes);
         Ok(())
     }
