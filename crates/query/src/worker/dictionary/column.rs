@@ -5,9 +5,10 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tallyfold_model::{Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table, TimeSpan};
 use tallyfold_store::{Scan, ShardReader};
+use tokio::time::Instant;
 
 use super::{
     KeyDictionary,
@@ -34,6 +35,7 @@ pub struct ColumnKeys {
     pub(super) state: RwLock<State>,
     /// Whether it has ever caught up with the shard.
     pub(super) is_built: AtomicBool,
+    pub(super) last_used: Mutex<Instant>,
     /// Held by whoever is reading batches into it.
     stride: tokio::sync::Mutex<Stride>,
 }
@@ -52,8 +54,15 @@ pub struct State {
 impl ColumnKeys {
     pub(super) fn new(context: Arc<Context>, shard: Shard, column: usize, state: State) -> Self {
         let stride = Stride::default().into();
-        let keys =
-            Self { context, shard, column, state: state.into(), is_built: false.into(), stride };
+        let keys = Self {
+            context,
+            shard,
+            column,
+            state: state.into(),
+            is_built: false.into(),
+            last_used: Instant::now().into(),
+            stride,
+        };
         keys.count_memory(&mut keys.state.write());
         keys
     }
@@ -93,6 +102,7 @@ impl ColumnKeys {
         reader: &ShardReader,
         through: Snapshot,
     ) -> Result<()> {
+        *self.last_used.lock() = Instant::now();
         let is_behind = || {
             let (read, floor) = self.position();
             read < through || floor != reader.floor()

@@ -15,7 +15,11 @@ mod stored;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use arrow::datatypes::DataType;
@@ -34,6 +38,9 @@ pub use self::{
 };
 use super::summaries::Context;
 
+/// A dictionary that only queries use is dropped after this long without one. A daily report keeps its own.
+const UNUSED: Duration = Duration::from_secs(48 * 3600);
+
 /// How a column's keys are recorded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Form {
@@ -51,11 +58,19 @@ pub struct Dictionaries {
     columns: Mutex<ByColumn>,
     /// The blobs of the last checkpoint, by column.
     stored: Mutex<BTreeMap<usize, StoredValues>>,
+    /// Whether the last checkpoint has a column that has been dropped since.
+    has_dropped: AtomicBool,
 }
 
 impl Dictionaries {
     pub fn new(context: Arc<Context>, shard: Shard) -> Self {
-        Self { context, shard, columns: Mutex::default(), stored: Mutex::default() }
+        Self {
+            context,
+            shard,
+            columns: Mutex::default(),
+            stored: Mutex::default(),
+            has_dropped: false.into(),
+        }
     }
 
     /// Whether a column has a dictionary that can be brought up to date without reading its history.
@@ -92,6 +107,17 @@ impl Dictionaries {
             None => self.caught_up(table, (column, Form::Fingerprints), reader, through).await,
             keys => Ok(keys),
         }
+    }
+
+    /// Drops the dictionaries that have long been unused, except those that rollups are numbered by.
+    pub fn drop_unused(&self, needed: &[Lineage]) {
+        let is_unused = |keys: &Arc<ColumnKeys>| {
+            keys.last_used.lock().elapsed() > UNUSED
+                && keys.dictionary().is_none_or(|it| !needed.contains(&it.lineage))
+        };
+        let mut columns = self.columns.lock();
+        let dropped = columns.extract_if(.., |_, keys| keys.as_ref().is_some_and(is_unused));
+        self.has_dropped.fetch_or(dropped.count() > 0, Relaxed);
     }
 
     fn find(&self, column: usize, form: Form) -> Option<Arc<ColumnKeys>> {

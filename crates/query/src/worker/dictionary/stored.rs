@@ -35,6 +35,7 @@ pub struct StoredKeys {
 /// Which state of a dictionary a blob holds.
 #[derive(Clone, Copy)]
 pub struct StoredValues {
+    lineage: Lineage,
     version: (u32, usize),
     blob: BlobId,
 }
@@ -55,17 +56,20 @@ impl Dictionaries {
             tracing::warn!(shard = %self.shard, stored.column, "a key dictionary must be rebuilt");
             return;
         };
-        let version = state.dictionary.as_ref().map(|dictionary| dictionary.version());
+        let values = state.dictionary.as_ref().zip(stored.values);
+        let values = values.map(|(it, blob)| StoredValues {
+            lineage: it.lineage,
+            version: it.version(),
+            blob,
+        });
         let keys = ColumnKeys::new(self.context.clone(), self.shard, stored.column, state);
         if self.context.dictionaries_bytes.load(Relaxed) > self.context.dictionaries_budget_bytes {
             return;
         }
         keys.is_built.store(stored.is_built, Relaxed);
-        let form = if version.is_some() { Form::Numbers } else { Form::Fingerprints };
+        let form = if values.is_some() { Form::Numbers } else { Form::Fingerprints };
         self.columns.lock().insert((stored.column, form), Some(Arc::new(keys)));
-        if let Some((version, blob)) = version.zip(stored.values) {
-            self.stored.lock().insert(stored.column, StoredValues { version, blob });
-        }
+        self.stored.lock().extend(values.map(|values| (stored.column, values)));
     }
 
     async fn read(
@@ -97,7 +101,8 @@ impl Dictionaries {
 
     /// What a checkpoint would spare a restart, and what it would have to encode.
     pub fn unsaved(&self) -> Unsaved {
-        let mut unsaved = Unsaved::default();
+        let mut unsaved =
+            Unsaved { is_changed: self.has_dropped.load(Relaxed), ..Unsaved::default() };
         for (column, keys) in self.all() {
             let state = keys.state.read();
             let changed =
@@ -130,7 +135,9 @@ impl Dictionaries {
                     None => draft.add(dictionary.encode()?),
                 };
                 values = Some(blob);
-                drafted.values.insert(column, StoredValues { version, blob });
+                drafted
+                    .values
+                    .insert(column, StoredValues { lineage: dictionary.lineage, version, blob });
                 drafted.lineages.push(dictionary.lineage);
             }
             drafted.entries.push(StoredKeys { column, retention, is_built, presence, values });
@@ -140,11 +147,13 @@ impl Dictionaries {
 
     pub fn note_committed(&self, drafted: DraftKeys) {
         *self.stored.lock() = drafted.values;
+        self.has_dropped.store(false, Relaxed);
     }
 
     fn stored_as(&self, column: usize, dictionary: &KeyDictionary) -> Option<BlobId> {
         let stored = *self.stored.lock().get(&column)?;
-        (stored.version == dictionary.version()).then_some(stored.blob)
+        (stored.lineage == dictionary.lineage && stored.version == dictionary.version())
+            .then_some(stored.blob)
     }
 
     fn all(&self) -> Vec<(usize, Arc<ColumnKeys>)> {

@@ -70,7 +70,7 @@ impl ShardSummaries {
         self.rollups.lock().values().flatten().cloned().collect()
     }
 
-    /// Begins a rollup for each new view, and drops those of views that are gone.
+    /// Begins a rollup for each new view, and drops what no view or query needs any more.
     pub(super) fn follow_catalog(&self, catalog: &Catalog, table: &Arc<Table>) {
         self.rollups.lock().retain(|view, _| catalog.views.contains_key(view));
         for view in catalog.views_of(table.id) {
@@ -85,6 +85,9 @@ impl ShardSummaries {
                 Err(error) => self.give_up(view.id, &error),
             }
         }
+        let rollups = self.rollups();
+        let needed = rollups.iter().flat_map(|rollup| &rollup.layout.lineages).flatten();
+        self.dictionaries.drop_unused(&Vec::from_iter(needed.copied()));
     }
 
     /// Does one task of a rollup, and says whether it could. A rollup that fails for a reason that
