@@ -105,6 +105,10 @@ impl<'a> Maintenance<'a> {
         for (shard, reader) in &self.readers {
             let Some(table) = catalog.tables.get(&shard.table) else { continue };
             let summaries = self.summaries.of(*shard, reader, catalog, table).await;
+            if !summaries.is_restored() {
+                self.built.insert(*shard);
+                continue;
+            }
             summaries.follow_catalog(catalog, table);
             let reader = reader.under_newest_floor();
             targets.push(Target { shard: *shard, table: table.clone(), reader, summaries });

@@ -19,7 +19,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Catalog, Shard, Table, ViewId};
+use tallyfold_model::{Catalog, Shard, Snapshot, Table, ViewId};
 use tallyfold_sql::Planner;
 use tallyfold_store::{ShardReader, Store};
 
@@ -115,6 +115,9 @@ impl Summaries {
     }
 
     /// A shard's summaries. The first caller reads its checkpoint, and others wait for that.
+    ///
+    /// That is put off while the shard has no batch, since a replica that is being filled may be
+    /// given another's checkpoint ahead of its rows.
     pub async fn of(
         &self,
         shard: Shard,
@@ -131,7 +134,9 @@ impl Summaries {
             }
             summaries.clone()
         };
-        summaries.restore_once(catalog, table).await;
+        if reader.changed() > Snapshot::EMPTY {
+            summaries.restore_once(catalog, table).await;
+        }
         summaries
     }
 }

@@ -154,6 +154,10 @@ impl ShardSummaries {
         self.rollups.lock().insert(view, None);
     }
 
+    pub(super) fn is_restored(&self) -> bool {
+        self.restored.initialized()
+    }
+
     pub(super) async fn restore_once(&self, catalog: &Catalog, table: &Arc<Table>) {
         self.restored.get_or_init(|| self.restore(catalog, table)).await;
     }
