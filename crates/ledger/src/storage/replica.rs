@@ -3,7 +3,13 @@
 //! Applying the log makes a new [`View`] and leaves the old one as it was, so readers take no lock
 //! and never wait for the disk's writes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use openraft::EntryPayload;
 use parking_lot::Mutex;
@@ -17,6 +23,10 @@ use crate::{
     consensus::{Answers, LogEntry, LogId, Membership},
     rules::{Command, State},
 };
+
+/// The commands of about 15,000 batches. Raft checkpoints by the number of entries, and under load an
+/// entry holds so many batches that a restart would take seconds to apply them all again.
+const MOST_REPLAY_BYTES: u64 = 1 << 20;
 
 /// The state, and the place in the log at which it stands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +49,8 @@ pub(crate) struct View {
     pub index: Arc<dyn Index>,
     /// Names the index on disk.
     generation: u64,
+    /// The size of the commands that have been applied since it was loaded or made.
+    applied_bytes: u64,
 }
 
 impl View {
@@ -49,10 +61,14 @@ impl View {
     ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
         let (mut head, mut additions) = (self.head.clone(), Additions::to(self));
         let mut answers = Vec::new();
+        let mut applied_bytes = self.applied_bytes;
         for LogEntry { log_id, payload } in entries {
             head.applied = Some(log_id);
             let commands: Vec<Command> = match payload {
-                EntryPayload::Normal(commands) => decode(&commands.0)?,
+                EntryPayload::Normal(commands) => {
+                    applied_bytes += commands.0.len() as u64;
+                    decode(&commands.0)?
+                }
                 EntryPayload::Blank => Vec::new(),
                 EntryPayload::Membership(membership) => {
                     head.membership = Arc::new(Membership::new(head.applied, membership));
@@ -63,7 +79,8 @@ impl View {
             answers.push(commands.into_iter().map(apply).collect::<Result<_>>()?);
         }
         self.index.insert(additions.pairs())?;
-        let view = Self { head, index: self.index.clone(), generation: self.generation };
+        let view =
+            Self { head, index: self.index.clone(), generation: self.generation, applied_bytes };
         Ok((view, answers, additions.partitions().collect()))
     }
 }
@@ -77,11 +94,20 @@ pub(crate) struct Replica {
     saved: Mutex<(Snapshot, Sweeper)>,
     /// The snapshot through which all that was discarded has been deleted.
     swept: Mutex<Snapshot>,
+    /// The `applied_bytes` of the view on disk.
+    saved_bytes: AtomicU64,
 }
 
 impl Replica {
     pub fn new(host: Host, storage: Storage, folder: String) -> Self {
-        Self { host, storage, folder, saved: Mutex::default(), swept: Mutex::default() }
+        Self {
+            host,
+            storage,
+            folder,
+            saved: Mutex::default(),
+            swept: Mutex::default(),
+            saved_bytes: AtomicU64::new(0),
+        }
     }
 
     /// The last checkpoint, if there is one and it can be read.
@@ -93,7 +119,7 @@ impl Replica {
         match index {
             Ok((through, index)) if through >= Some(head.snapshot()) => {
                 self.saved.lock().0 = head.snapshot();
-                Ok(Some(View { head, index, generation }))
+                Ok(Some(View { head, index, generation, applied_bytes: 0 }))
             }
             Err(error) if error.code != Code::Corrupt => Err(error),
             _ => Ok(None),
@@ -103,7 +129,12 @@ impl Replica {
     /// A view of nothing, with an index of its own.
     pub fn empty_view(&self) -> Result<View> {
         let generation = self.host.random();
-        Ok(View { head: Head::default(), index: self.open_index(generation)?, generation })
+        Ok(View {
+            head: Head::default(),
+            index: self.open_index(generation)?,
+            generation,
+            applied_bytes: 0,
+        })
     }
 
     /// Makes a view the one that the next life starts from.
@@ -115,6 +146,7 @@ impl Replica {
         view.index.sync_through(view.head.snapshot())?;
         self.host.replace(&self.head_path(), &frame::seal(&(view.generation, &view.head)))?;
         *saved = view.head.snapshot();
+        self.saved_bytes.store(view.applied_bytes, Relaxed);
         if self.may_hold_garbage(view) && sweeper.sweep(view)? {
             view.index.sync()?;
             *self.swept.lock() = *saved;
@@ -122,8 +154,14 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether a checkpoint of this view would delete records, or spare a restart a long replay.
+    pub fn needs_checkpoint(&self, view: &View) -> bool {
+        let replay_bytes = view.applied_bytes.saturating_sub(self.saved_bytes.load(Relaxed));
+        replay_bytes > MOST_REPLAY_BYTES || self.may_hold_garbage(view)
+    }
+
     /// Whether a checkpoint of this view would delete records.
-    pub fn may_hold_garbage(&self, view: &View) -> bool {
+    fn may_hold_garbage(&self, view: &View) -> bool {
         *self.swept.lock() < view.head.state.last_discard
     }
 
