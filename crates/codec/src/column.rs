@@ -6,7 +6,7 @@
 use arrow::{
     array::{Array, ArrayData, ArrayRef, AsArray, StringArray},
     array::{make_array, new_empty_array, new_null_array},
-    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
+    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer},
     compute::{cast, filter},
     datatypes::{ArrowNativeType, DataType},
 };
@@ -111,15 +111,15 @@ impl Writer {
             Shape::Bits => {
                 self.ints(&column.as_boolean().iter().flatten().map(i64::from).collect::<Vec<_>>());
             }
-            Shape::Signed { bytes: 1 } => self.ints(&present::<i8, _>(column)),
-            Shape::Signed { bytes: 2 } => self.ints(&present::<i16, _>(column)),
-            Shape::Signed { bytes: 4 } => self.ints(&present::<i32, _>(column)),
-            Shape::Unsigned { bytes: 1 } => self.ints(&present::<u8, _>(column)),
-            Shape::Unsigned { bytes: 2 } => self.ints(&present::<u16, _>(column)),
-            Shape::Unsigned { bytes: 4 } => self.ints(&present::<u32, _>(column)),
-            Shape::Signed { .. } | Shape::Unsigned { .. } => self.ints(&present::<i64, _>(column)),
-            Shape::Doubles => self.floats(&present::<f64, _>(column)),
-            Shape::Wide => self.i128s(&present::<i128, _>(column)),
+            Shape::Signed { bytes: 1 } => self.ints(&widened::<i8>(column)),
+            Shape::Signed { bytes: 2 } => self.ints(&widened::<i16>(column)),
+            Shape::Signed { bytes: 4 } => self.ints(&widened::<i32>(column)),
+            Shape::Unsigned { bytes: 1 } => self.ints(&widened::<u8>(column)),
+            Shape::Unsigned { bytes: 2 } => self.ints(&widened::<u16>(column)),
+            Shape::Unsigned { bytes: 4 } => self.ints(&widened::<u32>(column)),
+            Shape::Signed { .. } | Shape::Unsigned { .. } => self.ints(&present(column)),
+            Shape::Doubles => self.floats(&present(column)),
+            Shape::Wide => self.i128s(&present(column)),
             Shape::Text => {
                 let text = cast(column, &DataType::Utf8).map_err(unwritable)?;
                 let present = match column.nulls() {
@@ -138,14 +138,19 @@ impl Writer {
     }
 }
 
-/// The values that are not NULL, of a column that holds them as `Held`.
-fn present<Held: ArrowNativeType, T: From<Held>>(column: &dyn Array) -> Vec<T> {
+/// The values that are not NULL, of a column that holds them as `T`. Without NULLs, none is copied.
+pub(crate) fn present<T: ArrowNativeType>(column: &dyn Array) -> ScalarBuffer<T> {
     let data = column.to_data();
-    let values = &data.buffer::<Held>(0)[..column.len()];
-    match column.nulls() {
-        None => values.iter().map(|&value| value.into()).collect(),
-        Some(nulls) => nulls.valid_indices().map(|row| values[row].into()).collect(),
+    let values = ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len());
+    match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+        None => values,
+        Some(nulls) => nulls.valid_indices().map(|row| values[row]).collect(),
     }
+}
+
+/// The values that are not NULL, of a column of narrow integers.
+pub(crate) fn widened<T: ArrowNativeType + Into<i64>>(column: &dyn Array) -> Vec<i64> {
+    present::<T>(column).iter().map(|&value| value.into()).collect()
 }
 
 impl Reader<'_> {

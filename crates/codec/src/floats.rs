@@ -5,6 +5,7 @@
 //! leaves some a few bits off (3 × 0.1), and a few may be no such number at all (-0, NaN): then each
 //! has a *correction* to its bits as well. Any other column is stored as its bit patterns.
 
+use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use crate::{Reader, Writer, corrupt, lazy::Ints};
@@ -116,15 +117,31 @@ impl Writer {
 
     /// A whole column of wide integers. Its length is not written.
     pub(crate) fn i128s(&mut self, values: &[i128]) {
-        // What is left over the signed low half: nothing, for a value that fits 64 bits.
-        let high = |value: &i128| (value.wrapping_sub((*value as i64).into()) >> 64) as i64;
-        let wide = values.iter().any(|value| high(value) != 0);
-        self.u8(wide.into());
-        self.ints(&values.iter().map(|&value| value as i64).collect::<Vec<_>>());
-        if wide {
-            self.ints(&values.iter().map(high).collect::<Vec<_>>());
+        let (low_halves, is_wide) = narrowed(values);
+        self.u8(is_wide.into());
+        self.ints(&low_halves);
+        if is_wide {
+            self.ints(&values.iter().map(|&value| high_half(value)).collect::<Vec<_>>());
         }
     }
+}
+
+/// The low halves of wide integers, and whether any of them needs its high half too.
+#[multiversion(targets = "simd")]
+pub(crate) fn narrowed(values: &[i128]) -> (Vec<i64>, bool) {
+    let mut low_halves = vec![0; values.len()];
+    let mut high_bits = 0;
+    for (low_half, &value) in low_halves.iter_mut().zip(values) {
+        *low_half = value as i64;
+        high_bits |= high_half(value);
+    }
+    (low_halves, high_bits != 0)
+}
+
+/// What is left of a value over its signed low half: nothing, if it fits 64 bits.
+#[inline(always)]
+fn high_half(value: i128) -> i64 {
+    ((value >> 64) as i64).wrapping_sub(value as i64 >> 63)
 }
 
 impl Reader<'_> {

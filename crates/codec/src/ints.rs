@@ -19,6 +19,7 @@ use crate::{
     corrupt,
     lazy::Ints,
     packing::{self, Packed},
+    survey::{self, Outline},
 };
 
 /// Tags up to this one mean bit packing, in that many bits.
@@ -66,73 +67,62 @@ impl Writer {
     }
 
     fn plain_ints(&mut self, values: &[i64], depth: u8) {
-        let (first, rest) = match values {
+        let first = match values {
             [] => return,
             [only] => return self.signed(*only),
-            [first, rest @ ..] => (*first, rest),
+            [first, ..] => *first,
         };
-        let start = self.len();
-        let (min, max) = match rest == &values[..rest.len()] {
-            true => (first, first),
-            false => rest.iter().fold((first, first), |(lo, hi), &v| (lo.min(v), hi.max(v))),
-        };
-        self.literal_ints(values, min, max);
+        let Outline { min, max, changes } = survey::outline(values);
+        let literal = Literal::choose(values, min, max, self.for_scans);
         if depth == 0 || min == max {
-            return;
+            return literal.write(values, self);
         }
-        let pairs = || values.iter().zip(rest);
-        let changes = |some: &[i64]| some.array_windows().filter(|[a, b]| a != b).count() as u128;
-        if costs_under(values, values.len() as u128 / 3, changes) {
-            let runs = values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as i64));
-            let (heads, lengths): (Vec<_>, Vec<_>) = runs.unzip();
-            self.keep_shorter(start, |writer| {
+        // The literal coding is written only once the others have lost, as its size is known.
+        let start = self.len();
+        let challenge = |writer: &mut Self, write: &dyn Fn(&mut Self)| {
+            if writer.len() > start {
+                return writer.keep_shorter(start, write);
+            }
+            write(writer);
+            if !writer.beats(writer.len() - start, literal.bytes) {
+                writer.out.truncate(start);
+            }
+        };
+
+        if changes < values.len() / 3 {
+            let (heads, lengths) = survey::runs(values, changes + 1);
+            challenge(self, &|writer| {
                 writer.u8(RUNS);
                 writer.varint(heads.len() as u64);
                 writer.plain_ints(&heads, depth - 1);
                 writer.plain_ints(&lengths[..lengths.len() - 1], depth - 1);
             });
+            // The runs' values have been tried in the other codings, so little is left to gain.
+            if self.for_scans && self.len() > start {
+                return;
+            }
         }
-        let step = common_step(values, min);
+        let step = survey::common_step(values, min);
         if step > 1 {
             let multiples: Vec<_> =
                 values.iter().map(|v| (v.abs_diff(min) / step) as i64).collect();
-            return self.keep_shorter(start, |writer| {
+            challenge(self, &|writer| {
                 writer.u8(MULTIPLES);
                 writer.signed(min);
                 writer.varint(step);
                 writer.plain_ints(&multiples, depth - 1);
             });
-        }
-        // Unordered values lie a third of their range apart, on average, and would gain nothing.
-        let travelled =
-            |some: &[i64]| some.array_windows().map(|&[a, b]| u128::from(a.abs_diff(b))).sum();
-        let far = u128::from(max.abs_diff(min)) * (rest.len() as u128 / 8 + 1);
-        if costs_under(values, far + 1, travelled) {
-            let differences: Vec<_> = pairs().map(|(a, b)| b.wrapping_sub(*a)).collect();
-            self.keep_shorter(start, |writer| {
+        } else if survey::is_smooth(values, min, max) {
+            let pairs = values.iter().zip(&values[1..]);
+            let differences: Vec<_> = pairs.map(|(a, b)| b.wrapping_sub(*a)).collect();
+            challenge(self, &|writer| {
                 writer.u8(DIFFERENCES);
                 writer.signed(first);
                 writer.plain_ints(&differences, depth - 1);
             });
         }
-    }
-
-    /// Bit packing, or varints where a few large values would widen all the others.
-    fn literal_ints(&mut self, values: &[i64], min: i64, max: i64) {
-        let width = packing::width(max.abs_diff(min));
-        let packed = varint_bytes(zigzag(min)) + packing::packed_bytes(values.len(), width);
-        let natural = |value: i64| if min < 0 { zigzag(value) } else { value as u64 };
-        let varints =
-            |some: &[i64]| some.iter().map(|&it| varint_bytes(natural(it))).sum::<usize>() as u128;
-        // Varints decode several times slower, so for scans they must win by a third.
-        let to_beat = if self.for_scans { packed * 2 / 3 } else { packed };
-        if values.len() < to_beat && costs_under(values, to_beat as u128, varints) {
-            self.u8(if min < 0 { VARINTS } else { NATURAL_VARINTS });
-            values.iter().for_each(|&value| self.varint(natural(value)));
-        } else {
-            self.u8(width);
-            self.signed(min);
-            packing::pack(values, min, width, &mut self.out);
+        if self.len() == start {
+            literal.write(values, self);
         }
     }
 
@@ -140,44 +130,73 @@ impl Writer {
     pub(crate) fn keep_shorter(&mut self, start: usize, write: impl FnOnce(&mut Self)) {
         let end = self.len();
         write(self);
-        // Each later coding is slower to decode than the one that it challenges.
-        let handicap = if self.for_scans { (end - start) / 8 } else { 0 };
-        if self.len() - end + handicap < end - start {
+        if self.beats(self.len() - end, end - start) {
             self.out.drain(start..end);
         } else {
             self.out.truncate(end);
         }
     }
+
+    /// Each later coding is slower to decode than the one that it challenges, which counts for scans.
+    fn beats(&self, challenger_bytes: usize, holder_bytes: usize) -> bool {
+        let handicap = if self.for_scans { holder_bytes / 8 } else { 0 };
+        challenger_bytes + handicap < holder_bytes
+    }
 }
 
-/// Whether a cost that adds up along a column stays under a limit. Most codings are far from suiting
-/// most columns, and a few glances at a long one show that.
-fn costs_under(values: &[i64], limit: u128, cost: impl Fn(&[i64]) -> u128) -> bool {
+/// Bit packing, or varints where a few large values would widen all the others.
+struct Literal {
+    /// The width of the packing, or the kind of varints.
+    tag: u8,
+    min: i64,
+    /// The size of the coding, tag included.
+    bytes: usize,
+}
+
+impl Literal {
+    fn choose(values: &[i64], min: i64, max: i64, for_scans: bool) -> Self {
+        let width = packing::width(max.abs_diff(min));
+        let packed = varint_bytes(zigzag(min)) + packing::packed_bytes(values.len(), width);
+        // Varints decode several times slower, so for scans they must win by a third.
+        let to_beat = if for_scans { packed * 2 / 3 } else { packed };
+        let tag = if min < 0 { VARINTS } else { NATURAL_VARINTS };
+        match bytes_under(values, to_beat, |value| varint_bytes(natural(value, tag))) {
+            Some(bytes) => Self { tag, min, bytes: 1 + bytes },
+            None => Self { tag: width, min, bytes: 1 + packed },
+        }
+    }
+
+    fn write(&self, values: &[i64], out: &mut Writer) {
+        out.u8(self.tag);
+        if self.tag > WIDEST {
+            values.iter().for_each(|&value| out.varint(natural(value, self.tag)));
+        } else {
+            out.signed(self.min);
+            packing::pack(values, self.min, self.tag, &mut out.out);
+        }
+    }
+}
+
+/// The number that stands for a value in one of the two kinds of varints.
+fn natural(value: i64, tag: u8) -> u64 {
+    if tag == VARINTS { zigzag(value) } else { value as u64 }
+}
+
+/// The size of values that take a byte or more each, if it is under a limit. Varints are far from
+/// suiting most columns, and a few glances at a long one show that.
+fn bytes_under(values: &[i64], limit: usize, bytes_of: impl Fn(i64) -> usize) -> Option<usize> {
+    let bytes = |some: &[i64]| some.iter().map(|&value| bytes_of(value)).sum::<usize>();
+    if values.len() >= limit {
+        return None;
+    }
     if values.len() >= 4 * GLANCES * GLANCE_VALUES {
         let glances = values.chunks_exact(values.len() / GLANCES).take(GLANCES);
-        let seen: u128 = glances.map(|part| cost(&part[..GLANCE_VALUES])).sum();
-        let guess = seen * values.len() as u128 / (GLANCES * GLANCE_VALUES) as u128;
-        if guess > limit + limit / 2 {
-            return false;
+        let seen: usize = glances.map(|part| bytes(&part[..GLANCE_VALUES])).sum();
+        if seen * values.len() / (GLANCES * GLANCE_VALUES) > limit + limit / 4 {
+            return None;
         }
     }
-    cost(values) < limit
-}
-
-/// The greatest common divisor of the values' distances from `min`.
-fn common_step(values: &[i64], min: i64) -> u64 {
-    let mut step = 0;
-    for value in values {
-        let mut other = value.abs_diff(min);
-        while step != 0 {
-            (other, step) = (step, other % step);
-        }
-        step = other;
-        if step == 1 {
-            break;
-        }
-    }
-    step
+    Some(bytes(values)).filter(|&bytes| bytes < limit)
 }
 
 impl Reader<'_> {

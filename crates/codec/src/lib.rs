@@ -7,29 +7,30 @@
 //!
 //! A [`Block`] codes many batches of rows against each other, for keeping.
 //!
-//! A [`Precedent`] codes a batch against those that its reader has seen, for sending.
+//! A [`DeltaContext`] codes a batch against those that its reader has seen, for sending.
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
 mod bins;
 mod block;
 mod column;
+mod delta;
 mod digest;
 mod floats;
 mod ints;
 mod ipc;
 mod lazy;
 mod packing;
-mod precedent;
 mod rows;
 mod scalars;
+mod survey;
 mod text;
 mod uniform;
 mod unpacked;
 
 pub use block::{Block, BlockReader, Condition};
+pub use delta::{DeltaContext, Labels};
 pub use digest::digest;
-pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};
 pub use uniform::is_uniform;
 

@@ -47,18 +47,22 @@ fn pack_eights<'a, const WIDTH: usize>(
     out: &mut Vec<u8>,
 ) -> &'a [i64] {
     let (eights, rest) = values.as_chunks::<8>();
-    out.reserve(values.len() * WIDTH / 8 + WINDOW_BYTES);
-    for eight in eights {
+    let start = out.len();
+    // Whole words are stored, and the next eight values overwrite what is too much.
+    out.resize(start + eights.len() * WIDTH + WINDOW_BYTES, 0);
+    for (at, eight) in eights.iter().enumerate() {
         let mut words = [0u64; WINDOW_BYTES / 8];
         for (lane, value) in eight.iter().enumerate() {
-            let placed = u128::from(value.wrapping_sub(base) as u64) << (lane * WIDTH % 64);
+            let placed = u128::from(value.wrapping_sub(base) as u32) << (lane * WIDTH % 64);
             words[lane * WIDTH / 64] |= placed as u64;
             words[lane * WIDTH / 64 + 1] |= (placed >> 64) as u64;
         }
-        for (at, word) in words.iter().enumerate().take(WIDTH.div_ceil(8)) {
-            out.extend_from_slice(&word.to_le_bytes()[..(WIDTH - 8 * at).min(8)]);
+        let window = out[start + at * WIDTH..][..WINDOW_BYTES].as_chunks_mut().0;
+        for (bytes, word) in window.iter_mut().zip(words).take(WIDTH.div_ceil(8)) {
+            *bytes = word.to_le_bytes();
         }
     }
+    out.truncate(start + eights.len() * WIDTH);
     rest
 }
 

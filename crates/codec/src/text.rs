@@ -1,6 +1,6 @@
 //! A column of text: a dictionary and codes where values repeat, and zstd where that still helps.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use arrow::{
     array::{Array, StringArray},
@@ -17,6 +17,8 @@ const ZSTD_FROM_BYTES_FOR_SCANS: usize = 512;
 const ZSTD_LEVEL: i32 = 1;
 /// Words up to this long are moved and compared in one piece, which is far faster than a call.
 const SHORT_WORD_BYTES: usize = 16;
+/// The cache of short words has two to this power lines.
+const CACHE_BITS: u32 = 8;
 
 impl Writer {
     /// A column of text with no NULLs. Its length is not written.
@@ -61,33 +63,62 @@ pub(crate) fn dictionary(values: &StringArray, most: usize) -> Option<(Vec<&str>
     if most > 0 && is_uniform(values) {
         return Some((vec![values.value(0)], vec![0; values.len()]));
     }
-    let (mut words, mut codes) = (Vec::new(), Vec::with_capacity(values.len()));
-    let (mut short, mut long) = (HashMap::new(), HashMap::new());
-    for (row, &[start, end]) in values.offsets().array_windows().enumerate() {
-        let (length, new) = ((end - start) as usize, words.len() as i64);
-        let code = match length < SHORT_WORD_BYTES {
-            true => *short.entry(number(&values.values()[start as usize..], length)).or_insert(new),
-            false => *long.entry(values.value(row)).or_insert(new),
-        };
-        if code == new {
+    let mut words = Vec::new();
+    let mut codes = vec![0; values.len()];
+    let mut code_of = HashMap::new();
+    // Short words are first looked for in a small direct-mapped cache, which costs no call.
+    let mut recent = [(u128::MAX, 0); 1 << CACHE_BITS];
+    let bytes = values.value_data();
+    let places = values.value_offsets().array_windows();
+    for (row, (code, &[start, end])) in codes.iter_mut().zip(places).enumerate() {
+        let short = short_word(bytes, start as usize..end as usize);
+        if let Some(short) = short
+            && let (cached, cached_code) = recent[cache_line(short)]
+            && cached == short
+        {
+            *code = cached_code;
+            continue;
+        }
+        let new = words.len() as i64;
+        *code = *code_of.entry(values.value(row)).or_insert(new);
+        if *code == new {
             if words.len() == most {
                 return None;
             }
             words.push(values.value(row));
         }
-        codes.push(code);
+        if let Some(short) = short {
+            recent[cache_line(short)] = (short, *code);
+        }
     }
     Some((words, codes))
 }
 
-/// The first few bytes, and in the last byte how many they are.
-#[inline]
-fn number(bytes: &[u8], length: usize) -> u128 {
-    let ahead = match bytes.first_chunk() {
-        Some(&chunk) => u128::from_le_bytes(chunk),
-        None => bytes.iter().rev().fold(0, |number, &byte| number << 8 | u128::from(byte)),
+#[inline(always)]
+fn cache_line(short_word: u128) -> usize {
+    let folded = short_word as u64 ^ (short_word >> 64) as u64;
+    (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - CACHE_BITS)) as usize
+}
+
+/// A word of under 16 bytes as one number, whose highest byte is the word's length.
+#[inline(always)]
+pub(crate) fn short_word(bytes: &[u8], word: Range<usize>) -> Option<u128> {
+    static MASKS: [u128; SHORT_WORD_BYTES] = {
+        let mut masks = [0; SHORT_WORD_BYTES];
+        let mut length = 0;
+        while length < SHORT_WORD_BYTES {
+            masks[length] = (1 << (8 * length)) - 1;
+            length += 1;
+        }
+        masks
     };
-    ahead & ((1 << (8 * length)) - 1) | (length as u128) << (u128::BITS - 8)
+    let length = word.end - word.start;
+    let mask = MASKS.get(length)?;
+    let ahead = match bytes[word.start..].first_chunk() {
+        Some(&chunk) => u128::from_le_bytes(chunk),
+        None => bytes[word].iter().rev().fold(0, |number, &byte| number << 8 | u128::from(byte)),
+    };
+    Some(ahead & mask | (length as u128) << (u128::BITS - 8))
 }
 
 impl<'a> Reader<'a> {

@@ -1,7 +1,9 @@
 //! Times each step that a gateway or a replica takes for a batch of meter readings, on one core and
 //! with no network or disk. Each figure is the best of several rounds.
 //!
-//! `cargo run --release -p tallyfold-ingest --example saving`
+//! `cargo run --release -p tallyfold-ingest --example saving [-- STEP]`
+//!
+//! Given a part of a step's name, it runs only that step and for longer, which suits a profiler.
 
 use std::{error::Error, hint::black_box, sync::Arc, time::Instant};
 
@@ -14,7 +16,7 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::LogNormal;
-use tallyfold_codec::{Labels, Precedent, Reader, Writer, digest};
+use tallyfold_codec::{DeltaContext, Labels, Reader, Writer, digest};
 use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Column, ColumnType, Extent, TableSpec};
 
@@ -25,20 +27,26 @@ const TARIFFS: [&str; 5] = ["standard", "night", "solar", "business", "social"];
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
 fn main() -> Outcome<()> {
+    if let Some(step) = std::env::args().nth(1) {
+        return measure(&readings(2000, false)?, &step, 25 * ROUNDS);
+    }
     for (meters, is_shuffled) in [(2000, false), (200, false), (2000, true)] {
         println!("{meters} meters{}", if is_shuffled { ", in a new order each time" } else { "" });
-        measure(&readings(meters, is_shuffled)?)?;
+        measure(&readings(meters, is_shuffled)?, "", ROUNDS)?;
     }
     Ok(())
 }
 
-fn measure(batches: &[RecordBatch]) -> Outcome<()> {
+fn measure(batches: &[RecordBatch], wanted: &str, rounds: usize) -> Outcome<()> {
     let table = table();
     let schema = table.arrow_schema();
     let rows = batches.iter().map(RecordBatch::num_rows).sum::<usize>() as f64;
     let time = |name: &str, step: &dyn Fn(usize) -> Outcome<()>| {
+        if !name.contains(wanted) {
+            return Ok(());
+        }
         let mut best_s = f64::MAX;
-        for _ in 0..ROUNDS {
+        for _ in 0..rounds {
             let began = Instant::now();
             (0..batches.len()).try_for_each(step)?;
             best_s = best_s.min(began.elapsed().as_secs_f64());
@@ -48,11 +56,12 @@ fn measure(batches: &[RecordBatch]) -> Outcome<()> {
     };
 
     for format in [Format::Arrow, Format::Csv, Format::Ndjson] {
-        let bodies = batches.iter().map(|rows| body(rows, format));
-        let bodies = bodies.collect::<Outcome<Vec<_>>>()?;
-        time(&format!("check {format:?}"), &|at| {
-            used(check(&table, format, &bodies[at], usize::MAX)?)
-        })?;
+        let name = format!("check {format:?}");
+        if name.contains(wanted) {
+            let bodies = batches.iter().map(|rows| body(rows, format));
+            let bodies = bodies.collect::<Outcome<Vec<_>>>()?;
+            time(&name, &|at| used(check(&table, format, &bodies[at], usize::MAX)?))?;
+        }
     }
     time("extent", &|at| used(Extent::of(&table, &batches[at])))?;
     time("digest", &|at| used(digest(&batches[at])))?;
@@ -62,23 +71,23 @@ fn measure(batches: &[RecordBatch]) -> Outcome<()> {
     time("decode a whole copy", &|at| used(Reader::new(&copies[at]).rows(&schema, None)?))?;
 
     let labels = Labels::find(None, &batches[0], &batches[1])?.ok_or("no labels were found")?;
-    let mut precedents = vec![Precedent::default()];
+    let mut contexts = vec![DeltaContext::default()];
     let mut shorts = Vec::new();
     for (at, rows) in batches.iter().enumerate() {
-        let (short, next) = precedents[at].encode(labels, rows)?;
+        let (short, next) = contexts[at].encode(labels, rows)?;
         shorts.push(short);
-        precedents.push(next);
+        contexts.push(next);
     }
-    time("encode a short copy", &|at| used(precedents[at].encode(labels, &batches[at])?))?;
-    time("decode a short copy", &|at| used(precedents[at].decode(&schema, &shorts[at])?))?;
-    time("encode a first copy", &|at| used(precedents[0].encode(labels, &batches[at])?))?;
+    time("encode a short copy", &|at| used(contexts[at].encode(labels, &batches[at])?))?;
+    time("decode a short copy", &|at| used(contexts[at].decode(&schema, &shorts[at])?))?;
+    time("encode a first copy", &|at| used(contexts[0].encode(labels, &batches[at])?))?;
 
     let mean_bytes = |all: &[Vec<u8>]| all.iter().map(Vec::len).sum::<usize>() / all.len();
     println!(
-        "  a whole copy takes {} B, a short one {} B and a precedent {} B",
+        "  a whole copy takes {} B, a short one {} B and a context {} B",
         mean_bytes(&copies),
         mean_bytes(&shorts[1..]),
-        precedents[BATCHES].bytes()
+        contexts[BATCHES].bytes()
     );
     Ok(())
 }
@@ -104,11 +113,8 @@ fn table() -> TableSpec {
         ("ts", ColumnType::Timestamp),
         ("kwh", ColumnType::Decimal { precision: 12, scale: 3 }),
     ];
-    let column = |(name, column_type): (&str, _)| Column {
-        name: name.into(),
-        column_type,
-        nullable: true,
-    };
+    let column =
+        |(name, column_type): (&str, _)| Column { name: name.into(), column_type, nullable: true };
     TableSpec {
         name: "readings".into(),
         columns: columns.map(column).into(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::{Precedent, Reader, Writer};
+use tallyfold_codec::{DeltaContext, Reader, Writer};
 use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, TableSpec};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
@@ -26,14 +26,15 @@ pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBa
     prove(rows, digest)
 }
 
-/// The whole form of a short copy, if it holds the rows that `digest` names, and the next precedent.
-pub fn lengthen(
+/// The whole copy that a delta stands for, if it holds the rows that `digest` names, and the next
+/// context.
+pub fn expand(
     table: &TableSpec,
-    precedent: &Precedent,
+    context: &DeltaContext,
     coded: &[u8],
     digest: Digest,
-) -> Result<(Bytes, Precedent)> {
-    let (rows, next) = precedent.decode(&table.arrow_schema(), coded)?;
+) -> Result<(Bytes, DeltaContext)> {
+    let (rows, next) = context.decode(&table.arrow_schema(), coded)?;
     Ok((encode(&prove(rows, digest)?)?, next))
 }
 
@@ -59,14 +60,14 @@ pub struct Keep {
 pub enum Form {
     /// The bytes to store.
     Whole(Bytes),
-    /// Coded against the precedent that an earlier attempt left, or against an empty one. The replica
+    /// Coded against the context that an earlier attempt left, or against an empty one. The replica
     /// stores it whole, so that every stored copy stands alone.
-    Short { after: Option<Attempt>, coded: Bytes },
+    Delta { after: Option<Attempt>, coded: Bytes },
 }
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
-        let (Self::Whole(bytes) | Self::Short { coded: bytes, .. }) = self;
+        let (Self::Whole(bytes) | Self::Delta { coded: bytes, .. }) = self;
         bytes
     }
 }
@@ -74,7 +75,7 @@ impl Form {
 #[derive(Serialize, Deserialize)]
 pub enum Kept {
     Durable,
-    /// Nothing was stored, as the short form did not give the rows that the digest names.
+    /// Nothing was stored, as the delta did not give the rows that the digest names.
     SendWhole,
 }
 

@@ -34,8 +34,8 @@ pub struct Config {
     /// The most that a gateway, or a worker, holds of batches on their way. It refuses the next.
     pub budget_bytes: usize,
     /// The most that a gateway, or a worker, remembers of earlier batches so that the next travel in
-    /// fewer bytes. A thing that is reported on takes about six.
-    pub precedents_budget_bytes: usize,
+    /// fewer bytes. A series takes about six.
+    pub delta_contexts_budget_bytes: usize,
     /// How long a worker may be down before its partitions are given to others.
     pub replace_after: Duration,
     /// How fast a worker rereads its disk to find rot. With 0 it does not.
@@ -48,7 +48,7 @@ impl Default for Config {
             largest_batch_bytes: 64 << 20,
             unpacked_bytes: 256 << 20,
             budget_bytes: 256 << 20,
-            precedents_budget_bytes: 384 << 20,
+            delta_contexts_budget_bytes: 384 << 20,
             replace_after: Duration::from_secs(60),
             scrub_bytes_per_second: 1 << 20,
         }

@@ -197,10 +197,16 @@ impl KeySet {
     const MOST_IN_A_UNION: usize = 1024;
 
     fn of(column: &dyn Array) -> Self {
+        // Most batches have one value. A column that equals itself shifted by a row has only one,
+        // and Arrow tells that by comparing memory.
+        let all_but_one = column.len().saturating_sub(1);
+        let is_constant =
+            all_but_one > 0 && column.slice(0, all_but_one) == column.slice(1, all_but_one);
+        let rows = if is_constant { 1 } else { column.len() };
         let repeats = arrow::array::make_comparator(column, column, Default::default());
         let Ok(compare) = repeats else { return Self::Any };
         let mut keys = BTreeSet::new();
-        for row in (0..column.len()).filter(|&row| row == 0 || compare(row - 1, row).is_ne()) {
+        for row in (0..rows).filter(|&row| row == 0 || compare(row - 1, row).is_ne()) {
             match ClusterKey::at(column, row) {
                 Some(ClusterKey::Text(text)) if text.len() > Self::LONGEST_TEXT_BYTES => {
                     return Self::Any;

@@ -122,7 +122,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
     config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.unpacked_bytes = settings.max_batch_bytes.max(settings.memory_bytes / 16);
-    config.ingest.precedents_budget_bytes = settings.memory_bytes / 12;
+    config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
     config.query = settings.query();

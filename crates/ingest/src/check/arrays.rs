@@ -4,7 +4,7 @@
 //! plainly exact are done on whole arrays; for the rest each value is spelled out and parsed as CSV
 //! would be, which makes the formats agree by construction.
 
-use std::{fmt::Display, sync::Arc};
+use std::{fmt::Display, ops::RangeInclusive, sync::Arc};
 
 use arrow::{
     array::{
@@ -62,7 +62,7 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        self.budget.spend_rows(self.table, batch.num_rows())?;
+        self.budget.spend_rows(batch.num_rows())?;
         for (array, &at) in batch.columns().iter().zip(&self.present) {
             self.budget.spend(Self::PIECE_BYTES)?;
             let column = &self.table.columns[at];
@@ -97,6 +97,37 @@ fn converts(from: &DataType, to: ColumnType) -> bool {
     }
 }
 
+/// Whether an array can be a column with no conversion, which one pass over its values shows. It
+/// may say no because of what lies under a NULL. Text is left out, as it must be paid for.
+fn is_valid_as_it_is(array: &dyn Array, to: ColumnType) -> bool {
+    fn all_within<T: ArrowPrimitiveType>(
+        array: &dyn Array,
+        range: RangeInclusive<T::Native>,
+    ) -> bool {
+        array.as_primitive::<T>().values().iter().all(|value| range.contains(value))
+    }
+    *array.data_type() == to.arrow()
+        && match to {
+            ColumnType::Boolean | ColumnType::Int | ColumnType::BigInt => true,
+            ColumnType::Decimal { precision, .. } => {
+                all_within::<Decimal128Type>(array, text::decimal_range(precision))
+            }
+            // A NaN lies in no range, and is made canonical by the conversion.
+            ColumnType::Double => {
+                all_within::<Float64Type>(array, f64::NEG_INFINITY..=f64::INFINITY)
+            }
+            ColumnType::Date => {
+                let day = |micros: &i64| (micros / TimeSpan::MICROS_PER_DAY) as i32;
+                let days = day(text::TIMES_MICROS.start())..=day(text::TIMES_MICROS.end());
+                all_within::<Date32Type>(array, days)
+            }
+            ColumnType::Timestamp => {
+                all_within::<TimestampMicrosecondType>(array, text::TIMES_MICROS)
+            }
+            ColumnType::Text => false,
+        }
+}
+
 fn is_spelled(data_type: &DataType) -> bool {
     use DataType::{Binary, BinaryView, LargeBinary};
     data_type.is_string() || matches!(data_type, Binary | LargeBinary | BinaryView)
@@ -124,7 +155,7 @@ impl Conversion<'_> {
         let cast = |array: &ArrayRef, to: &DataType| cast(array, to).map_err(bad);
         match (from, to) {
             (DataType::Null, _) => Ok(new_null_array(&to.arrow(), array.len())),
-            (DataType::Boolean, _) => Ok(array.clone()),
+            _ if is_valid_as_it_is(array, to) => Ok(array.clone()),
             // Views repeat a dictionary's long strings without copying them before they are paid for.
             (DataType::Dictionary(..), _) => {
                 let dictionary = array.as_any_dictionary();
@@ -162,7 +193,8 @@ impl Conversion<'_> {
             (&DataType::Decimal128(_, theirs), Decimal { precision, scale })
                 if theirs == scale as i8 =>
             {
-                let fitting = |units| text::fits_precision(units, precision).then_some(units);
+                let range = text::decimal_range(precision);
+                let fitting = |units| range.contains(&units).then_some(units);
                 self.map::<Decimal128Type, Decimal128Type>(array, fitting)
             }
             (&DataType::Decimal32(_, scale), _) => {

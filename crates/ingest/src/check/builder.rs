@@ -1,24 +1,46 @@
 //! One column, built from values that arrive as text.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::{
     ArrayBuilder, ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder,
     Int32Builder, Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
 use tallyfold_model::{Column, ColumnType, Error, Result};
 
-use super::{Budget, bad, place_of, text};
+use super::{Budget, bad, not_utf8, place_of, text};
 
 /// Parses values as its column's type. Its errors name the column.
 pub(super) struct ColumnBuilder<'a> {
     column: &'a Column,
     values: Values,
+    last_time: LastTime,
+}
+
+/// The last time that was parsed. Rows that are sent together often have the same, and comparing it
+/// is ten times faster than parsing it.
+#[derive(Default)]
+struct LastTime {
+    text: String,
+    micros: Option<i64>,
+}
+
+impl LastTime {
+    #[inline]
+    fn parse(&mut self, text: &str) -> Option<i64> {
+        if self.text != text {
+            self.micros = Some(text::timestamp(text)?);
+            text.clone_into(&mut self.text);
+        }
+        self.micros
+    }
 }
 
 enum Values {
     Boolean(BooleanBuilder),
     Int(Int32Builder),
     BigInt(Int64Builder),
-    Decimal { units: Decimal128Builder, precision: u8, scale: u8 },
+    Decimal { units: Decimal128Builder, range: RangeInclusive<i128>, scale: u8 },
     Double(Float64Builder),
     Text(StringBuilder),
     Date(Date32Builder),
@@ -33,14 +55,14 @@ impl<'a> ColumnBuilder<'a> {
             ColumnType::BigInt => Values::BigInt(Int64Builder::new()),
             ColumnType::Decimal { precision, scale } => {
                 let units = Decimal128Builder::new().with_data_type(column.column_type.arrow());
-                Values::Decimal { units, precision, scale }
+                Values::Decimal { units, range: text::decimal_range(precision), scale }
             }
             ColumnType::Double => Values::Double(Float64Builder::new()),
             ColumnType::Text => Values::Text(StringBuilder::new()),
             ColumnType::Date => Values::Date(Date32Builder::new()),
             ColumnType::Timestamp => Values::Timestamp(TimestampMicrosecondBuilder::new()),
         };
-        Self { column, values }
+        Self { column, values, last_time: LastTime::default() }
     }
 
     pub fn push_null(&mut self) -> Result<()> {
@@ -63,10 +85,11 @@ impl<'a> ColumnBuilder<'a> {
     pub fn push_bytes(&mut self, value: &[u8], budget: &mut Budget) -> Result<()> {
         match str::from_utf8(value) {
             Ok(value) => self.push(value, budget),
-            Err(_) => Err(bad("the value is not UTF-8").at(place_of(self.column))),
+            Err(_) => Err(not_utf8().at(place_of(self.column))),
         }
     }
 
+    #[inline]
     pub fn push(&mut self, value: &str, budget: &mut Budget) -> Result<()> {
         let word = value.trim_ascii();
         let pushed = match &mut self.values {
@@ -76,8 +99,8 @@ impl<'a> ColumnBuilder<'a> {
                 narrow.map(|it| values.append_value(it))
             }
             Values::BigInt(values) => text::integer(word).map(|it| values.append_value(it)),
-            Values::Decimal { units, precision, scale } => {
-                text::decimal(word, *precision, *scale).map(|it| units.append_value(it))
+            Values::Decimal { units, range, scale } => {
+                text::decimal(word, range, *scale).map(|it| units.append_value(it))
             }
             Values::Double(values) => text::double(word).map(|it| values.append_value(it)),
             Values::Text(values) => {
@@ -86,9 +109,11 @@ impl<'a> ColumnBuilder<'a> {
                 Some(())
             }
             Values::Date(values) => {
-                text::timestamp(word).and_then(text::day_of).map(|it| values.append_value(it))
+                self.last_time.parse(word).and_then(text::day_of).map(|it| values.append_value(it))
             }
-            Values::Timestamp(values) => text::timestamp(word).map(|it| values.append_value(it)),
+            Values::Timestamp(values) => {
+                self.last_time.parse(word).map(|it| values.append_value(it))
+            }
         };
         pushed.ok_or_else(|| misfit(self.column, value))
     }

@@ -6,28 +6,33 @@
 use std::borrow::Cow;
 
 use arrow::array::ArrayRef;
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memchr3};
 use tallyfold_model::{Result, TableSpec};
 
-use super::{Budget, Matcher, bad, builder::ColumnBuilder, place_of, without_byte_order_mark};
+use super::{
+    Budget, Matcher, bad, builder::ColumnBuilder, not_utf8, place_of, utf8_prefix,
+    without_byte_order_mark,
+};
 
 pub(super) fn read(table: &TableSpec, body: &[u8], mut budget: Budget) -> Result<Vec<ArrayRef>> {
     let mut builders: Vec<_> = table.columns.iter().map(ColumnBuilder::new).collect();
-    let mut fields = Fields { rest: without_byte_order_mark(body) };
+    let body = without_byte_order_mark(body);
+    let text = utf8_prefix(body);
+    let mut fields = Fields { rest: text, is_cut_short: text.len() < body.len() };
     // Most likely the client has lost the body. Saving no rows would use up the batch's identity.
-    if fields.rest.is_empty() {
+    if fields.is_at_end() {
         return Err(bad("the body is empty: a CSV batch needs at least its header"));
     }
     let header = Header::read(table, &mut fields).map_err(|e| e.at("the header (line 1)"))?;
     let mut row = 0;
-    while !fields.rest.is_empty() {
+    while !fields.is_at_end() {
         // Under a header of one column, a blank line is a NULL.
         if header.present.len() > 1 && fields.take_line_end() {
             continue;
         }
         row += 1;
-        let before = &body[..body.len() - fields.rest.len()];
-        budget.spend_rows(table, 1)?;
+        let before = &body[..text.len() - fields.rest.len()];
+        budget.spend_rows(1)?;
         header.read_row(&mut fields, &mut builders, &mut budget).map_err(|error| {
             let line = 1 + memchr_iter(b'\n', before).count();
             error.at(format_args!("row {row} (line {line})"))
@@ -49,7 +54,7 @@ impl<'a> Header<'a> {
         loop {
             let field = fields.next()?;
             let name = field.value.unwrap_or_default();
-            present.push(matcher.position(String::from_utf8_lossy(&name).as_ref())?);
+            present.push(matcher.position(&name)?);
             if field.ends_row {
                 return Ok(Self { table, present, absent: matcher.finish()? });
             }
@@ -70,7 +75,7 @@ impl<'a> Header<'a> {
             }
             let field = fields.next().map_err(|error| error.at(place()))?;
             match field.value {
-                Some(value) => builders[at].push_bytes(&value, budget)?,
+                Some(value) => builders[at].push(&value, budget)?,
                 None => builders[at].push_null()?,
             }
             ended = field.ends_row;
@@ -84,52 +89,70 @@ impl<'a> Header<'a> {
 }
 
 struct Fields<'a> {
-    rest: &'a [u8],
+    /// What is left of the body, as far as that is UTF-8. One check of it all is far faster than one
+    /// for each field.
+    rest: &'a str,
+    /// Whether bytes that are not UTF-8 follow.
+    is_cut_short: bool,
 }
 
 struct Field<'a> {
-    value: Option<Cow<'a, [u8]>>,
+    value: Option<Cow<'a, str>>,
     ends_row: bool,
 }
 
 impl<'a> Fields<'a> {
+    fn is_at_end(&self) -> bool {
+        self.rest.is_empty() && !self.is_cut_short
+    }
+
+    #[inline(always)]
     fn next(&mut self) -> Result<Field<'a>> {
-        let value = if self.take(b"\"") {
+        let value = if self.take('"') {
             Some(self.rest_of_quoted()?)
         } else {
-            let end = self.rest.iter().position(|byte| matches!(byte, b',' | b'\n' | b'\r'));
+            let end = match memchr3(b',', b'\n', b'\r', self.rest.as_bytes()) {
+                None if self.is_cut_short => return Err(not_utf8()),
+                end => end.unwrap_or(self.rest.len()),
+            };
             let value;
-            (value, self.rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+            (value, self.rest) = self.rest.split_at(end);
             (!value.is_empty()).then_some(value.into())
         };
-        let ends_row = !self.take(b",");
-        if ends_row && !self.rest.is_empty() && !self.take_line_end() {
+        let ends_row = !self.take(',');
+        if ends_row && !self.is_at_end() && !self.take_line_end() {
             return Err(bad("a comma or the line's end must follow the field"));
         }
         Ok(Field { value, ends_row })
     }
 
-    fn rest_of_quoted(&mut self) -> Result<Cow<'a, [u8]>> {
+    fn rest_of_quoted(&mut self) -> Result<Cow<'a, str>> {
         let mut value = Cow::Borrowed(self.until_quote()?);
-        while self.take(b"\"") {
-            value.to_mut().push(b'"');
-            value.to_mut().extend_from_slice(self.until_quote()?);
+        while self.take('"') {
+            value.to_mut().push('"');
+            value.to_mut().push_str(self.until_quote()?);
         }
         Ok(value)
     }
 
-    fn until_quote(&mut self) -> Result<&'a [u8]> {
-        let end = memchr(b'"', self.rest).ok_or_else(|| bad("the body ends inside quotes"))?;
+    fn until_quote(&mut self) -> Result<&'a str> {
+        let end = memchr(b'"', self.rest.as_bytes()).ok_or_else(|| match self.is_cut_short {
+            true => not_utf8(),
+            false => bad("the body ends inside quotes"),
+        })?;
         let text = &self.rest[..end];
         self.rest = &self.rest[end + 1..];
         Ok(text)
     }
 
+    #[inline(always)]
     fn take_line_end(&mut self) -> bool {
-        self.take(b"\n") || self.take(b"\r\n")
+        let rest = self.rest.strip_prefix('\n').or_else(|| self.rest.strip_prefix("\r\n"));
+        rest.map(|rest| self.rest = rest).is_some()
     }
 
-    fn take<const N: usize>(&mut self, prefix: &[u8; N]) -> bool {
+    #[inline(always)]
+    fn take(&mut self, prefix: char) -> bool {
         self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
     }
 }

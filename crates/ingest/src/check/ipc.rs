@@ -5,18 +5,26 @@
 
 use std::io::{self, Read};
 
-use arrow::array::ArrayRef;
-use arrow_ipc::{CompressionType, reader::StreamReader};
+use arrow::{array::ArrayRef, buffer::Buffer};
+use arrow_ipc::{CompressionType, reader::StreamDecoder};
+use bytes::Bytes;
 use tallyfold_model::{Result, TableSpec};
 
 use super::{Budget, arrays::Gatherer, bad};
 
-pub(super) fn read(table: &TableSpec, body: &[u8], budget: Budget) -> Result<Vec<ArrayRef>> {
+pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Vec<ArrayRef>> {
     pay_for_claims(body, budget.clone())?;
-    let batches = StreamReader::try_new(body, None).map_err(bad)?;
-    let mut gatherer = Gatherer::new(table, &batches.schema(), budget)?;
-    for batch in batches {
-        gatherer.push(&batch.map_err(|error| gatherer.unreadable(error))?)?;
+    // The arrays share the body's memory wherever it is aligned for them.
+    let mut rest = Buffer::from(body.clone());
+    let mut decoder = StreamDecoder::new();
+    let mut next = decoder.decode(&mut rest);
+    let Some(schema) = decoder.schema() else {
+        return Err(next.map_or_else(bad, |_| bad("the Arrow stream has no schema")));
+    };
+    let mut gatherer = Gatherer::new(table, &schema, budget)?;
+    while let Some(batch) = next.map_err(|error| gatherer.unreadable(error))? {
+        gatherer.push(&batch)?;
+        next = decoder.decode(&mut rest);
     }
     gatherer.finish()
 }

@@ -68,7 +68,7 @@ pub fn check(
     body: &Bytes,
     limit_bytes: usize,
 ) -> Result<RecordBatch> {
-    let budget = Budget::new(limit_bytes);
+    let budget = Budget::new(table, limit_bytes);
     let read = || match format {
         Format::Csv => csv::read(table, body, budget),
         Format::Ndjson => ndjson::read(table, body, budget),
@@ -86,27 +86,36 @@ pub fn check(
 struct Budget {
     limit_bytes: usize,
     spent_bytes: usize,
+    /// What a row of the table takes, apart from its text.
+    row_bytes: usize,
 }
 
 impl Budget {
-    fn new(limit_bytes: usize) -> Self {
-        // Text is addressed by 32-bit offsets.
-        Self { limit_bytes: limit_bytes.min(i32::MAX as usize), spent_bytes: 0 }
+    fn new(table: &TableSpec, limit_bytes: usize) -> Self {
+        let width = |column: &Column| column.column_type.arrow().primitive_width().unwrap_or(4);
+        Self {
+            // Text is addressed by 32-bit offsets.
+            limit_bytes: limit_bytes.min(i32::MAX as usize),
+            spent_bytes: 0,
+            row_bytes: table.columns.iter().map(width).sum(),
+        }
     }
 
+    #[inline]
     fn spend(&mut self, bytes: usize) -> Result<()> {
         self.spent_bytes = self.spent_bytes.saturating_add(bytes);
-        if self.spent_bytes <= self.limit_bytes {
-            return Ok(());
-        }
-        let message = format!("the batch unpacks to over {} bytes; split it", self.limit_bytes);
-        Err(Error::new(Code::TooLarge, message))
+        if self.spent_bytes <= self.limit_bytes { Ok(()) } else { Err(self.exceeded()) }
     }
 
     /// Pays for rows, apart from their text.
-    fn spend_rows(&mut self, table: &TableSpec, rows: usize) -> Result<()> {
-        let width = |column: &Column| column.column_type.arrow().primitive_width().unwrap_or(4);
-        self.spend(rows.saturating_mul(table.columns.iter().map(width).sum()))
+    fn spend_rows(&mut self, rows: usize) -> Result<()> {
+        self.spend(rows.saturating_mul(self.row_bytes))
+    }
+
+    #[cold]
+    fn exceeded(&self) -> Error {
+        let message = format!("the batch unpacks to over {} bytes; split it", self.limit_bytes);
+        Error::new(Code::TooLarge, message)
     }
 }
 
@@ -154,6 +163,16 @@ impl<'a> Matcher<'a> {
 
 fn bad(what: impl Display) -> Error {
     Error::new(Code::BadRow, what.to_string())
+}
+
+fn not_utf8() -> Error {
+    bad("the value is not UTF-8")
+}
+
+/// The body, up to the first byte that is not UTF-8.
+fn utf8_prefix(body: &[u8]) -> &str {
+    let before_flaw = || body.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    str::from_utf8(body).unwrap_or_else(|_| before_flaw())
 }
 
 fn place_of(column: &Column) -> String {

@@ -6,25 +6,42 @@
 use std::{borrow::Cow, fmt};
 
 use arrow::array::ArrayRef;
+use memchr::{memchr, memchr_iter};
 use serde::{
     Deserialize, Deserializer,
     de::{MapAccess, Visitor},
 };
-use serde_json::value::RawValue;
+use serde_json::{
+    de::{Read, SliceRead, StrRead},
+    value::RawValue,
+};
 use tallyfold_model::{ColumnType, Error, Result, TableSpec};
 
 use super::{
     Budget, Matcher, bad,
     builder::{ColumnBuilder, misfit},
-    place_of, without_byte_order_mark,
+    place_of, utf8_prefix, without_byte_order_mark,
 };
 
 pub(super) fn read(table: &TableSpec, body: &[u8], budget: Budget) -> Result<Vec<ArrayRef>> {
     let builders = table.columns.iter().map(ColumnBuilder::new).collect();
     let mut rows = Rows { table, matcher: Matcher::new(table), builders, budget, refusal: None };
-    let lines = (1..).zip(without_byte_order_mark(body).split(|&byte| byte == b'\n'));
-    for (row, (line, json)) in (1..).zip(lines.filter(|(_, json)| !json.trim_ascii().is_empty())) {
-        rows.push(json).map_err(|error| error.at(format_args!("row {row} (line {line})")))?;
+    let body = without_byte_order_mark(body);
+    let text = utf8_prefix(body);
+    let mut start = 0;
+    let mut row = 0;
+    for (line, end) in (1..).zip(memchr_iter(b'\n', body).chain([body.len()])) {
+        let place = std::mem::replace(&mut start, end + 1)..end;
+        if body[place.clone()].trim_ascii().is_empty() {
+            continue;
+        }
+        row += 1;
+        // Given bytes, the parser checks each string for UTF-8, and so finds the column at fault.
+        let pushed = match text.get(place.clone()) {
+            Some(json) => rows.push(StrRead::new(json)),
+            None => rows.push(SliceRead::new(&body[place])),
+        };
+        pushed.map_err(|error| error.at(format_args!("row {row} (line {line})")))?;
     }
     Ok(rows.builders.into_iter().map(ColumnBuilder::finish).collect())
 }
@@ -43,9 +60,9 @@ struct Rows<'a> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Rows<'_> {
-    fn push(&mut self, json: &[u8]) -> Result<()> {
-        self.budget.spend_rows(self.table, 1)?;
-        let mut parser = serde_json::Deserializer::from_slice(json);
+    fn push<'de>(&mut self, json: impl Read<'de>) -> Result<()> {
+        self.budget.spend_rows(1)?;
+        let mut parser = serde_json::Deserializer::new(json);
         let parsed = parser.deserialize_map(&mut *self).and_then(|()| parser.end());
         if let Some(refusal) = self.refusal.take() {
             return Err(refusal);
@@ -62,6 +79,9 @@ impl Rows<'_> {
         let json = json.map_err(malformed)?.get();
         match (json.bytes().next(), column.column_type) {
             (Some(b'n'), _) => builder.push_null(),
+            (Some(b'"'), _) if memchr(b'\\', json.as_bytes()).is_none() => {
+                builder.push(&json[1..json.len() - 1], &mut self.budget)
+            }
             (Some(b'"'), _) => {
                 let Text(text) = serde_json::from_str(json).map_err(malformed)?;
                 builder.push(&text, &mut self.budget)

@@ -7,7 +7,7 @@ use chrono::Utc;
 use tallyfold_model::TimeSpan;
 
 /// The years 1 to 9999, which are those that an answer can spell in RFC 3339.
-const TIMES_MICROS: RangeInclusive<i64> = -62_135_596_800_000_000..=253_402_300_799_999_999;
+pub const TIMES_MICROS: RangeInclusive<i64> = -62_135_596_800_000_000..=253_402_300_799_999_999;
 
 pub fn boolean(text: &str) -> Option<bool> {
     let among = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
@@ -23,12 +23,35 @@ pub fn integer(text: &str) -> Option<i64> {
     })
 }
 
-pub fn decimal(text: &str, precision: u8, scale: u8) -> Option<i128> {
-    Some(Scaled::parse(text, scale)?.units).filter(|&units| fits_precision(units, precision))
+/// A decimal in units of 10^-scale, if it lies in its type's [`decimal_range`].
+pub fn decimal(text: &str, range: &RangeInclusive<i128>, scale: u8) -> Option<i128> {
+    let units = short_decimal(text, scale).or_else(|| Some(Scaled::parse(text, scale)?.units))?;
+    range.contains(&units).then_some(units)
 }
 
-pub fn fits_precision(units: i128, precision: u8) -> bool {
-    units.unsigned_abs() < 10u128.pow(precision.into())
+/// The units that a decimal of so many digits can hold.
+pub fn decimal_range(precision: u8) -> RangeInclusive<i128> {
+    let largest = 10i128.pow(precision.into()) - 1;
+    -largest..=largest
+}
+
+/// The usual spelling of a decimal, which needs neither rounding nor 128-bit arithmetic. Any other
+/// is left to [`Scaled::parse`].
+fn short_decimal(text: &str, scale: u8) -> Option<i128> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text);
+    let mut units = 0u64;
+    let mut point = None;
+    for (at, byte) in unsigned.bytes().enumerate() {
+        match byte {
+            b'0'..=b'9' => units = units.checked_mul(10)?.checked_add((byte - b'0').into())?,
+            b'.' if at > 0 && point.is_none() => point = Some(at),
+            _ => return None,
+        }
+    }
+    let fraction_digits = unsigned.len().checked_sub(1)? - point.unwrap_or(unsigned.len() - 1);
+    let missing_digits = usize::from(scale).checked_sub(fraction_digits)?;
+    let units = i128::from(units.checked_mul(10u64.checked_pow(missing_digits as u32)?)?);
+    Some(if unsigned.len() < text.len() { -units } else { units })
 }
 
 /// A number too large or too small for a double is refused, not turned into infinity or zero.
@@ -60,7 +83,11 @@ fn with_fixed_offset(text: &str) -> Option<String> {
 }
 
 pub fn micros_of(nanos: i128) -> Option<i64> {
-    let micros = (nanos + 500).div_euclid(1000).try_into().ok()?;
+    // The times from 1678 to 2262 fit 64 bits, in which a division is several times faster.
+    let micros = match i64::try_from(nanos + 500) {
+        Ok(narrow) => narrow.div_euclid(1000),
+        Err(_) => (nanos + 500).div_euclid(1000).try_into().ok()?,
+    };
     TIMES_MICROS.contains(&micros).then_some(micros)
 }
 

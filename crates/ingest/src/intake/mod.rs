@@ -5,9 +5,9 @@
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
 //! anew, so it is given only after a look at the newest snapshot.
 
+mod delta;
 mod pack;
 mod place;
-mod shorten;
 mod window;
 mod write;
 mod writer;
@@ -21,7 +21,7 @@ use tallyfold_ledger::{Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
-use self::{pack::Packer, shorten::Shortener, window::Window, writer::Writer};
+use self::{delta::DeltaEncoder, pack::Packer, window::Window, writer::Writer};
 use crate::{
     Config, Format,
     budget::ByteBudget,
@@ -54,7 +54,7 @@ struct Shared {
     ledger: Ledger,
     writer: Writer,
     packer: Packer,
-    shortener: Shortener,
+    deltas: DeltaEncoder,
     budget: ByteBudget,
     backlog: Backlog,
     window: Window,
@@ -71,7 +71,7 @@ impl Intake {
             writer: Writer::new(ledger.clone()),
             ledger,
             packer: Packer::new(host.clone(), config.unpacked_bytes),
-            shortener: Shortener::new(host.clone(), config.precedents_budget_bytes),
+            deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
             window: Window::new(),

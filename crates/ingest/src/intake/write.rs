@@ -13,7 +13,7 @@ use tallyfold_model::{
     Table,
 };
 
-use super::{Receipt, Shared, conflict, place::place, shorten::Short, window::Turn};
+use super::{Receipt, Shared, conflict, delta::Delta, place::place, window::Turn};
 use crate::copies::{Form, Keep, Kept, until};
 
 const MOST_TRIES: u32 = 6;
@@ -55,12 +55,13 @@ impl Shared {
             let since = epoch.max(table.created);
             let form = Form::Whole(copy.clone());
             let keep = Keep { shard, attempt: attempt.name, since, digest, form };
-            let mut short = None;
+            let mut delta = None;
             if tries == 0 && partition.replicas != [self.net.me()] {
                 let catalog = self.ledger.catalog();
-                short = self.shortener.shorten(&catalog, table, shard, attempt.name, &parcel).await;
+                delta = self.deltas.encode(&catalog, table, shard, attempt.name, &parcel).await;
             }
-            if let Err(error) = self.copy(&layout, partition, &keep, short, tries).await {
+            if let Err(error) = self.copy(&layout, partition, &keep, delta.as_ref(), tries).await {
+                delta.iter().for_each(Delta::break_chain);
                 last_error = error.at(format_args!("too few replicas of partition {id} took it"));
                 if last_error.code == Code::UnknownTable {
                     break;
@@ -96,14 +97,13 @@ impl Shared {
         layout: &Layout,
         to: &Partition,
         keep: &Keep,
-        short: Option<Short>,
+        delta: Option<&Delta>,
         tries: u32,
     ) -> Result<()> {
         let bytes = keep.form.bytes().len();
         let travel = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
         let timeout = PATIENCE * (tries + 1) + travel;
-        let send =
-            |&node| self.send(node, keep, short.as_ref(), timeout).map(move |reply| (node, reply));
+        let send = |&node| self.send(node, keep, delta, timeout).map(move |reply| (node, reply));
         let mut replies: FuturesUnordered<_> = to.replicas.iter().map(send).collect();
         let (mut awaited, mut needed) = (to.replicas.clone(), to.write_quorum());
         while needed > 0 {
@@ -125,7 +125,6 @@ impl Shared {
                 Err(_) => {}
             }
         }
-        short.into_iter().for_each(|short| self.shortener.sent(short));
         // The last copy has a budget of its own, so that a stalled worker cannot use up the room of
         // new batches. If it is dropped here, its replica fetches it from the others.
         if let Ok(room) = self.stragglers.admit(bytes) {
@@ -134,21 +133,24 @@ impl Shared {
         Ok(())
     }
 
-    /// Has one replica make a copy durable, from its short form if it can.
+    /// Has one replica make a copy durable, from the delta if it can.
     fn send(
         &self,
         to: NodeId,
         whole: &Keep,
-        short: Option<&Short>,
+        delta: Option<&Delta>,
         timeout: Duration,
     ) -> impl Future<Output = Result<()>> + use<> {
-        let (net, whole) = (self.net.clone(), whole.clone());
-        let short = short.map(|it| (Keep { form: it.form.clone(), ..whole }, it.on_miss()));
+        let net = self.net.clone();
+        let whole = whole.clone();
+        // A replica on this node takes the whole copy, which costs no network and no decoding.
+        let delta = delta.filter(|_| to != net.me()).cloned();
         async move {
-            if let Some((short, on_miss)) = short {
-                match net.call(to, &short, timeout).await? {
+            if let Some(delta) = delta {
+                let keep = Keep { form: delta.form.clone(), ..whole };
+                match net.call(to, &keep, timeout).await? {
                     Kept::Durable => return Ok(()),
-                    Kept::SendWhole => on_miss(),
+                    Kept::SendWhole => delta.break_chain(),
                 }
             }
             match net.call(to, &whole, timeout).await? {

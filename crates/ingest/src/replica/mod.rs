@@ -4,6 +4,7 @@
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
 //! batches. `follow` mends the first and `repair` the second.
 
+mod contexts;
 mod follow;
 mod repair;
 mod serve;
@@ -19,7 +20,6 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::Precedent;
 use tallyfold_host::Host;
 use tallyfold_ledger::{Cursor, Follower};
 use tallyfold_model::{Attempt, Catalog, Code, Digest, Layout, Result, Shard, Snapshot};
@@ -30,7 +30,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Config, budget::ByteBudget, shelf::Shelf};
+use self::contexts::Contexts;
+use crate::{Config, budget::ByteBudget};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -45,8 +46,8 @@ pub struct Replica {
     follower: Follower,
     view: watch::Sender<View>,
     budget: ByteBudget,
-    /// What the last short copy of each producer, from each gateway, has left for the next.
-    precedents: Mutex<Shelf<Attempt, Precedent>>,
+    /// What the last delta of each producer, from each gateway, has left for the next.
+    contexts: Contexts,
     /// The copies that have arrived and are not yet on the disk.
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
@@ -77,7 +78,7 @@ impl Replica {
             follower,
             view: watch::Sender::default(),
             budget: ByteBudget::new(config.budget_bytes),
-            precedents: Shelf::new(config.precedents_budget_bytes).into(),
+            contexts: Contexts::new(config.delta_contexts_budget_bytes),
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),

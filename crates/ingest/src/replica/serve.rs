@@ -23,7 +23,7 @@ const TRIAL_BYTES: usize = 8 << 20;
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
         let replica = self.clone();
-        self.net.serve(move |_, keep: Keep| replica.clone().keep(keep));
+        self.net.serve(move |from, keep: Keep| replica.clone().keep(from, keep));
         let replica = self.clone();
         self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
         let store = self.store.clone();
@@ -33,17 +33,18 @@ impl Replica {
         });
     }
 
-    async fn keep(self: Arc<Self>, keep: Keep) -> Result<Kept> {
+    async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
         let _room = self.budget.admit(keep.form.bytes().len())?;
         let attempt = keep.attempt;
         self.arriving.lock().insert(attempt);
-        let kept = self.check_and_put(keep).await;
+        let kept = self.check_and_put(from, keep).await;
         self.arriving.lock().remove(&attempt);
         kept.map_err(|error| error.at(self.net.me()))
     }
 
-    async fn check_and_put(&self, keep: Keep) -> Result<Kept> {
+    async fn check_and_put(&self, from: NodeId, keep: Keep) -> Result<Kept> {
         let Keep { shard, attempt, since, digest, form } = keep;
+        let announced = self.contexts.announce(attempt);
         // Were the copy stored first, an older view could yet arrive and have it deleted.
         if self.view.borrow().through < since {
             self.follower.expect(since);
@@ -53,26 +54,33 @@ impl Replica {
         }
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
         let (copy, _room) = match form {
+            Form::Whole(copy) if self.is_proven_elsewhere(from, shard) => (copy, None),
             Form::Whole(copy) => {
                 let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
                 (self.host.bulk(check).await?, None)
             }
-            Form::Short { after, coded } => {
-                let recall = |after| self.precedents.lock().take(&after);
-                let Some(last) = after.map_or(Some(Default::default()), recall) else {
+            Form::Delta { after, coded } => {
+                let Some(last) = self.contexts.take(after).await else {
                     return Ok(Kept::SendWhole);
                 };
-                let lengthen = move || copies::lengthen(&table.spec, &last, &coded, digest);
-                let Ok((copy, next)) = self.host.bulk(lengthen).await else {
+                let expand = move || copies::expand(&table.spec, &last, &coded, digest);
+                let Ok((copy, next)) = self.host.bulk(expand).await else {
                     return Ok(Kept::SendWhole);
                 };
-                let bytes = next.bytes();
-                self.precedents.lock().put(attempt, next, bytes);
+                announced.put(next);
                 let room = self.budget.admit(copy.len())?;
                 (copy, Some(room))
             }
         };
         self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
+    }
+
+    /// Whether a whole copy needs no check here. This node's own gateway has just made the copy and
+    /// its digest from the same rows, and cannot commit it until another replica has proven it.
+    fn is_proven_elsewhere(&self, from: NodeId, shard: Shard) -> bool {
+        let view = self.view.borrow();
+        let partition = view.layout.partitions.get(&shard.partition);
+        from == self.net.me() && partition.is_some_and(|partition| partition.write_quorum() > 1)
     }
 
     async fn report(self: Arc<Self>, Probe(duties): Probe) -> Result<Report> {

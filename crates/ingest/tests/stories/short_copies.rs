@@ -83,7 +83,7 @@ async fn a_node_that_has_forgotten_is_sent_whole_copies_and_soon_short_ones_agai
 #[tokio::test(start_paused = true)]
 async fn replicas_that_can_remember_nothing_still_get_every_copy() {
     let mut cluster = cluster().await;
-    cluster.config.precedents_budget_bytes = 0;
+    cluster.config.delta_contexts_budget_bytes = 0;
     for node in [3, 4] {
         cluster.kill(node);
         cluster.start(node, MemoryMachine::new(node.into())).await;

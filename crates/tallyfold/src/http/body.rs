@@ -22,6 +22,8 @@ use super::{TIMEOUT, within};
 /// What a request takes besides its body, so that the budget also bounds their number.
 const REQUEST_BYTES: u32 = 16 << 10;
 const LARGEST_JSON_BYTES: usize = 4 << 20;
+/// A body is given room for this many times what has arrived of it, up to its announced size.
+const GROWTH: usize = 4;
 /// The longest that a body may take to arrive.
 const UPLOADING: Duration = Duration::from_secs(300);
 /// A response up to this size is sent whole, and so with a status that knows how it ended.
@@ -87,6 +89,12 @@ async fn receive(request: Request, limit_bytes: usize, budget: &Arc<Semaphore>) 
                 return Err(too_large());
             }
             charge.merge(claim(chunk.len() as u32)?);
+            let needed_bytes = bytes.len() + chunk.len();
+            if needed_bytes > bytes.capacity() {
+                // Most bodies then never move, and one that is only announced takes no memory.
+                let room_bytes = announced_bytes.min(GROWTH * needed_bytes).max(needed_bytes);
+                bytes.reserve(room_bytes - bytes.len());
+            }
             bytes.extend_from_slice(&chunk);
         }
         Ok(Upload { bytes: bytes.into(), _charge: charge })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::LogNormal;
-use tallyfold_codec::{Labels, Precedent, digest};
+use tallyfold_codec::{DeltaContext, Labels, digest};
 
 fn batch<const N: usize>(columns: [ArrayRef; N]) -> RecordBatch {
     let named = columns.into_iter().enumerate().map(|(at, it)| (at.to_string(), it, true));
@@ -47,13 +47,13 @@ fn readings(meters: usize, batches: i64, is_shuffled: bool) -> Vec<RecordBatch> 
 
 /// Sends the batches from a writer to a reader, and gives the bytes of each.
 fn send(labels: impl Fn(usize) -> Labels, batches: &[RecordBatch]) -> Vec<usize> {
-    let mut precedent = Precedent::default();
+    let mut context = DeltaContext::default();
     let send = |(turn, rows): (usize, &RecordBatch)| {
-        let (coded, next) = precedent.encode(labels(turn), rows).unwrap();
-        let (back, same) = precedent.decode(rows.schema_ref(), &coded).unwrap();
+        let (coded, next) = context.encode(labels(turn), rows).unwrap();
+        let (back, same) = context.decode(rows.schema_ref(), &coded).unwrap();
         assert_eq!(digest(&back), digest(rows));
         assert_eq!(same, next);
-        precedent = next;
+        context = next;
         coded.len()
     };
     batches.iter().enumerate().map(send).collect()
@@ -180,32 +180,31 @@ fn any_rows_come_back_under_any_labels() {
 }
 
 #[test]
-fn damaged_bytes_and_the_wrong_precedent_do_no_harm() {
+fn damaged_bytes_and_the_wrong_context_do_no_harm() {
     let mut random = Random::seed_from_u64(1);
     let kinds = [(0..8).map(|_| oddities(&mut random)).collect(), readings(100, 8, false)];
     tallyfold_mutate::for_cases(300, 64 << 20, |mut mutator| {
         let (batches, labels) = (mutator.pick(&kinds), labels_of(0, mutator.below(5)));
-        let mut precedent = Precedent::default();
+        let mut context = DeltaContext::default();
         for rows in batches {
-            let (coded, next) = Precedent::default().encode(labels, rows).unwrap();
+            let (coded, next) = DeltaContext::default().encode(labels, rows).unwrap();
             let (later, _) = next.encode(labels, mutator.pick(batches)).unwrap();
             for bytes in [mutator.bytes(&coded), mutator.bytes(&later), later] {
                 next.decode(rows.schema_ref(), &bytes).ok();
-                precedent =
-                    precedent.decode(rows.schema_ref(), &bytes).map_or(precedent, |it| it.1);
+                context = context.decode(rows.schema_ref(), &bytes).map_or(context, |it| it.1);
             }
         }
     });
 }
 
 #[test]
-fn things_that_are_gone_are_forgotten() {
+fn series_that_are_gone_are_forgotten() {
     let ids =
         |turn: i64| batch([Arc::new(Int64Array::from_iter_values(turn * 100..turn * 100 + 100))]);
-    let (mut precedent, mut sizes) = (Precedent::default(), Vec::new());
+    let (mut context, mut sizes) = (DeltaContext::default(), Vec::new());
     for turn in 0..100 {
-        precedent = precedent.encode(labels_of(0, 0), &ids(turn * turn)).unwrap().1;
-        sizes.push(precedent.bytes());
+        context = context.encode(labels_of(0, 0), &ids(turn * turn)).unwrap().1;
+        sizes.push(context.bytes());
     }
     assert!(sizes[99] <= sizes[20] * 3 / 2, "{sizes:?}");
 }

@@ -1,9 +1,12 @@
-//! Codes a copy against what this gateway has sent the same replicas before.
+//! Codes a copy as a delta against what this gateway has sent the same replicas before.
 //!
-//! For each producer and shard, the gateway and each replica keep the same [`Precedent`], named by
-//! the attempt that made it. It is in memory only, and nobody checks who still has it: a replica that
-//! does not asks for the whole copy, and then the next batch begins anew. Each gateway has its own
-//! precedents, so gateways need not agree on anything.
+//! For each producer and shard, the gateway and each replica keep the same [`DeltaContext`], named by
+//! the attempt that made it. A producer's deltas thus form a chain. The next link is coded as soon as
+//! the last one is, without a wait for the replicas, so a backfill gains as much as live batches do.
+//!
+//! Contexts are in memory only, and nobody checks who still has one: a replica that lacks it asks for
+//! the whole copy, and then the next batch begins a new chain. Each gateway has its own contexts, so
+//! gateways need not agree on anything.
 
 use std::{
     collections::BTreeMap,
@@ -17,10 +20,11 @@ use std::{
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{Labels, Precedent, Reader};
+use tallyfold_codec::{DeltaContext, Labels, Reader};
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Catalog, Shard, Table, TableId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::write::Parcel;
 use crate::{copies::Form, shelf::Shelf};
@@ -32,34 +36,39 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 const SAMPLE_WAIT: Duration = Duration::from_secs(900);
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
 const LARGEST_COPY_BYTES: usize = 1 << 20;
+/// Producers share this many locks, so that few of them ever wait for another's batch.
+const LOCKS: usize = 1024;
+/// How long a batch waits for its producer's earlier ones to be coded, before it begins a new chain.
+const LONGEST_LOCK_WAIT: Duration = Duration::from_millis(50);
 
-type Key = (Shard, String);
-
-pub struct Shortener {
+pub struct DeltaEncoder {
     host: Host,
-    precedents: Mutex<Shelf<Key, Lesson>>,
+    chains: Mutex<Shelf<(Shard, String), Chain>>,
+    /// One of these is held while a producer's chain is off the shelf.
+    locks: Vec<tokio::sync::Mutex<()>>,
     studies: Arc<Mutex<BTreeMap<TableId, Study>>>,
 }
 
-/// A copy in its short form.
-pub struct Short {
+/// A copy as a delta.
+#[derive(Clone)]
+pub struct Delta {
     pub form: Form,
-    key: Key,
-    lesson: Lesson,
+    is_chain_broken: Arc<AtomicBool>,
 }
 
-/// What the replicas should have learnt from an attempt.
-struct Lesson {
-    attempt: Attempt,
-    precedent: Precedent,
-    is_missed: Arc<AtomicBool>,
+/// The end of a producer's chain of deltas.
+#[derive(Default)]
+struct Chain {
+    /// The last attempt, which names the context that it leaves with the replicas.
+    last: Option<Attempt>,
+    context: DeltaContext,
+    is_broken: Arc<AtomicBool>,
 }
 
-impl Short {
-    /// To be called if a replica asks for the whole copy, however late.
-    pub fn on_miss(&self) -> impl Fn() + use<> {
-        let is_missed = self.lesson.is_missed.clone();
-        move || is_missed.store(true, Relaxed)
+impl Delta {
+    /// Says that a replica has not taken this delta, and so can take no later one of its chain.
+    pub fn break_chain(&self) {
+        self.is_chain_broken.store(true, Relaxed);
     }
 }
 
@@ -77,7 +86,7 @@ struct Study {
 }
 
 impl Study {
-    /// One odd producer must not cost all the others their precedents, so only the first guess gives
+    /// One odd producer must not cost all the others their contexts, so only the first guess gives
     /// way to a single trial.
     fn conclude(&mut self, found: Option<Labels>) {
         if self.found.replace(found).is_none_or(|before| before == found) {
@@ -86,46 +95,52 @@ impl Study {
     }
 }
 
-impl Shortener {
+impl DeltaEncoder {
     pub fn new(host: Host, budget_bytes: usize) -> Self {
-        Self { host, precedents: Shelf::new(budget_bytes).into(), studies: Arc::default() }
+        Self {
+            host,
+            chains: Shelf::new(budget_bytes).into(),
+            locks: std::iter::repeat_with(Default::default).take(LOCKS).collect(),
+            studies: Arc::default(),
+        }
     }
 
-    /// The short form of a copy, if it has one that is worth sending. The precedent is taken away
-    /// until it is [`sent`](Self::sent), lest the next batch reach a replica first.
-    pub async fn shorten(
+    /// The copy as a delta, if that is worth sending. It is coded from the copy and not from the
+    /// client's rows, so a replica that finds the right digest in it has proven the whole copy too.
+    pub async fn encode(
         &self,
         catalog: &Catalog,
         table: &Arc<Table>,
         shard: Shard,
         attempt: Attempt,
         parcel: &Parcel,
-    ) -> Option<Short> {
+    ) -> Option<Delta> {
         let Parcel { batch, copy, .. } = parcel;
         if copy.len() > LARGEST_COPY_BYTES {
             return None;
         }
         self.studies.lock().retain(|table, _| catalog.tables.contains_key(table));
         let labels = self.study(table, &batch.producer, copy)?;
-        let key = (shard, batch.producer.clone());
-        let last = self.precedents.lock().take(&key).filter(|it| !it.is_missed.load(Relaxed));
-        let (after, precedent) = last.map(|it| (it.attempt, it.precedent)).unzip();
-        let (table, whole) = (table.clone(), copy.clone());
-        let code =
-            move || precedent.unwrap_or_default().encode(labels, &unpack(&table, &whole)?).ok();
-        let (coded, precedent) = self.host.bulk(code).await?;
-        // A first batch has nothing to lean on, and may cost a little for the sake of the next.
-        (coded.len() <= copy.len() + copy.len() / 8).then(|| Short {
-            form: Form::Short { after, coded: coded.into() },
-            key,
-            lesson: Lesson { attempt, precedent, is_missed: Arc::default() },
-        })
-    }
 
-    /// Notes that a quorum has taken a short copy.
-    pub fn sent(&self, Short { key, lesson, .. }: Short) {
-        let bytes = lesson.precedent.bytes();
-        self.precedents.lock().put(key, lesson, bytes);
+        let lock = &self.locks[xxh3_64(batch.producer.as_bytes()) as usize % LOCKS];
+        let _locked = timeout(LONGEST_LOCK_WAIT, lock.lock()).await;
+        let key = (shard, batch.producer.clone());
+        let chain = self.chains.lock().take(&key).filter(|chain| !chain.is_broken.load(Relaxed));
+        let Chain { last, context, is_broken } = chain.unwrap_or_default();
+        let table = table.clone();
+        let whole = copy.clone();
+        let code = move || context.encode(labels, &unpack(&table, &whole)?).ok();
+        let (coded, context) = self.host.bulk(code).await?;
+        // A first batch has nothing to lean on, and may cost a little for the sake of the next.
+        if coded.len() > copy.len() + copy.len() / 8 {
+            return None;
+        }
+
+        let bytes = context.bytes();
+        let chain = Chain { last: Some(attempt), context, is_broken: is_broken.clone() };
+        self.chains.lock().put(key, chain, bytes);
+        let form = Form::Delta { after: last, coded: coded.into() };
+        Some(Delta { form, is_chain_broken: is_broken })
     }
 
     /// The table's labels as they are known now. Two batches of one producer start a trial, which
@@ -155,8 +170,8 @@ impl Shortener {
     }
 }
 
-/// The rows of a copy, unless they are too many to be coded against a precedent.
+/// The rows of a copy, unless they are too many to be coded as a delta.
 fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
-    let mut reader = Reader::with_limit(copy, Precedent::LARGEST_BYTES);
-    reader.rows(&table.spec.arrow_schema(), None).ok().filter(Precedent::takes)
+    let mut reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
+    reader.rows(&table.spec.arrow_schema(), None).ok().filter(DeltaContext::takes)
 }

@@ -1,16 +1,22 @@
 //! A column of any numeric type as plain integers, so that one value can be taken from another.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array},
+    array::{Array, ArrayRef, Decimal128Array, Float64Array, Int64Array},
     buffer::NullBuffer,
     compute::cast,
-    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
+    datatypes::DataType,
 };
 use tallyfold_model::Result;
 
-use crate::{Reader, Writer, column::spread, corrupt, floats::Scale};
+use super::slots::Slots;
+use crate::{
+    Reader, Writer,
+    column::{present, spread, widened},
+    corrupt,
+    floats::{Scale, narrowed},
+};
 
 /// All that it takes to turn a column's integers back into the column.
 pub(super) struct Frame {
@@ -23,31 +29,29 @@ impl Frame {
     /// The frame of a column and its values other than NULL, if they are numbers that fit 64 bits.
     pub fn of(column: &dyn Array) -> Option<(Self, Vec<i64>)> {
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
-        let mut frame = Self { nulls, scale: None };
+        let mut scale = None;
         let values = match column.data_type() {
             DataType::Float64 => {
-                let (scale, values) =
-                    Scale::of(&frame.present(column.as_primitive::<Float64Type>().values()));
-                frame.scale = Some(scale);
-                values
+                let (found, wholes) = Scale::of(&present(column));
+                scale = Some(found);
+                wholes
             }
-            DataType::Decimal128(..) => {
-                let values = frame.present(column.as_primitive::<Decimal128Type>().values());
-                values.into_iter().map(|value| value.try_into().ok()).collect::<Option<_>>()?
-            }
-            DataType::Int32 | DataType::Int64 | DataType::Date32 | DataType::Timestamp(..) => frame
-                .present(cast(column, &DataType::Int64).ok()?.as_primitive::<Int64Type>().values()),
+            DataType::Decimal128(..) => match narrowed(&present(column)) {
+                (_, true) => return None,
+                (low_halves, false) => low_halves,
+            },
+            DataType::Int32 | DataType::Date32 => widened::<i32>(column),
+            DataType::Int64 | DataType::Timestamp(..) => present(column).to_vec(),
             _ => return None,
         };
-        Some((frame, values))
+        Some((Self { nulls, scale }, values))
     }
 
-    /// Of one item for each row, those whose row is not NULL.
-    pub fn present<T: Copy>(&self, items: &[T]) -> Vec<T> {
-        match &self.nulls {
-            None => items.to_vec(),
-            Some(nulls) => nulls.valid_indices().map(|row| items[row]).collect(),
-        }
+    /// Of one slot for each row, those whose row is not NULL.
+    pub fn present_slots<'a>(&self, slots: &'a Slots) -> Cow<'a, Slots> {
+        let Some(nulls) = &self.nulls else { return Cow::Borrowed(slots) };
+        let pairs = slots.runs().flatten().zip(nulls);
+        Cow::Owned(pairs.filter_map(|(slot, is_valid)| is_valid.then_some(slot)).collect())
     }
 
     /// The inverse of [`Self::of`].

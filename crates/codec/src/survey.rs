@@ -1,0 +1,82 @@
+//! Passes over a column of integers that tell which codings are worth a try. Each is written so that
+//! the compiler turns it into SIMD instructions, and takes a column of at least one value.
+
+use multiversion::multiversion;
+
+pub struct Outline {
+    pub min: i64,
+    pub max: i64,
+    /// How many values differ from the one before.
+    pub changes: usize,
+}
+
+#[multiversion(targets = "simd")]
+pub fn outline(values: &[i64]) -> Outline {
+    let mut outline = Outline { min: values[0], max: values[0], changes: 0 };
+    if values[1..] == values[..values.len() - 1] {
+        return outline;
+    }
+    for (&before, &value) in values.iter().zip(&values[1..]) {
+        outline.min = outline.min.min(value);
+        outline.max = outline.max.max(value);
+        outline.changes += usize::from(before != value);
+    }
+    outline
+}
+
+/// The value and the length of each run of equal values. There are `count` runs.
+#[multiversion(targets = "simd")]
+pub fn runs(values: &[i64], count: usize) -> (Vec<i64>, Vec<i64>) {
+    let mut starts = Vec::with_capacity(count + 1);
+    starts.push(0);
+    for (chunk, (befores, afters)) in values.chunks(64).zip(values[1..].chunks(64)).enumerate() {
+        // Each bit of the mask says that a run begins, so that only the runs cost a branch.
+        let mut mask = 0u64;
+        for (lane, (before, after)) in befores.iter().zip(afters).enumerate() {
+            mask |= u64::from(before != after) << lane;
+        }
+        while mask != 0 {
+            starts.push(64 * chunk + mask.trailing_zeros() as usize + 1);
+            mask &= mask - 1;
+        }
+    }
+    let heads = starts.iter().map(|&start| values[start]).collect();
+    starts.push(values.len());
+    (heads, starts.array_windows().map(|[start, end]| (end - start) as i64).collect())
+}
+
+/// Whether values lie so much closer to their neighbours than to the ends of their range that their
+/// differences may be shorter. Unordered values fail this, even if a few outliers widen the range.
+#[multiversion(targets = "simd")]
+pub fn is_smooth(values: &[i64], min: i64, max: i64) -> bool {
+    let count = values.len() as u64;
+    // Low bits are dropped until the sums are sure to fit.
+    let shift = (u128::from(max.abs_diff(min)) * u128::from(count)) >> u64::BITS;
+    let shift = u128::BITS - shift.leading_zeros();
+    let range = max.abs_diff(min) >> shift;
+    let mut above_min = values[0].abs_diff(min) >> shift;
+    let mut travelled = 0;
+    for (&before, &value) in values.iter().zip(&values[1..]) {
+        above_min += value.wrapping_sub(min) as u64 >> shift;
+        travelled += value.abs_diff(before) >> shift;
+    }
+    let below_max = range * count - above_min;
+    // Even sorted values travel their whole range once.
+    travelled.saturating_sub(range) <= above_min.min(below_max) / 4
+}
+
+/// The greatest common divisor of the values' distances from `min`.
+pub fn common_step(values: &[i64], min: i64) -> u64 {
+    let mut step = 0;
+    for value in values {
+        let mut other = value.abs_diff(min);
+        while step != 0 {
+            (other, step) = (step, other % step);
+        }
+        step = other;
+        if step == 1 {
+            break;
+        }
+    }
+    step
+}

@@ -1,0 +1,77 @@
+//! The delta contexts that a replica keeps, each under the attempt whose delta left it.
+//!
+//! A gateway sends a producer's next delta without waiting for the reply to the last. So the context
+//! that a delta needs may be missing only because the delta before it is still being decoded, or has
+//! been overtaken on the way. It is then worth a short wait.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_codec::DeltaContext;
+use tallyfold_model::Attempt;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::shelf::Shelf;
+
+/// How long a delta waits for the one before it to arrive. A context that is really lost costs this
+/// much more than the round trip for the whole copy.
+const ARRIVAL_WAIT: Duration = Duration::from_millis(5);
+/// How long it then waits for that one to be decoded. This is well within the gateway's patience.
+const DECODING_WAIT: Duration = Duration::from_millis(500);
+
+pub struct Contexts {
+    shelf: Mutex<Shelf<Attempt, DeltaContext>>,
+    /// The attempts that have arrived and may yet leave a context, each with a signal for its end.
+    announced: Mutex<BTreeMap<Attempt, CancellationToken>>,
+}
+
+/// An attempt that may yet leave a context. Dropping it says that it will not.
+pub struct Announced<'a> {
+    contexts: &'a Contexts,
+    attempt: Attempt,
+}
+
+impl Contexts {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { shelf: Shelf::new(budget_bytes).into(), announced: Mutex::default() }
+    }
+
+    pub fn announce(&self, attempt: Attempt) -> Announced<'_> {
+        self.announced.lock().entry(attempt).or_default();
+        Announced { contexts: self, attempt }
+    }
+
+    /// The context that an attempt has left, or is about to. With no attempt, it is an empty one.
+    pub async fn take(&self, after: Option<Attempt>) -> Option<DeltaContext> {
+        let Some(after) = after else { return Some(DeltaContext::default()) };
+        if let Some(context) = self.take_once_decoded(after).await {
+            return Some(context);
+        }
+        sleep(ARRIVAL_WAIT).await;
+        self.take_once_decoded(after).await
+    }
+
+    async fn take_once_decoded(&self, after: Attempt) -> Option<DeltaContext> {
+        let decoded = self.announced.lock().get(&after).cloned();
+        if let Some(decoded) = decoded {
+            timeout(DECODING_WAIT, decoded.cancelled()).await.ok();
+        }
+        self.shelf.lock().take(&after)
+    }
+}
+
+impl Announced<'_> {
+    pub fn put(self, context: DeltaContext) {
+        let bytes = context.bytes();
+        self.contexts.shelf.lock().put(self.attempt, context, bytes);
+    }
+}
+
+impl Drop for Announced<'_> {
+    fn drop(&mut self) {
+        if let Some(decoded) = self.contexts.announced.lock().remove(&self.attempt) {
+            decoded.cancel();
+        }
+    }
+}
