@@ -22,6 +22,9 @@ pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 
+/// The most bytes of rows that a job in [`Lane::Brief`] handles.
+const BRIEF_BYTES: usize = 192 << 10;
+
 /// A piece of work that would stall an async task.
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -36,6 +39,9 @@ pub enum Lane {
     /// The same for coding and checking batches. It has a queue of its own, or each of a question's
     /// several short steps would wait behind all the batches of a burst.
     Bulk,
+    /// The same for a small batch, which takes a fraction of a millisecond. Waking another thread
+    /// would add half to that, so the caller's own thread runs it, unless too many are waiting.
+    Brief,
     /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
@@ -103,6 +109,15 @@ impl Host {
     /// Runs the coding or checking of batches.
     pub async fn bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_in(Lane::Bulk, work).await
+    }
+
+    /// The same for a batch whose rows are known to take about so many bytes.
+    pub async fn bulk_of<T: Send + 'static>(
+        &self,
+        rows_bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run_in(if rows_bytes <= BRIEF_BYTES { Lane::Brief } else { Lane::Bulk }, work).await
     }
 
     /// Runs one of many steps that keep a core busy.

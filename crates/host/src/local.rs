@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -27,6 +28,9 @@ use crate::{
 /// About a thirtieth of another thread's share of a core.
 const BACKGROUND_NICENESS: i32 = 15;
 
+/// A brief job that has waited this long for its turn goes to a thread of the bulk lane.
+const BRIEF_WAIT: Duration = Duration::from_millis(5);
+
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
     root: PathBuf,
@@ -35,6 +39,8 @@ pub struct LocalMachine {
     anchored: Mutex<BTreeSet<PathBuf>>,
     cores: Arc<Semaphore>,
     bulk_cores: Arc<Semaphore>,
+    /// Only one async thread at a time runs a brief job, so that the others stay free for messages.
+    brief_turn: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
     background_width: usize,
     waiting: Arc<Semaphore>,
@@ -62,6 +68,7 @@ impl LocalMachine {
             anchored,
             cores,
             bulk_cores,
+            brief_turn: Semaphore::new(1).into(),
             background_cores,
             background_width,
             waiting: Arc::new(Semaphore::new(MOST_WAITING)),
@@ -116,7 +123,7 @@ impl Machine for LocalMachine {
         let cores = match lane {
             Lane::Disk | Lane::Chore => None,
             Lane::Compute => Some(self.cores.clone()),
-            Lane::Bulk => Some(self.bulk_cores.clone()),
+            Lane::Bulk | Lane::Brief => Some(self.bulk_cores.clone()),
             Lane::Background => Some(self.background_cores.clone()),
         };
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
@@ -125,11 +132,17 @@ impl Machine for LocalMachine {
         let abandoned = CancellationToken::new();
         let running =
             Running { abandoned: abandoned.clone(), permit: None, waiting: self.waiting.clone() };
-        let start = move |permit: Option<OwnedSemaphorePermit>| {
-            let running = Running { permit, ..running };
-            background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
-        };
+        let brief_turn = (lane == Lane::Brief).then(|| self.brief_turn.clone());
         Box::pin(async move {
+            if let Some(turn) = brief_turn
+                && let Ok(_turn) = timeout(BRIEF_WAIT, turn.acquire()).await
+            {
+                return job();
+            }
+            let start = move |permit: Option<OwnedSemaphorePermit>| {
+                let running = Running { permit, ..running };
+                background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
+            };
             let _on_drop = abandoned.clone().drop_guard();
             let free_core = cores.clone().and_then(|cores| cores.try_acquire_owned().ok());
             let ran = match cores.filter(|_| free_core.is_none()) {
@@ -229,7 +242,7 @@ impl File for fs::File {
 
 #[cfg(test)]
 mod tests {
-    use std::{pin::pin, time::Duration};
+    use std::pin::pin;
 
     use futures::poll;
 
@@ -297,6 +310,18 @@ mod tests {
         assert!(!host.compute(crate::job::is_abandoned).await);
         drop(waiting);
         assert_eq!(has_ended.await, Ok((None, true)));
+    }
+
+    #[tokio::test]
+    async fn a_brief_job_runs_on_its_callers_thread_unless_its_turn_does_not_come() {
+        let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
+        let turn = machine.brief_turn.clone();
+        let host = Host::new(machine);
+        let thread = || std::thread::current().id();
+        assert_eq!(host.bulk_of(1000, thread).await, thread());
+        assert_ne!(host.bulk_of(1 << 20, thread).await, thread());
+        let _taken = turn.acquire().await;
+        assert_ne!(host.bulk_of(1000, thread).await, thread());
     }
 
     #[tokio::test]

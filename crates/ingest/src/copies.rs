@@ -38,6 +38,12 @@ pub fn expand(
     Ok((encode(&prove(rows, digest)?)?, next))
 }
 
+/// About how many bytes it takes to unpack so many rows, or the series of their context if those are
+/// more. Coding or decoding their delta takes time in proportion.
+pub fn delta_work_bytes(table: &TableSpec, rows: usize, context: &DeltaContext) -> usize {
+    rows.max(context.series()).saturating_mul(table.columns.len() * size_of::<i64>())
+}
+
 fn prove(rows: RecordBatch, digest: Digest) -> Result<RecordBatch> {
     if tallyfold_codec::digest(&rows) != digest {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));

@@ -70,6 +70,16 @@ impl DeltaContext {
         size_of::<Self>() + self.names.len() + self.notes.len()
     }
 
+    /// How many series it remembers.
+    pub fn series(&self) -> usize {
+        self.slots
+    }
+
+    /// How many rows a delta has, without decoding it.
+    pub fn rows_in(coded: &[u8]) -> Result<usize> {
+        read_header(&mut Reader::new(coded)).map(|(_, rows)| rows)
+    }
+
     /// Codes rows of a table that it [`takes`](Self::takes), and gives the context for the next.
     /// With other labels than last time, all that was remembered is dropped.
     pub fn encode(&self, labels: Labels, rows: &RecordBatch) -> Result<(Vec<u8>, Self)> {
@@ -95,11 +105,7 @@ impl DeltaContext {
     /// The inverse of [`Self::encode`].
     pub fn decode(&self, schema: &SchemaRef, coded: &[u8]) -> Result<(RecordBatch, Self)> {
         let mut input = Reader::with_limit(coded, Self::LARGEST_BYTES);
-        let labels = Labels(input.varint()?);
-        let rows = input.count()?;
-        if rows > Self::MOST_ROWS {
-            return Err(corrupt("it has too many rows"));
-        }
+        let (labels, rows) = read_header(&mut input)?;
         let mut series = self.unpack(labels, schema)?;
         let walk = Walk::read(series.absences.len(), rows, &mut input)?;
 
@@ -160,6 +166,15 @@ impl DeltaContext {
         }
         let [names, notes] = [packed_names, notes].map(|it| it.out.into_boxed_slice().into_vec());
         Ok(Self { labels, slots: kept.len(), names, notes })
+    }
+}
+
+/// A delta's labels, and how many rows it has.
+fn read_header(input: &mut Reader) -> Result<(Labels, usize)> {
+    let labels = Labels(input.varint()?);
+    match input.count()? {
+        rows @ ..=DeltaContext::MOST_ROWS => Ok((labels, rows)),
+        _ => Err(corrupt("it has too many rows")),
     }
 }
 

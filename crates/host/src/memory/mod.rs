@@ -208,7 +208,9 @@ impl Machine for MemoryMachine {
         let mut state = self.state.lock();
         let (delay, longest_ms) = match lane {
             Lane::Disk => (state.disk_delay, 4),
-            Lane::Compute | Lane::Bulk | Lane::Background | Lane::Chore => (state.core_delay, 1),
+            Lane::Compute | Lane::Bulk | Lane::Brief | Lane::Background | Lane::Chore => {
+                (state.core_delay, 1)
+            }
         };
         let wait = delay + Duration::from_millis(state.chance.random_range(0..=longest_ms));
         Box::pin(async move {

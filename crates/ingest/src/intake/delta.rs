@@ -27,7 +27,10 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::write::Parcel;
-use crate::{copies::Form, shelf::Shelf};
+use crate::{
+    copies::{self, Form},
+    shelf::Shelf,
+};
 
 /// A table's labels are tried out at first, and again at pauses that double up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -127,10 +130,11 @@ impl DeltaEncoder {
         let key = (shard, batch.producer.clone());
         let chain = self.chains.lock().take(&key).filter(|chain| !chain.is_broken.load(Relaxed));
         let Chain { last, context, is_broken } = chain.unwrap_or_default();
+        let work_bytes = copies::delta_work_bytes(&table.spec, parcel.rows as usize, &context);
         let table = table.clone();
         let whole = copy.clone();
         let code = move || context.encode(labels, &unpack(&table, &whole)?).ok();
-        let (coded, context) = self.host.bulk(code).await?;
+        let (coded, context) = self.host.bulk_of(work_bytes, code).await?;
         // A first batch has nothing to lean on, and may cost a little for the sake of the next.
         if coded.len() > copy.len() + copy.len() / 8 {
             return None;

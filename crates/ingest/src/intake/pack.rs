@@ -63,7 +63,7 @@ impl Packer {
                 let room = room.and_then(|mut it| it.split(parcel.copy.len().min(limit_bytes)));
                 Ok((parcel, room))
             };
-            match self.host.bulk(job).await {
+            match self.host.bulk_of(limit_bytes / GROWTH, job).await {
                 Err(error) if error.code == Code::TooLarge && limit_bytes < self.largest_bytes => {}
                 outcome => return outcome,
             }

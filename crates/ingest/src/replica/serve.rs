@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use tallyfold_codec::DeltaContext;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,8 +64,10 @@ impl Replica {
                 let Some(last) = self.contexts.take(after).await else {
                     return Ok(Kept::SendWhole);
                 };
+                let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
+                let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
                 let expand = move || copies::expand(&table.spec, &last, &coded, digest);
-                let Ok((copy, next)) = self.host.bulk(expand).await else {
+                let Ok((copy, next)) = self.host.bulk_of(work_bytes, expand).await else {
                     return Ok(Kept::SendWhole);
                 };
                 announced.put(next);
