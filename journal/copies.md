@@ -5,7 +5,7 @@ scale's rate 29 MB/s, over the budget for everything. Yet of a reading's 5 bytes
 
 ## What was built
 
-A gateway and each replica keep the same small [`Precedent`](../crates/codec/src/precedent/mod.rs) for each producer: the things that
+A gateway and each replica keep the same small *precedent* (now [`DeltaContext`](../crates/codec/src/delta/mod.rs)) for each producer: the things that
 it reports on, in their usual order, and a guess at each measure. A batch travels as its departures from that. The replica rebuilds the rows,
 checks the digest, and stores them whole. If it lacks the precedent or the digest is wrong, it asks for the whole copy. Which columns
 name a thing is found by trial on two batches of one producer, so no table has to declare it.
@@ -48,7 +48,7 @@ TCP/IP headers, at 117 KB/s, are now the largest part at the small scale. A copy
 its replica of the commit. Fewer would take holding back the third copy or the feed, and then queries in that site would wait; leaving out the third
 reply would save about 6 KB/s. Neither was tried then; [small-messages.md](small-messages.md) goes on from here. The ledger's 46 KB/s is mostly the envelopes of its ticks, and so a matter of their length.
 
-Batches of one producer that pass one gateway at the same time gain little, as each waits for no other and so begins anew. Batches over 65,536
+Batches of one producer that pass one gateway at the same time gain little, as each waits for no other and so begins anew; [cost-of-saving.md](cost-of-saving.md) mends that. Batches over 65,536
 rows or 1 MiB, and second tries, go whole.
 
 Two smaller savings: a time span is written as a start and a length (7 B less in each commit and entry), and a worker is sent only what has changed in the

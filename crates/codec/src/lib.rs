@@ -7,7 +7,7 @@
 //!
 //! A [`Block`] codes many batches of rows against each other, for keeping.
 //!
-//! A [`DeltaContext`] codes a batch against those that its reader has seen, for sending.
+//! A [`DeltaContext`] codes a batch as a delta against those that its reader has seen, for sending.
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 

@@ -175,6 +175,35 @@ fn the_digest_sees_values_order_and_nulls() {
     assert_eq!(digests.iter().collect::<std::collections::BTreeSet<_>>().len(), digests.len());
 }
 
+/// Ledgers keep digests for as long as they keep batches, so these bytes must be hashed for ever.
+#[test]
+fn the_digest_is_blake3_of_a_layout_that_never_changes() {
+    for rows in [0, 3, 4094, 10_000] {
+        let ints = Vec::from_iter((0..rows).map(|row| row as i64 * 7919));
+        let words = Vec::from_iter((0..rows).map(|row| (row % 3 > 0).then(|| row.to_string())));
+        let header = |nulls: usize| [rows as u64, nulls as u64].map(u64::to_le_bytes).concat();
+        let mut layout = header(0);
+        layout.extend(ints.iter().flat_map(|int| int.to_le_bytes()));
+        layout.extend(header(rows.div_ceil(3)));
+        layout.extend(words.iter().map(|word| u8::from(word.is_some())));
+        layout.extend(words.iter().flatten().flat_map(|word| (word.len() as u32).to_le_bytes()));
+        layout.extend(words.iter().flatten().flat_map(|word| word.bytes()));
+        layout.extend(header(0));
+        layout.extend(vec![1; rows]);
+        layout.extend(header(0));
+        layout.extend(f64::NAN.to_le_bytes().repeat(rows));
+
+        let columns: [(_, ArrayRef); 4] = [
+            ("ints", Arc::new(Int64Array::from(ints))),
+            ("words", Arc::new(StringArray::from(words))),
+            ("flags", Arc::new(BooleanArray::from(vec![true; rows]))),
+            ("doubles", Arc::new(Float64Array::from_value(-f64::NAN, rows))),
+        ];
+        let found = digest(&RecordBatch::try_from_iter(columns).unwrap());
+        assert_eq!(found.0, blake3::hash(&layout).as_bytes()[..16]);
+    }
+}
+
 #[test]
 fn columns_keep_to_their_byte_budgets() {
     let size = |values: Vec<i64>| written(|writer| writer.ints(&values)).len();

@@ -72,21 +72,21 @@ fn measure(batches: &[RecordBatch], wanted: &str, rounds: usize) -> Outcome<()> 
 
     let labels = Labels::find(None, &batches[0], &batches[1])?.ok_or("no labels were found")?;
     let mut contexts = vec![DeltaContext::default()];
-    let mut shorts = Vec::new();
+    let mut deltas = Vec::new();
     for (at, rows) in batches.iter().enumerate() {
-        let (short, next) = contexts[at].encode(labels, rows)?;
-        shorts.push(short);
+        let (delta, next) = contexts[at].encode(labels, rows)?;
+        deltas.push(delta);
         contexts.push(next);
     }
-    time("encode a short copy", &|at| used(contexts[at].encode(labels, &batches[at])?))?;
-    time("decode a short copy", &|at| used(contexts[at].decode(&schema, &shorts[at])?))?;
-    time("encode a first copy", &|at| used(contexts[0].encode(labels, &batches[at])?))?;
+    time("encode a delta", &|at| used(contexts[at].encode(labels, &batches[at])?))?;
+    time("decode a delta", &|at| used(contexts[at].decode(&schema, &deltas[at])?))?;
+    time("encode a first delta", &|at| used(contexts[0].encode(labels, &batches[at])?))?;
 
     let mean_bytes = |all: &[Vec<u8>]| all.iter().map(Vec::len).sum::<usize>() / all.len();
     println!(
-        "  a whole copy takes {} B, a short one {} B and a context {} B",
+        "  a whole copy takes {} B, a delta {} B and a context {} B",
         mean_bytes(&copies),
-        mean_bytes(&shorts[1..]),
+        mean_bytes(&deltas[1..]),
         contexts[BATCHES].bytes()
     );
     Ok(())

@@ -141,3 +141,24 @@ impl Scaled {
         Some(Self { units: if text.starts_with('-') { -units } else { units }, rounded })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_short_way_to_read_a_decimal_agrees_with_the_general_one() {
+        let pieces = ["", "-", "+", ".", "0", "7", "e", "1844674407370955161"];
+        let mut short_count = 0;
+        for code in 0..pieces.len().pow(5) {
+            let piece = |at| pieces[code / pieces.len().pow(at) % pieces.len()];
+            let text: String = (0..5).map(piece).collect();
+            for scale in [0, 1, 3, 19, 38] {
+                let Some(units) = short_decimal(&text, scale) else { continue };
+                assert_eq!(Scaled::parse(&text, scale).map(|it| it.units), Some(units), "{text}");
+                short_count += 1;
+            }
+        }
+        assert!(short_count > 1000);
+    }
+}

@@ -69,7 +69,7 @@ fn a_blank_line_under_one_column_is_a_null() {
 
 #[test]
 fn a_bad_csv_row_is_named() {
-    let cases: [(&[u8], _); 11] = [
+    let cases: [(&[u8], _); 13] = [
         (b"", "the body is empty"),
         (b"name\na\n", "the header (line 1): column \"id\": it is missing"),
         (b"id,nmae\n", "has no column \"nmae\""),
@@ -77,6 +77,8 @@ fn a_bad_csv_row_is_named() {
         (b"id,name\n1,\"a\nb\"\nx,c\n", "row 2 (line 4): column \"id\": \"x\" does not fit"),
         (b"id,name\n,a\n", "row 1 (line 2): column \"id\": the value is NULL"),
         (b"id,name\n1,\xff\n", "row 1 (line 2): column \"name\": the value is not UTF-8"),
+        (b"id,name\n1,\"a\xff\"\n", "row 1 (line 2): column \"name\": the value is not UTF-8"),
+        (b"id,name\n1,a\n\xff", "row 2 (line 3): column \"id\": the value is not UTF-8"),
         (b"id,name\n1,a\n2", "row 2 (line 3): column \"name\": the row ends before it"),
         (b"id,name\n1,a,b\n", "row 1 (line 2): it has more fields"),
         (b"id,name\n1,\"a", "row 1 (line 2): column \"name\": the body ends inside quotes"),

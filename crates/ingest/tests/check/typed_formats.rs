@@ -63,6 +63,11 @@ fn a_value_that_would_be_bent_is_refused_with_its_row() {
         (v(TimestampSecondArray::from(vec![1, i64::MAX])), Timestamp),
         (v(TimestampSecondArray::from(vec![0, 1])), Date),
         (v(BinaryArray::from_vec(vec![b"a", b"\xff"])), Text),
+        // These have the column's own type, and lie just outside its range.
+        (v(Date32Array::from(vec![2_932_896, 2_932_897])), Date),
+        (v(Date32Array::from(vec![-719_162, -719_163])), Date),
+        (v(TimestampMicrosecondArray::from(vec![0, 253_402_300_800_000_000])), Timestamp),
+        (v(Decimal128Array::from(vec![-999_999, -1_000_000]).with_data_type(MONEY.arrow())), MONEY),
     ];
     for (rows, to) in cases {
         assert_bad_row(convert(&rows, to), "row 2: column \"v\"");

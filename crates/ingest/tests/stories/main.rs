@@ -1,7 +1,7 @@
 //! Stories of batches and their copies, on a paused clock.
 
 mod cluster;
+mod deltas;
 mod layout;
 mod repair;
 mod saving;
-mod short_copies;

@@ -66,6 +66,22 @@ async fn a_copy_costs_little_more_than_its_news() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn batches_that_do_not_wait_for_each_other_are_deltas_too() {
+    let cluster = cluster().await;
+    save(&cluster, 0..12).await;
+    // As on a TCP connection, no message overtakes another.
+    let delay = Duration::from_millis(15);
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    let before = cluster.sent_bytes(Purpose::Copy);
+    let send = async |seq| cluster.save_csv(0, seq, &csv(seq)).await.unwrap();
+    join_all((12..32).map(send)).await;
+    let bytes = (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (3 * METERS * 20) as f64;
+    assert!(bytes < 1.2, "{bytes}");
+    seconds(1).await;
+    assert_all_are_held(&cluster, 32).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_has_forgotten_is_sent_whole_copies_and_soon_short_ones_again() {
     let mut cluster = cluster().await;
     save(&cluster, 0..12).await;
