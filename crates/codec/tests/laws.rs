@@ -178,7 +178,7 @@ fn the_digest_sees_values_order_and_nulls() {
 /// Ledgers keep digests for as long as they keep batches, so these bytes must be hashed for ever.
 #[test]
 fn the_digest_is_blake3_of_a_layout_that_never_changes() {
-    for rows in [0, 3, 4094, 10_000] {
+    for rows in [0usize, 3, 4094, 10_000] {
         let ints = Vec::from_iter((0..rows).map(|row| row as i64 * 7919));
         let words = Vec::from_iter((0..rows).map(|row| (row % 3 > 0).then(|| row.to_string())));
         let header = |nulls: usize| [rows as u64, nulls as u64].map(u64::to_le_bytes).concat();
