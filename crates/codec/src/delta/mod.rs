@@ -51,7 +51,7 @@ struct Series {
     labels: Labels,
     names: Vec<ArrayRef>,
     absences: Vec<i64>,
-    predictions: Vec<Vec<i64>>,
+    predictions: Vec<Predictions>,
 }
 
 impl DeltaContext {
@@ -97,7 +97,7 @@ impl DeltaContext {
             append(known, &new)?;
         }
         for (predictions, column) in series.predictions.iter_mut().zip(measures) {
-            Predictions::of(predictions, &walk).write(column, &mut out)?;
+            predictions.write(&walk, column, &mut out)?;
         }
         Ok((out.into_bytes(), self.successor(series, &walk)?))
     }
@@ -118,7 +118,7 @@ impl DeltaContext {
         let mut measures = Vec::new();
         let (_, fields) = labels.split(schema.fields());
         for (predictions, field) in series.predictions.iter_mut().zip(fields) {
-            measures.push(Predictions::of(predictions, &walk).read(field.data_type(), &mut input)?);
+            measures.push(predictions.read(&walk, field.data_type(), &mut input)?);
         }
         input.finish()?;
         let rows = RecordBatch::try_new(schema.clone(), labels.join(names, measures));
@@ -134,12 +134,13 @@ impl DeltaContext {
             0 => Ok(new_empty_array(field.data_type())),
             _ => names.column(field.data_type(), slots),
         });
-        Ok(Series {
-            labels,
-            names: names.collect::<Result<_>>()?,
-            absences: notes.ints(slots)?,
-            predictions: measured.iter().map(|_| notes.ints(slots)).collect::<Result<_>>()?,
-        })
+        let names = names.collect::<Result<_>>()?;
+        let absences = notes.ints(slots)?;
+        let predictions = measured.iter().map(|_| {
+            let constant = if slots == 0 { 0 } else { notes.signed()? };
+            Ok(Predictions { constant, of_slot: notes.ints(slots)? })
+        });
+        Ok(Series { labels, names, absences, predictions: predictions.collect::<Result<_>>()? })
     }
 
     /// Packs the series anew, in the order in which the walk has left them.
@@ -155,13 +156,15 @@ impl DeltaContext {
         }
 
         let mut notes = Writer::for_scans();
+        notes.ints(&kept.gather(&absences));
+        for Predictions { of_slot, constant } in predictions {
+            notes.signed(constant);
+            notes.ints(&kept.gather(&of_slot));
+        }
         let mut packed_names = Writer::for_scans();
-        let columns = [&absences].into_iter().chain(&predictions);
         if walk.slot_count() == walk.known && kept.are_first(walk.known) {
-            columns.for_each(|column| notes.ints(column));
             packed_names.raw(&self.names);
         } else {
-            columns.for_each(|column| notes.ints(&kept.gather(column)));
             names.iter().try_for_each(|column| packed_names.column(&kept.take(column)?))?;
         }
         let [names, notes] = [packed_names, notes].map(|it| it.out.into_boxed_slice().into_vec());

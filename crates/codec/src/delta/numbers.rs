@@ -16,9 +16,17 @@ use crate::{
     column::{present, spread, widened},
     corrupt,
     floats::{Scale, narrowed},
+    is_uniform,
 };
 
+/// The one value that all of a column's rows have, if it is an integer that needs no frame.
+pub(super) fn constant(column: &dyn Array) -> Option<i64> {
+    let (frame, values) = is_uniform(column).then(|| Frame::of(&column.slice(0, 1)))??;
+    frame.scale.is_none().then_some(values[0])
+}
+
 /// All that it takes to turn a column's integers back into the column.
+#[derive(Default)]
 pub(super) struct Frame {
     nulls: Option<NullBuffer>,
     /// For doubles.
