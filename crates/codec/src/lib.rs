@@ -7,23 +7,24 @@
 //!
 //! A [`Block`] stores many batches as a matrix of series by ticks, and a scan reads it as [`Tile`]s.
 //!
-//! A [`Precedent`] codes a batch against those that its reader has seen, for sending.
+//! A [`DeltaContext`] codes a batch as a delta against those that its reader has seen, for sending.
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
 mod bins;
 mod block;
 mod column;
+mod delta;
 mod digest;
 mod floats;
 mod ints;
 mod ipc;
 mod lazy;
 mod packing;
-mod precedent;
 mod rows;
 mod scalars;
 mod scan;
+mod survey;
 mod text;
 mod uniform;
 mod unpacked;
@@ -32,8 +33,8 @@ pub use block::{
     BatchOutline, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
     Totals, hash_of_integer, hash_of_text,
 };
+pub use delta::{DeltaContext, Labels};
 pub use digest::digest;
-pub use precedent::{Labels, Precedent};
 pub use scalars::{Reader, Writer};
 pub use scan::{Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use uniform::is_uniform;
