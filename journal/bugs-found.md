@@ -267,3 +267,14 @@ subscripts, the order of `*` under `USING` and `round(avg(x))` all gave other va
 - `upper('ß')` was `SS`, `concat(true)` was `true`, `to_hex(-1)` had 16 digits, `chr(0)` and `'1e400'::float8` gave values, and `substring('a12' FROM '1')` took the pattern for a position.
 - `string_agg(DISTINCT x, ',')` came in the order of a hash table, and so could differ between two runs.
 - `lpad('a', -1)` panicked.
+
+## By converting a golden folder
+
+The conversion of 0.1's segments had been written and never run. A [folder written by the old code](../crates/store/tests/store/upgrade) showed two faults, and reading that code a third.
+
+**A node did not start if its log still had the batches of an old segment.** The flush after the first old segment took the name of the second, which was then found "damaged". The first golden folder missed this,
+because its writer was too calm: under load an entry reaches the log before its batch is flushed.
+
+**The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
+
+**The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.

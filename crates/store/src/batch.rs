@@ -71,7 +71,7 @@ impl Batch {
 }
 
 /// Every batch of a span, in order.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Listing {
     pub span: Span,
     pub batches: Vec<Batch>,

@@ -16,23 +16,16 @@ use arrow::{
 use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_host::Host;
 use tallyfold_model::{Error, Result};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
     frame::{Framing, OVERHEAD_BYTES},
-    log::read_whole,
 };
 
 const FORMAT: u8 = 2;
 const HEAD: i64 = 1;
 const PAGE: i64 = 2;
-
-/// All of a file, with zeros where it cannot be read.
-pub fn read_file(host: &Host, path: &str) -> Result<Bytes> {
-    Ok(read_whole(&*host.open(path)?)?.into())
-}
 
 /// The index of a file, unless it is not a segment of that version or both its indexes are damaged.
 pub fn index<'a>(path: &str, file: &'a [u8]) -> Option<&'a [u8]> {

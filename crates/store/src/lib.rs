@@ -16,6 +16,7 @@
 mod batch;
 mod compaction;
 mod folder;
+mod format;
 mod frame;
 mod holdings;
 mod legacy;

@@ -8,15 +8,17 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
     sync::Arc,
 };
 
+use bytes::Bytes;
 use tallyfold_model::{PartitionId, Result, Shard, TableId};
 
 use crate::{
-    batch::{Batch, CopyName},
+    batch::{Batch, CopyName, Listing},
     folder::{Folder, Surroundings},
-    legacy,
+    format, legacy,
     log::{self, Salvage},
     segment::{self, OpenSegment, Segment},
     upkeep::do_chores,
@@ -41,18 +43,27 @@ pub struct Recovered {
     folder: Arc<Folder>,
     /// Its segments of version 0.1, in order.
     legacy_paths: Vec<String>,
+    /// The listings of its log that the cursor has not reached, in order.
+    listings_ahead: Vec<Listing>,
 }
 
 impl Recovered {
     /// Moves the batches of each old segment to the log, from where they are flushed like any others.
     /// The old file goes only once they are durable there, so a crash on the way loses nothing.
     pub async fn upgrade(self) -> Result<Arc<Folder>> {
-        let Self { folder, legacy_paths } = self;
+        let Self { folder, legacy_paths, listings_ahead } = self;
+        let mut ahead = listings_ahead.into_iter().peekable();
         let Surroundings { host, config, .. } = &*folder.around;
         for path in legacy_paths {
             tracing::info!(path, "converting a segment of version 0.1");
             let mover = folder.clone();
             host.io(move || mover.move_to_log(&path).map_err(|error| error.at(path))).await?;
+            // Only batches behind the cursor are flushed, so it must go on to the next old segment.
+            while let Some(next) =
+                ahead.next_if(|it| it.span.after <= folder.holdings.lock().cursor())
+            {
+                folder.holdings.lock().learn(next);
+            }
             do_chores(&folder, &mut config.clone(), false).await?;
         }
         Ok(folder)
@@ -61,8 +72,11 @@ impl Recovered {
 
 /// Every shard on the disk, and the last generation that was used.
 pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
+    format::check(&around.host)?;
+    let marked = format::mark(&around.host);
     let mut found: Vec<_> =
         around.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
+    found.retain(|&(generation, _)| generation != format::MARKER_GENERATION);
     found.sort_unstable();
     let mut newest = BTreeMap::new();
     for &(generation, shard) in &found {
@@ -71,16 +85,21 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
             let _ = around.host.remove(&removed);
         }
     }
-    let folders = newest.into_iter().map(|(shard, path)| {
-        let folder = Arc::new(Folder::new(around.clone(), shard, path));
-        folder.recover().map(|legacy_paths| Recovered { folder, legacy_paths })
-    });
-    Ok((folders.collect::<Result<_>>()?, found.last().map_or(0, |(generation, _)| *generation)))
+    let folders = newest
+        .into_iter()
+        .map(|(shard, path)| Arc::new(Folder::new(around.clone(), shard, path)).recover());
+    let folders: Vec<_> = folders.collect::<Result<_>>()?;
+    match marked {
+        Err(error) if folders.iter().any(|it| !it.legacy_paths.is_empty()) => return Err(error),
+        // A node with a full or failing disk must still serve what it has.
+        Err(error) => tracing::warn!(%error, "the store cannot be marked with its format"),
+        Ok(()) => {}
+    }
+    Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
 }
 
 impl Folder {
-    /// Returns the paths of the segments that must be converted.
-    fn recover(&self) -> Result<Vec<String>> {
+    fn recover(self: Arc<Self>) -> Result<Recovered> {
         let host = &self.around.host;
         let paths = host.list(&self.path)?.into_iter().map(|name| format!("{}/{name}", self.path));
         let (logs, others): (Vec<_>, Vec<_>) = paths.partition(|path| path.ends_with(log::SUFFIX));
@@ -127,7 +146,13 @@ impl Folder {
             }
         }
         salvage.listings.sort_by_key(|listing| listing.span);
-        salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
+        let mut listings_ahead = Vec::new();
+        for listing in salvage.listings {
+            if !legacy_paths.is_empty() && listing.span.after > holdings.cursor() {
+                listings_ahead.push(listing.clone());
+            }
+            holdings.learn(listing);
+        }
         holdings.recorded = holdings.cursor();
         drop(holdings);
 
@@ -139,16 +164,20 @@ impl Folder {
             }
         }
         self.may_need_upkeep.notify_one();
-        Ok(legacy_paths)
+        Ok(Recovered { folder: self, legacy_paths, listings_ahead })
     }
 
     fn is_legacy(&self, path: &str) -> Result<bool> {
-        Ok(legacy::index(path, &legacy::read_file(&self.around.host, path)?).is_some())
+        Ok(legacy::index(path, &log::read_whole(&*self.around.host.open(path)?)?).is_some())
     }
 
     fn move_to_log(&self, path: &str) -> Result<()> {
-        let file = legacy::read_file(&self.around.host, path)?;
-        let index = legacy::index(path, &file).ok_or_else(|| self.damaged())?;
+        // If the log still had all its batches, a flush may have taken its name since the start.
+        let file = match self.around.host.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            file => Bytes::from(log::read_whole(&*file?)?),
+        };
+        let Some(index) = legacy::index(path, &file) else { return Ok(()) };
         let (listing, mut copies) = legacy::read(index, &file)?;
         // An earlier try may have flushed them already.
         let mut holdings = self.holdings.lock();

@@ -8,4 +8,5 @@ mod expiry;
 mod forgery;
 mod meters;
 mod stories;
+mod upgrade;
 mod world;

@@ -182,7 +182,8 @@ impl World {
     }
 
     pub fn files(&self, suffix: &str) -> Vec<String> {
-        self.machine.image().files.into_keys().filter(|path| path.ends_with(suffix)).collect()
+        let paths = self.machine.image().files.into_keys();
+        paths.filter(|path| path.ends_with(suffix) && !path.contains("/format.log")).collect()
     }
 
     /// Damages a copy wherever it lies in the files of one kind.
