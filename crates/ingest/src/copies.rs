@@ -99,30 +99,15 @@ impl Fetch {
     pub const TIMEOUTS: [Duration; 3] =
         [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(60)];
 
-    /// Gives up early on a holder that has fallen silent.
     pub async fn ask(
         &self,
         net: &Net,
         holder: NodeId,
         timeout: Duration,
     ) -> Result<Vec<Option<Bytes>>> {
-        // The last timeout has made even a holder that is only slow suspect. Any answer clears it.
-        let clear_its_name = async {
-            if net.is_suspect(holder) {
-                let _ = net.call(holder, &Probe(Vec::new()), timeout).await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            reply = net.call(holder, self, timeout) => match reply? {
-                page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
-                page => Ok(page),
-            },
-            () = until(|| net.is_suspect(holder)) => {
-                Err(Error::unavailable(format!("{holder} does not answer")))
-            }
-            never = clear_its_name => never,
+        match ask_holder(net, holder, self, timeout).await? {
+            page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
+            page => Ok(page),
         }
     }
 }
@@ -130,6 +115,30 @@ impl Fetch {
 impl Request for Fetch {
     type Reply = Vec<Option<Bytes>>;
     const METHOD: Method = Method { id: 33, purpose: Purpose::Repair, cancellable: true };
+}
+
+/// Calls a holder, and gives up early if it has fallen silent.
+pub async fn ask_holder<R: Request + Sync>(
+    net: &Net,
+    holder: NodeId,
+    request: &R,
+    timeout: Duration,
+) -> Result<R::Reply> {
+    // The last timeout has made even a holder that is only slow suspect. Any answer clears it.
+    let clear_its_name = async {
+        if net.is_suspect(holder) {
+            let _ = net.call(holder, &Probe(Vec::new()), timeout).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        reply = net.call(holder, request, timeout) => reply,
+        () = until(|| net.is_suspect(holder)) => {
+            Err(Error::unavailable(format!("{holder} does not answer")))
+        }
+        never = clear_its_name => never,
+    }
 }
 
 /// Returns once a suspicion holds, but leaves a node that was suspect before the time to answer.

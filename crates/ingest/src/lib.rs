@@ -40,6 +40,11 @@ pub struct Config {
     pub replace_after: Duration,
     /// How fast a worker rereads its disk to find rot. With 0 it does not.
     pub scrub_bytes_per_second: u64,
+    /// How fast a worker takes what it lacks from others. With 0 there is no limit.
+    pub repair_bytes_per_second: u64,
+    /// A shard that lacks this many batches learns of no more until it has fetched some. Each takes
+    /// about 300 bytes of memory. A segment with more batches than this cannot be shipped.
+    pub most_lacking_batches: usize,
 }
 
 impl Default for Config {
@@ -51,6 +56,8 @@ impl Default for Config {
             precedents_budget_bytes: 384 << 20,
             replace_after: Duration::from_secs(60),
             scrub_bytes_per_second: 1 << 20,
+            repair_bytes_per_second: 64 << 20,
+            most_lacking_batches: 160_000,
         }
     }
 }

@@ -132,6 +132,8 @@ impl World {
             config.store.merge_fan_in = 4;
             config.store.quiet_segment_bytes = 256;
             config.store.log_slack_bytes = 512;
+            config.store.shipping_chunk_bytes = 1024;
+            config.ingest.most_lacking_batches = 24;
             config.query.fan_in = 2;
             config.query.rounds = RoundsConfig::EAGER;
             config.query.scans = ScanConfig::EAGER;

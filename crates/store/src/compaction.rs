@@ -25,7 +25,7 @@ use crate::{
 
 /// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
 const NARROW_COLUMNS: usize = 8;
-const NARROW_BYTES: u32 = 16;
+pub const NARROW_BYTES: u32 = 16;
 
 /// Where a batch lies.
 enum Origin {

@@ -11,9 +11,11 @@
 //! are then flushed to immutable `segment`s, which `compaction` merges in tiers. `holdings` is the
 //! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
 //!
-//! This crate must not know about the network: others bring it entries and missing copies.
+//! This crate must not know about the network: others bring it entries, missing copies, and the
+//! segments of other replicas (`shipping`).
 
 mod batch;
+mod blobs;
 mod compaction;
 mod folder;
 mod format;
@@ -27,12 +29,15 @@ mod reader;
 mod recovery;
 mod segment;
 mod selection;
+mod shipping;
 mod source;
 mod store;
 mod upkeep;
 
 pub use batch::Wanted;
+pub use blobs::Blobs;
 pub use holdings::Status;
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
+pub use shipping::{Arrival, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store, StoreConfig};

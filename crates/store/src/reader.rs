@@ -10,6 +10,7 @@ use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
+    Blobs,
     folder::Folder,
     holdings::Holdings,
     morsels::{Morsels, Request},
@@ -69,6 +70,12 @@ impl ShardReader {
     /// A reader at the same snapshot, of the batches that have not expired since.
     pub fn under_newest_floor(&self) -> Self {
         Self { floor: self.folder.holdings.lock().floor(), ..self.clone() }
+    }
+
+    /// The files in which others keep what they have worked out from this shard's rows.
+    pub fn summaries(&self) -> Blobs {
+        let Folder { around, path, removed, .. } = &*self.folder;
+        Blobs::of_shard(around.host.clone(), path, removed.clone())
     }
 
     /// The newest snapshot that it can read.

@@ -21,6 +21,7 @@ use crate::{
     format, legacy,
     log::{self, Salvage},
     segment::{self, OpenSegment, Segment},
+    shipping::INCOMING_SUFFIX,
     upkeep::do_chores,
 };
 
@@ -118,7 +119,9 @@ impl Folder {
 
         let mut segments = Vec::new();
         let mut legacy_paths = Vec::new();
-        for path in others.into_iter().filter(|path| path.contains(segment::SUFFIX)) {
+        // A file that was being shipped here is left for its transfer to go on with.
+        let is_ours = |it: &String| it.contains(segment::SUFFIX) && !it.ends_with(INCOMING_SUFFIX);
+        for path in others.into_iter().filter(is_ours) {
             if !path.ends_with(segment::SUFFIX) {
                 holdings.trash.push(path);
             } else if let Some(open) = OpenSegment::open(host, &path)? {

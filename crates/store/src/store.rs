@@ -47,6 +47,8 @@ pub struct StoreConfig {
     pub blocks_at_once: usize,
     /// A shard's log is not rewritten to free less than this.
     pub log_slack_bytes: u64,
+    /// A segment from another replica is received and synced in chunks of this size.
+    pub shipping_chunk_bytes: u64,
 }
 
 impl StoreConfig {
@@ -80,6 +82,7 @@ impl Default for StoreConfig {
             tile_rows: 1 << 19,
             blocks_at_once: 4,
             log_slack_bytes: 64 << 10,
+            shipping_chunk_bytes: 1 << 20,
         }
     }
 }
@@ -285,7 +288,10 @@ impl Store {
                 folder.check_segment(&segment);
                 segment.outline.size_bytes
             }
-            None => folder.check_log(),
+            None => {
+                folder.delete_needless_incoming();
+                folder.check_log()
+            }
         };
         Scrubbed { bytes: self.around.host.io(check).await, round_ended }
     }
@@ -348,12 +354,12 @@ impl Store {
         Ok(ShardReader::new(&folder, &holdings, holdings.followed()))
     }
 
-    fn folder(&self, shard: Shard) -> Result<Arc<Folder>> {
+    pub(crate) fn folder(&self, shard: Shard) -> Result<Arc<Folder>> {
         let folder = self.shards.lock().open.get(&shard).map(|open| open.folder.clone());
         folder.ok_or_else(|| not_held(shard))
     }
 
-    fn inspect<T>(&self, shard: Shard, look: impl FnOnce(&Holdings) -> T) -> Option<T> {
+    pub(crate) fn inspect<T>(&self, shard: Shard, look: impl FnOnce(&Holdings) -> T) -> Option<T> {
         self.folder(shard).ok().map(|folder| look(&folder.holdings.lock()))
     }
 

@@ -152,12 +152,18 @@ impl Folder {
             (holdings.wear_thin_segments(), holdings.floor())
         };
         self.count_in(&uncounted, Snapshot(u64::MAX), floor)?;
-        let (trash, chosen) = {
+        let chosen = {
             let mut holdings = self.holdings.lock();
             holdings.wear_thin_segments();
             let span = holdings.compaction_candidate(config, is_quiet);
-            (holdings.trash.clone(), span.map(|span| (span, holdings.floor())))
+            span.map(|span| (span, holdings.floor()))
         };
+        self.empty_trash().map(|()| chosen)
+    }
+
+    /// Only the task whose turn it is to write a segment may call this.
+    pub fn empty_trash(&self) -> Result<()> {
+        let trash = self.holdings.lock().trash.clone();
         if !trash.is_empty() {
             // What took their place may have been left by a killed process, with no durable name.
             self.sync_names()?;
@@ -165,15 +171,21 @@ impl Folder {
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
-        Ok(chosen)
+        Ok(())
     }
 
     fn install(&self, segment: Segment) {
+        let is_flush = self.holdings.lock().segments(segment.span()).next().is_none();
+        let Surroundings { flushed_bytes, rewritten_bytes, .. } = &*self.around;
+        let written_bytes = if is_flush { flushed_bytes } else { rewritten_bytes };
+        written_bytes.fetch_add(segment.outline.size_bytes, Relaxed);
+        self.put_to_use(segment);
+    }
+
+    /// Lets a durable segment take the place of all that is in its span.
+    pub fn put_to_use(&self, segment: Segment) {
         let replaced: Vec<_> = self.holdings.lock().segments(segment.span()).cloned().collect();
         replaced.iter().for_each(|old| old.keep_open(&self.around.host));
-        let Surroundings { flushed_bytes, rewritten_bytes, .. } = &*self.around;
-        let written_bytes = if replaced.is_empty() { flushed_bytes } else { rewritten_bytes };
-        written_bytes.fetch_add(segment.outline.size_bytes, Relaxed);
         let mut holdings = self.holdings.lock();
         holdings.trash.retain(|path| *path != segment.path);
         holdings.settle(segment);
@@ -182,7 +194,7 @@ impl Folder {
 
     /// Clears up after a segment that could not be written. The failure may have come after it got
     /// its name, and a later segment must not overlap it.
-    fn abandon(&self, span: Span) {
+    pub fn abandon(&self, span: Span) {
         let path = Segment::path(&self.path, span);
         // Should this fail too, the next try or the next start removes it.
         let _ = self.delete(&SegmentWriter::draft_path(&path));

@@ -120,6 +120,7 @@ fn config(settings: &Settings, me: Member) -> Config {
     config.ingest.precedents_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
+    config.ingest.repair_bytes_per_second = settings.repair_bytes_per_second;
     config.store = StoreConfig::within(settings.memory_bytes);
     config.query = settings.query();
     config.planner =

@@ -113,6 +113,8 @@ pub struct Settings {
     upload_budget_bytes: Option<usize>,
     /// How long a worker may be silent before its partitions are given to others.
     pub replace_after_ms: u64,
+    /// How fast a worker takes the data that it lacks from others. With 0 there is no limit.
+    pub repair_bytes_per_second: u64,
     /// How long requests gather before they go to the ledger.
     pub ledger_tick_ms: u64,
     /// The most partials that this node merges for one question.
@@ -156,6 +158,7 @@ impl Default for Settings {
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             replace_after_ms: ingest.replace_after.as_millis() as u64,
+            repair_bytes_per_second: ingest.repair_bytes_per_second,
             fan_in: query.fan_in,
             gather_bytes: None,
             slice_bytes: None,

@@ -3,6 +3,10 @@
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
 //! ledger has dropped its table or released this node from its partition, a batch when its table's
 //! floor has passed it, and an uncommitted copy when the ledger has fenced its attempt.
+//!
+//! A new replica lacks millions of batches, and their entries would not fit in memory. So a shard with
+//! a long backlog is given no more entries. The feed goes on without it, which keeps the catalog and
+//! the other tables fresh, and goes back for it once it has fetched some.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,14 +18,20 @@ use super::{Replica, View};
 impl Replica {
     pub(super) async fn keep_following(self: Arc<Self>) {
         let mut cursor = Cursor::new();
-        for shard in self.store.shards() {
-            let known = self.store.cursor(shard);
-            cursor.entry(shard.partition).and_modify(|it| *it = known.min(*it)).or_insert(known);
-        }
-        // The follower fails only if the cluster has turned this node away for good.
-        while let Ok(update) = self.follower.next(&cursor).await {
+        self.rewind(&mut cursor);
+        loop {
+            let update = tokio::select! {
+                biased;
+                update = self.follower.next(&cursor) => update,
+                () = self.feed_must_rewind.notified() => {
+                    self.rewind(&mut cursor);
+                    continue;
+                }
+            };
+            // The follower fails only if the cluster has turned this node away for good.
+            let Ok(update) = update else { return };
             let Update { through, catalog, layout, partitions, fences } = update;
-            cursor = partitions.into_iter().map(|it| self.advance(&catalog, it)).collect();
+            cursor = partitions.into_iter().map(|it| self.advance(&catalog, through, it)).collect();
             for shard in self.store.shards() {
                 let partition = layout.partitions.get(&shard.partition);
                 let is_ours = partition.is_some_and(|it| it.is_held_by(self.net.me()));
@@ -37,24 +47,54 @@ impl Replica {
         }
     }
 
+    /// Takes a cursor back to the entries that some shard lacks and has room for.
+    fn rewind(&self, cursor: &mut Cursor) {
+        for shard in self.store.shards().into_iter().filter(|&it| !self.is_backlogged(it)) {
+            let known = self.store.cursor(shard);
+            cursor.entry(shard.partition).and_modify(|it| *it = known.min(*it)).or_insert(known);
+        }
+    }
+
+    /// Whether a shard lacks so many batches that it is given no more entries.
+    pub(super) fn is_backlogged(&self, shard: Shard) -> bool {
+        self.store.lacking_count(shard) >= self.most_lacking_batches
+    }
+
+    /// Says that a shard is waiting for its entries through a snapshot.
+    pub(super) fn hasten_feed(&self, shard: Shard, through: Snapshot) {
+        self.follower.expect(through);
+        let fed = self.view.borrow().cursor.get(&shard.partition).copied();
+        if fed > Some(self.store.cursor(shard)) {
+            self.feed_must_rewind.notify_one();
+        }
+    }
+
     /// Hands a partition's entries to its shards, and says where the feed must go on.
-    fn advance(&self, catalog: &Catalog, progress: Progress) -> (PartitionId, Snapshot) {
+    fn advance(
+        &self,
+        catalog: &Catalog,
+        newest: Snapshot,
+        progress: Progress,
+    ) -> (PartitionId, Snapshot) {
         let Progress { partition, span, entries } = progress;
         let mut by_table: BTreeMap<TableId, Vec<Entry>> = BTreeMap::new();
         for (table, entry) in entries {
             by_table.entry(table).or_default().push(entry);
         }
-        let mut resume = span.through;
+        let mut resume = newest;
         for table in catalog.tables.values() {
             let shard = Shard { table: table.id, partition };
             // A table has no batches from before it was made.
             let span = if span.after <= table.created { Span::through(span.through) } else { span };
             let entries = by_table.remove(&table.id).unwrap_or_default();
             self.store.expire(shard, table.floor);
-            if self.store.follow(shard, span, &entries).is_err() {
-                // Damage has cost the shard some entries, or it is missing from the disk altogether.
-                resume = resume.min(self.store.cursor(shard).max(table.created));
+            if self.is_backlogged(shard) {
+                continue;
             }
+            // This is refused if the shard's entries end before the span begins: it was backlogged,
+            // damage has cost it some, or it is missing from the disk. The feed then goes back.
+            let _ = self.store.follow(shard, span, &entries);
+            resume = resume.min(self.store.cursor(shard).max(table.created));
         }
         (partition, resume)
     }

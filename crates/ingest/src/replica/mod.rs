@@ -7,6 +7,9 @@
 mod follow;
 mod repair;
 mod serve;
+mod shipping;
+mod summaries;
+mod throttle;
 
 use std::{
     collections::BTreeSet,
@@ -26,10 +29,11 @@ use tallyfold_model::{Attempt, Catalog, Code, Digest, Layout, Result, Shard, Sna
 use tallyfold_net::Net;
 use tallyfold_store::Store;
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep},
 };
 
+use self::throttle::Throttle;
 use crate::{Config, budget::ByteBudget, shelf::Shelf};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
@@ -52,6 +56,12 @@ pub struct Replica {
     /// The shards for which a repair task is running.
     repairing: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
+    shipments: Semaphore,
+    throttle: Throttle,
+    /// See [`Config::most_lacking_batches`].
+    most_lacking_batches: usize,
+    /// Tells the feed to go back for a shard whose entries it has been passing over.
+    feed_must_rewind: Notify,
     /// When the disk refused a copy, unless it has taken one since.
     disk_failed: Mutex<Option<Instant>>,
     /// Whether all that was on the disk at the start has been read. It may have rotted meanwhile.
@@ -81,10 +91,16 @@ impl Replica {
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
+            shipments: Semaphore::new(shipping::FILES_AT_ONCE),
+            throttle: Throttle::new(config.repair_bytes_per_second),
+            most_lacking_batches: config.most_lacking_batches,
+            feed_must_rewind: Notify::new(),
             disk_failed: Mutex::default(),
             is_disk_checked: AtomicBool::new(config.scrub_bytes_per_second == 0),
         });
         replica.serve();
+        replica.serve_segments();
+        replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {

@@ -1,12 +1,14 @@
 //! Fetches the committed batches that the store lacks, from whoever has them.
 //!
 //! The replica that lacks a batch is the one that acts: it alone knows exactly what it lacks, so
-//! nobody compares lists and a healthy cluster sends nothing.
+//! nobody compares lists and a healthy cluster sends nothing. From each holder in turn it first
+//! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
+//! holder's log, and small gaps.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{TryFutureExt, future::join_all};
 use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
 use tallyfold_store::Wanted;
 use tokio::time::sleep;
@@ -62,72 +64,82 @@ impl Replica {
 }
 
 /// One try for each batch that a shard lacks.
-struct Sweep<'a> {
-    replica: &'a Replica,
+pub(super) struct Sweep<'a> {
+    pub replica: &'a Replica,
     table: Arc<Table>,
-    shard: Shard,
-    timeout: Duration,
+    pub shard: Shard,
+    pub timeout: Duration,
 }
 
 impl Sweep<'_> {
+    /// Fails if some batch through that snapshot is still lacking afterwards.
     async fn run(&self, through: Snapshot) -> Result<()> {
-        let Replica { net, store, view, arriving, .. } = self.replica;
-        let (mut after, mut outcome) = (None, Ok(()));
-        loop {
-            let mut wanted = store.lacking(self.shard, after, PAGE_BATCHES);
-            wanted.retain(|batch| batch.snapshot <= through);
-            let Some(&last) = wanted.last() else { return outcome };
-            after = Some(last);
-            wanted.retain(|batch| !arriving.lock().contains(&batch.attempt));
-
-            let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
-            holders.retain(|&holder| holder != net.me());
-            let mut failures = Vec::new();
-            for &holder in &holders {
-                failures.extend(self.fetch_from(holder, &mut wanted).await.err());
+        let Replica { net, view, .. } = self.replica;
+        let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
+        holders.retain(|&holder| holder != net.me());
+        let mut failure = Error::unavailable("no holder has it");
+        for holder in holders {
+            if self.next_page(None, through).is_empty() {
+                break;
             }
-            if !wanted.is_empty() {
-                let have_all_failed = failures.len() == holders.len();
-                let timeout = failures.into_iter().find(|error| error.code == Code::Timeout);
-                outcome = Err(timeout.unwrap_or_else(|| Error::unavailable("no holder has it")));
-                if have_all_failed {
-                    return outcome;
-                }
+            let taken =
+                self.ship_from(holder).and_then(|()| self.fetch_from(holder, through)).await;
+            failure = taken.err().filter(|error| error.code == Code::Timeout).unwrap_or(failure);
+        }
+        if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
+    }
+
+    /// The next lacking batches, apart from those whose copies are on their way to the disk.
+    fn next_page(&self, mut after: Option<Wanted>, through: Snapshot) -> Vec<Wanted> {
+        let Replica { store, arriving, .. } = self.replica;
+        loop {
+            let mut page = store.lacking(self.shard, after, PAGE_BATCHES);
+            page.retain(|batch| batch.snapshot <= through);
+            after = page.last().copied();
+            page.retain(|batch| !arriving.lock().contains(&batch.attempt));
+            if after.is_none() || !page.is_empty() {
+                return page;
             }
         }
     }
 
-    /// Leaves in `wanted` what this holder did not supply.
-    async fn fetch_from(&self, holder: NodeId, wanted: &mut Vec<Wanted>) -> Result<()> {
+    /// Asks a holder once for each lacking batch.
+    async fn fetch_from(&self, holder: NodeId, through: Snapshot) -> Result<()> {
         let Self { replica, shard, timeout, .. } = *self;
-        let mut asked = 0;
-        while asked < wanted.len() {
+        let mut after = None;
+        loop {
             let _page = replica.repair_pages.acquire().await;
-            let fetch = Fetch { shard, wanted: wanted[asked..].to_vec() };
+            let fetch = Fetch { shard, wanted: self.next_page(after, through) };
+            if fetch.wanted.is_empty() {
+                return Ok(());
+            }
             let reply = fetch.ask(&replica.net, holder, timeout).await?;
-            let (page, table) = (fetch.wanted.into_iter().zip(reply), self.table.clone());
-            let answered = page.len();
-            let (good, missing) = replica.host.bulk(move || sort_out(&table, page)).await;
+            let page = Vec::from_iter(fetch.wanted.into_iter().zip(reply));
+            after = page.last().map(|(batch, _)| *batch);
+            let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
+            let copies = Vec::from_iter(copies);
+            let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
+            self.prove_and_put(copies).await?;
+            replica.throttle.admit(bytes).await;
+        }
+    }
+
+    /// Stores those of some copies that hash to the ledger's digests.
+    pub(super) async fn prove_and_put(&self, copies: Vec<(Wanted, Bytes)>) -> Result<()> {
+        let Self { replica, shard, .. } = *self;
+        for page in copies.chunks(PAGE_BATCHES) {
+            let table = self.table.clone();
+            let mut page = page.to_vec();
+            let prove = move || {
+                page.retain(|(batch, copy)| {
+                    copies::decode(&table.spec, copy, batch.digest).is_ok()
+                });
+                page
+            };
+            let proven = replica.host.bulk(prove).await;
             let put = |(it, copy): (Wanted, _)| replica.put(shard, it.attempt, it.digest, copy);
-            join_all(good.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
-            wanted.splice(asked..asked + answered, missing.iter().copied());
-            asked += missing.len();
+            join_all(proven.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
     }
-}
-
-/// The copies that hash to the ledger's digests, and the batches that came with no such copy.
-fn sort_out(
-    table: &Table,
-    page: impl Iterator<Item = (Wanted, Option<Bytes>)>,
-) -> (Vec<(Wanted, Bytes)>, Vec<Wanted>) {
-    let (mut good, mut missing) = (Vec::new(), Vec::new());
-    for (batch, copy) in page {
-        match copy.filter(|copy| copies::decode(&table.spec, copy, batch.digest).is_ok()) {
-            Some(copy) => good.push((batch, copy)),
-            None => missing.push(batch),
-        }
-    }
-    (good, missing)
 }

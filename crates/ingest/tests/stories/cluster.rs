@@ -17,6 +17,7 @@ const GATEWAYS: u32 = 3;
 pub struct Cluster {
     pub wires: MemoryNetwork,
     pub config: Config,
+    pub store_config: StoreConfig,
     nodes: BTreeMap<u32, Node>,
 }
 
@@ -60,7 +61,9 @@ impl Cluster {
         let delay = Duration::from_millis(1)..=Duration::from_millis(15);
         wires.set_weather(Weather { delay, ..Weather::default() });
         let config = Config { replace_after: REPLACE_AFTER, ..Config::default() };
-        let mut cluster = Self { wires, config, nodes: BTreeMap::new() };
+        let store_config =
+            StoreConfig { segment_batches: 8, log_slack_bytes: 0, ..Default::default() };
+        let mut cluster = Self { wires, config, store_config, nodes: BTreeMap::new() };
         let ids = 0..GATEWAYS + workers;
         for id in ids.clone() {
             cluster.start(id, MemoryMachine::new(id.into())).await;
@@ -84,8 +87,7 @@ impl Cluster {
             let steward = Steward::start(config, host, net, ledger.clone());
             node.gateway = Some((ledger, intake, steward));
         } else {
-            let tiny = StoreConfig { segment_batches: 8, log_slack_bytes: 0, ..Default::default() };
-            let store = Store::open(host.clone(), tiny).await.unwrap();
+            let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
             let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
             Replica::start(config, host, net, store.clone(), follower);
             node.store = Some(store);
@@ -102,6 +104,10 @@ impl Cluster {
 
     pub fn machine(&self, id: u32) -> &MemoryMachine {
         &self.nodes[&id].machine
+    }
+
+    pub fn store(&self, id: u32) -> &Store {
+        self.nodes[&id].store.as_ref().unwrap()
     }
 
     pub fn ledger(&self, id: u32) -> &Ledger {
@@ -146,7 +152,7 @@ impl Cluster {
 
     /// Adds up something over one worker's shards, by its store's own account.
     pub fn count(&self, id: u32, what: fn(Status) -> u64) -> u64 {
-        let store = self.nodes[&id].store.as_ref().unwrap();
+        let store = self.store(id);
         store.shards().into_iter().filter_map(|shard| store.status(shard)).map(what).sum()
     }
 

@@ -4,4 +4,5 @@ mod cluster;
 mod layout;
 mod repair;
 mod saving;
+mod shipping;
 mod short_copies;

@@ -12,6 +12,7 @@
 
 mod expiry;
 mod policy;
+mod shipping;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

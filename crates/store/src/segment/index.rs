@@ -18,10 +18,12 @@ use crate::{
 const FORMAT: u8 = 3;
 
 /// A segment's frames are valid in any folder of their shard, so its file can be copied to a replica.
+/// They are also valid while the file still has a further suffix there.
 pub fn framing(path: &str) -> Framing {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     let (shard, _generation) = folder.rsplit_once('-').unwrap_or_default();
-    Framing::new(&format!("{shard}/{name}"), FORMAT)
+    let (span, _suffixes) = name.split_once('.').unwrap_or_default();
+    Framing::new(&format!("{shard}/{span}{}", super::SUFFIX), FORMAT)
 }
 
 /// What a node remembers of a segment. Its size does not depend on the number of batches.

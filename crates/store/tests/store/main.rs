@@ -7,6 +7,7 @@ mod density;
 mod expiry;
 mod forgery;
 mod meters;
+mod shipping;
 mod stories;
 mod upgrade;
 mod world;

@@ -22,6 +22,7 @@ pub fn tiny() -> StoreConfig {
         merge_fan_in: 4,
         block_rows: ROWS as usize,
         log_slack_bytes: 200,
+        shipping_chunk_bytes: 200,
         ..StoreConfig::default()
     }
 }
@@ -128,7 +129,7 @@ pub async fn rest() {
 }
 
 pub struct World {
-    setup: Setup,
+    pub setup: Setup,
     pub machine: MemoryMachine,
     host: Host,
     pub store: Store,
@@ -138,7 +139,7 @@ pub struct World {
     /// The serials that the store has acknowledged.
     pub acknowledged: BTreeSet<u64>,
     pub newest: Snapshot,
-    floor: Floor,
+    pub floor: Floor,
     serials: u64,
 }
 
@@ -207,6 +208,15 @@ impl World {
         self.acknowledged.extend(saved.map(|(copy, _)| copy.entry.attempt.serial));
         self.pending.extend(copies);
         outcomes
+    }
+
+    /// Commits so many batches, each in its own snapshot, of which the store gets no copy and no news.
+    pub fn miss(&mut self, count: u64) {
+        for serial in self.serials..self.serials + count {
+            self.pending.push((self.setup.copy)(serial));
+            self.commit();
+        }
+        self.serials += count;
     }
 
     /// Commits all that is pending in one snapshot, without telling the store.
@@ -360,7 +370,7 @@ pub fn for_seeds_and_setups(seeds: u64, story: impl AsyncFn(World)) {
 }
 
 impl Setup {
-    fn config(self) -> StoreConfig {
+    pub fn config(self) -> StoreConfig {
         let Self { block_rows, tile_rows, .. } = self;
         StoreConfig { block_rows: block_rows as usize, tile_rows: tile_rows as usize, ..tiny() }
     }

@@ -1,0 +1,191 @@
+//! A segment file on its way here: gathered a chunk at a time, checked, and then installed.
+//!
+//! Each chunk is synced before the next is written. So whatever ended a transfer, only the last chunk
+//! in the file is in doubt, and the next try begins with that one. The rename is the step that makes
+//! the file count, and from there on all is as after a compaction.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use tallyfold_host::File;
+use tallyfold_model::{Error, Result, Snapshot};
+
+use super::{SegmentId, Unpacker};
+use crate::{
+    batch::Batch,
+    folder::Folder,
+    segment::{OpenSegment, Segment},
+    source::Source,
+};
+
+pub const SUFFIX: &str = ".incoming";
+/// About what an entry takes in the log.
+const ENTRY_BYTES: u64 = 24;
+
+/// A file that is being received.
+pub struct Incoming {
+    folder: Arc<Folder>,
+    id: SegmentId,
+    path: String,
+    file: Arc<dyn File>,
+    received_bytes: u64,
+}
+
+/// What has become of a file that has arrived whole.
+pub enum Arrival {
+    /// It is now one of the shard's segments.
+    Installed,
+    /// It cannot be one, but may still have some of the lacking batches.
+    Unfit(Unpacker),
+}
+
+impl Incoming {
+    pub(super) async fn open(folder: Arc<Folder>, id: SegmentId) -> Result<Self> {
+        let path = format!("{}.{}{SUFFIX}", Segment::path(&folder.path, id.span), id.size_bytes);
+        let host = folder.around.host.clone();
+        let open = move || {
+            let host = &folder.around.host;
+            let file = host.open(&path).or_else(|_| host.create(&path))?;
+            host.sync_folder(&folder.path)?;
+            let chunk_bytes = folder.around.config.shipping_chunk_bytes;
+            let written_bytes = file.size()?.min(id.size_bytes);
+            let received_bytes = written_bytes.saturating_sub(1) / chunk_bytes * chunk_bytes;
+            let incoming = Self { folder, id, path, file, received_bytes };
+            // Creating the file may have made the folder again after its shard was removed.
+            if incoming.folder.removed.is_cancelled() {
+                incoming.folder.delete(&incoming.folder.path)?;
+                return Err(incoming.folder.overtaken());
+            }
+            Ok(incoming)
+        };
+        host.io(open).await
+    }
+
+    /// The chunks that have yet to be appended, in order.
+    pub fn missing_chunks(&self) -> impl Iterator<Item = Range<u64>> + Send + use<> {
+        let chunk_bytes = self.folder.around.config.shipping_chunk_bytes;
+        let end = self.id.size_bytes;
+        let starts = (self.received_bytes..end).step_by(chunk_bytes as usize);
+        starts.map(move |start| start..end.min(start.saturating_add(chunk_bytes)))
+    }
+
+    /// Makes the first of the missing chunks durable. If the disk refuses it the whole file is
+    /// deleted, since new copies need the room more.
+    pub async fn append(mut self, chunk: Bytes) -> Result<Self> {
+        let expected_bytes = self.missing_chunks().next().map(|range| range.end - range.start);
+        if expected_bytes != Some(chunk.len() as u64) {
+            return Err(Error::corrupt("a chunk of a segment has the wrong length"));
+        }
+        let host = self.folder.around.host.clone();
+        let write = move || {
+            let written = self.file.write_at(self.received_bytes, &chunk);
+            if let Err(error) = written.and_then(|()| self.file.sync()) {
+                let _ = self.folder.delete(&self.path);
+                return Err(Error::from(error).at(&self.path));
+            }
+            self.received_bytes += chunk.len() as u64;
+            Ok(self)
+        };
+        host.io(write).await
+    }
+
+    /// Checks the whole file, and installs it if it is sound, has just the batches that the ledger
+    /// lists for its span, and cuts through none of the shard's own segments.
+    pub async fn finish(self) -> Result<Arrival> {
+        let around = self.folder.around.clone();
+        let checked = around.host.io(move || self.check()).await?;
+        // No segment may be written between the comparison with the shard's own and the rename.
+        let _turn = around.compacting.lock().await;
+        around.host.io(move || checked.install()).await
+    }
+
+    fn check(self) -> Result<Checked> {
+        let open = OpenSegment::open(&self.folder.around.host, &self.path)?;
+        let open = open.filter(|open| open.outline.span == self.id.span);
+        let Some(((is_damaged, lost), open)) = open.as_ref().and_then(OpenSegment::check).zip(open)
+        else {
+            self.folder.delete(&self.path)?;
+            return Err(Error::corrupt(format!("{} has no sound index", self.path)));
+        };
+        Ok(Checked { folder: self.folder, path: self.path, open, is_damaged, lost })
+    }
+}
+
+/// An incoming file, of which every byte has been read and compared with its checksum.
+struct Checked {
+    folder: Arc<Folder>,
+    path: String,
+    open: OpenSegment,
+    is_damaged: bool,
+    /// The batches that damage has made unreadable.
+    lost: Vec<Batch>,
+}
+
+impl Checked {
+    fn install(self) -> Result<Arrival> {
+        let folder = &self.folder;
+        if self.is_damaged || !self.fits()? {
+            tracing::info!(path = self.path, self.is_damaged, "unpacking a shipped segment");
+            let staged = Arc::new(Segment::new(self.path, self.open.outline));
+            return Unpacker::new(folder, &staged, &self.lost).map(Arrival::Unfit);
+        }
+        // A file in the trash may overlap this one, and a restart might keep that instead.
+        folder.empty_trash()?;
+        let outline = self.open.outline;
+        let span = outline.span;
+        let path = Segment::path(&folder.path, span);
+        let host = &folder.around.host;
+        let renamed = host.rename(&self.path, &path).and_then(|()| host.sync_folder(&folder.path));
+        renamed.inspect_err(|_| folder.abandon(span))?;
+        let entries_bytes = outline.batches * ENTRY_BYTES;
+        folder.put_to_use(Segment::new(path, outline));
+        folder.holdings.lock().dead_bytes += entries_bytes;
+        folder.may_need_upkeep.notify_one();
+        Ok(Arrival::Installed)
+    }
+
+    /// Whether the file can take the place of all that the shard has in its span.
+    ///
+    /// The two lists are compared under this node's floor. So the file may have batches that have
+    /// expired here, but is refused if its holder's floor is ahead and it has dropped some that have not.
+    fn fits(&self) -> Result<bool> {
+        let span = self.open.outline.span;
+        let holdings = self.folder.holdings.lock();
+        if !holdings.knows(span) || holdings.is_straddled(span) {
+            return Ok(false);
+        }
+        let floor = holdings.floor();
+        let segments = Vec::from_iter(holdings.segments(span).cloned());
+        let mut known = Vec::from_iter(holdings.loose(span).map(|(batch, _)| batch.clone()));
+        drop(holdings);
+        for segment in segments {
+            let source = Source::open(&self.folder, &segment)?;
+            known.extend_from_slice(&source.contents()?.listing.batches);
+        }
+        known.sort_by_key(|batch| batch.id.position());
+        // A batch that is damaged in its segment is loose as well.
+        known.dedup();
+        let shipped = self.open.contents().into_iter().flat_map(|it| &it.listing.batches);
+        let counts = |batch: &&Batch| !floor.is_above(batch.times);
+        Ok(shipped.filter(counts).eq(known.iter().filter(counts)))
+    }
+}
+
+impl Folder {
+    /// Deletes what is left of transfers that were given up, once their spans are held after all.
+    pub(crate) fn delete_needless_incoming(&self) {
+        let followed = self.holdings.lock().followed();
+        let names = self.around.host.list(&self.path).unwrap_or_default();
+        for name in names.iter().filter(|name| name.ends_with(SUFFIX)) {
+            if last_snapshot(name).is_none_or(|through| through <= followed) {
+                // Should this fail, the next round of the scrubber tries again.
+                let _ = self.delete(&format!("{}/{name}", self.path));
+            }
+        }
+    }
+}
+
+/// The snapshot through which an incoming file goes, as its name says.
+fn last_snapshot(name: &str) -> Option<Snapshot> {
+    name.split(['-', '.']).nth(1)?.parse().ok().map(Snapshot)
+}
