@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tallyfold_host::{DiskImage, MemoryMachine};
 use tallyfold_model::NodeId;
-use tallyfold_net::Weather;
+use tallyfold_net::{Purpose, Weather};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::world::{SITES, World};
@@ -29,6 +29,8 @@ enum Mishap {
     /// One step of a write fails, and the next works again.
     DiskHiccup,
     WipedDisk,
+    /// The disk is wiped, and the power fails again at some step of its repair.
+    BrokenRefill,
     OldDisk,
     Rot,
     /// One node falls behind; then a second loses its disk just as a third goes down. Of three
@@ -36,7 +38,7 @@ enum Mishap {
     Ambush,
 }
 
-const MISHAPS: [Mishap; 15] = {
+const MISHAPS: [Mishap; 16] = {
     use Mishap::*;
     [
         Kill,
@@ -51,6 +53,7 @@ const MISHAPS: [Mishap; 15] = {
         FailingSyncs,
         DiskHiccup,
         WipedDisk,
+        BrokenRefill,
         OldDisk,
         Rot,
         Ambush,
@@ -66,7 +69,11 @@ pub async fn rage(world: &World) {
     for _ in 0..4 + world.draw(12) {
         let mishap = world.pick(&kinds).unwrap_or(Mishap::PowerLoss);
         let victims = match mishap {
-            Mishap::WipedDisk | Mishap::OldDisk | Mishap::Rot | Mishap::Ambush => vec![unlucky],
+            Mishap::WipedDisk
+            | Mishap::BrokenRefill
+            | Mishap::OldDisk
+            | Mishap::Rot
+            | Mishap::Ambush => vec![unlucky],
             _ => victims(world),
         };
         let lasts =
@@ -141,14 +148,18 @@ async fn strike_machine(world: &World, mishap: Mishap, victim: NodeId, lasts: Du
     match mishap {
         Mishap::Kill => world.crash(victim, MemoryMachine::restart),
         Mishap::PowerLoss => world.crash(victim, MemoryMachine::power_loss),
-        Mishap::PowerLossMidWrite => {
-            machine.halt_after(world.draw(12));
-            for _ in (0..500).take_while(|_| !machine.has_halted()) {
-                sleep(Duration::from_millis(2)).await;
-            }
-            world.crash(victim, MemoryMachine::power_loss);
-        }
+        Mishap::PowerLossMidWrite => lose_power_within(world, victim, 12).await,
         Mishap::WipedDisk => world.crash(victim, |it| it.restart_from(DiskImage::default())),
+        Mishap::BrokenRefill => {
+            world.crash(victim, |it| it.restart_from(DiskImage::default()));
+            world.start(victim);
+            let repair_bytes = || world.network.traffic().bytes_for(Purpose::Repair);
+            let before = repair_bytes();
+            for _ in (0..500).take_while(|_| repair_bytes() == before) {
+                sleep(Duration::from_millis(5)).await;
+            }
+            lose_power_within(world, victim, 60).await;
+        }
         Mishap::OldDisk => {
             let old = machine.image();
             sleep(lasts).await;
@@ -175,4 +186,14 @@ async fn strike_machine(world: &World, mishap: Mishap, victim: NodeId, lasts: Du
     machine.set_capacity(None);
     machine.fail_syncs(false);
     world.start(victim);
+}
+
+/// Cuts the power after fewer than so many further steps of the disk, or after a second without them.
+async fn lose_power_within(world: &World, victim: NodeId, steps: u64) {
+    let machine = world.machine(victim);
+    machine.halt_after(world.draw(steps));
+    for _ in (0..500).take_while(|_| !machine.has_halted()) {
+        sleep(Duration::from_millis(2)).await;
+    }
+    world.crash(victim, MemoryMachine::power_loss);
 }

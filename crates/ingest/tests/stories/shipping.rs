@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tallyfold_host::MemoryMachine;
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Step;
-use tallyfold_model::{NodeId, TableSpec};
+use tallyfold_model::{BatchId, NodeId, TableSpec};
 use tallyfold_net::Purpose;
 use tokio::time::{Instant, sleep};
 
@@ -88,9 +89,12 @@ async fn a_holder_that_stays_away_is_given_up_for_another() {
 async fn a_long_backlog_is_learnt_a_part_at_a_time_and_holds_up_no_other_table() {
     let mut cluster = Cluster::of(3).await;
     // Long names fill the feed's pages with few entries.
-    for seq in 0..3000 {
-        let id = tallyfold_model::BatchId { producer: "p".repeat(250), seq };
-        cluster.intake(0).save("t", id, Format::Csv, format!("v\n{seq}").into()).await.unwrap();
+    for round in 0..60 {
+        let save = |seq: u64| {
+            let id = BatchId { producer: "p".repeat(250), seq: round * 50 + seq };
+            cluster.intake(0).save("t", id, Format::Csv, "v\n1".into())
+        };
+        try_join_all((0..50).map(save)).await.unwrap();
     }
     cluster.kill(4);
     cluster.config.most_lacking_batches = 600;

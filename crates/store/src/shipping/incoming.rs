@@ -50,6 +50,7 @@ impl Incoming {
             let chunk_bytes = folder.around.config.shipping_chunk_bytes;
             let written_bytes = file.size()?.min(id.size_bytes);
             let received_bytes = written_bytes.saturating_sub(1) / chunk_bytes * chunk_bytes;
+            tracing::debug!(path, received_bytes, "receiving a segment");
             let incoming = Self { folder, id, path, file, received_bytes };
             // Creating the file may have made the folder again after its shard was removed.
             if incoming.folder.removed.is_cancelled() {
@@ -137,6 +138,7 @@ impl Checked {
         let host = &folder.around.host;
         let renamed = host.rename(&self.path, &path).and_then(|()| host.sync_folder(&folder.path));
         renamed.inspect_err(|_| folder.abandon(span))?;
+        tracing::debug!(path, "installed a shipped segment");
         let entries_bytes = outline.batches * ENTRY_BYTES;
         folder.put_to_use(Segment::new(path, outline));
         folder.holdings.lock().dead_bytes += entries_bytes;
