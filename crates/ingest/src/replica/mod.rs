@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tallyfold_codec::Precedent;
 use tallyfold_host::Host;
 use tallyfold_ledger::{Cursor, Follower};
-use tallyfold_model::{Attempt, Catalog, Code, Digest, Layout, Result, Shard, Snapshot};
+use tallyfold_model::{Attempt, Catalog, Code, Digest, Error, Layout, Result, Shard, Snapshot};
 use tallyfold_net::Net;
 use tallyfold_store::Store;
 use tokio::{
@@ -112,14 +112,15 @@ impl Replica {
         let outcome = self.store.put(shard, attempt, digest, copy).await;
         match &outcome {
             Ok(()) => *self.disk_failed.lock() = None,
-            Err(error) if error.code == Code::Disk => {
-                if self.disk_failed.lock().replace(Instant::now()).is_none() {
-                    tracing::error!(%error, "the disk refuses copies");
-                }
-            }
-            Err(_) => {}
+            Err(error) => self.note_if_disk_failed(error),
         }
         outcome
+    }
+
+    fn note_if_disk_failed(&self, error: &Error) {
+        if error.code == Code::Disk && self.disk_failed.lock().replace(Instant::now()).is_none() {
+            tracing::error!(%error, "the disk refuses copies");
+        }
     }
 
     /// Reads what queries do not, so that rot is found while the other copies are still good.

@@ -83,7 +83,7 @@ impl Sweep<'_> {
                 Err(error) if error.code == Code::Corrupt => {
                     tracing::info!(shard = %self.shard, %holder, %error, "a segment was not shipped");
                 }
-                outcome => outcome?,
+                outcome => outcome.inspect_err(|error| self.replica.note_if_disk_failed(error))?,
             }
         }
         Ok(())

@@ -135,3 +135,16 @@ async fn summaries_arrive_before_the_first_segment() {
     assert_eq!(shipped.list().unwrap(), blobs.map(|(name, _)| name));
     blobs.iter().for_each(|(name, contents)| assert_eq!(shipped.get(name).unwrap(), *contents));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_has_no_room_for_a_file_is_reported_and_filled_once_it_has() {
+    let (mut cluster, files_bytes) = cluster_with_files().await;
+    cluster.start(4, MemoryMachine::new(44)).await;
+    cluster.machine(4).set_capacity(Some(files_bytes / 2));
+    seconds(10).await;
+    assert!(cluster.status(0).await.nodes[4].disk_failing);
+    cluster.machine(4).set_capacity(None);
+    seconds(30).await;
+    cluster.heal().await;
+    assert_eq!(cluster.count(4, held), BATCHES);
+}
