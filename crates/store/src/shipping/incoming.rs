@@ -19,8 +19,6 @@ use crate::{
 };
 
 pub const SUFFIX: &str = ".incoming";
-/// A trial: every file is unpacked, so that each batch is hashed before it counts.
-const PROVES_EVERY_ROW: bool = true;
 /// About what an entry takes in the log.
 const ENTRY_BYTES: u64 = 24;
 
@@ -127,7 +125,7 @@ struct Checked {
 impl Checked {
     fn install(self) -> Result<Arrival> {
         let folder = &self.folder;
-        if PROVES_EVERY_ROW || self.is_damaged || !self.fits()? {
+        if self.is_damaged || !self.fits()? {
             tracing::info!(path = self.path, self.is_damaged, "unpacking a shipped segment");
             let staged = Arc::new(Segment::new(self.path, self.open.outline));
             return Unpacker::new(folder, &staged, &self.lost).map(Arrival::Unfit);
