@@ -17,7 +17,8 @@ It waits 100 ms before it fetches, and skips copies that are on their way to its
 healthy cluster, with delays of 1 to 15 ms, repair sends 0 bytes.
 
 A worker decodes and hashes every copy before it stores it, new or fetched. That costs 42 ns a row, and
-means that no bug in a gateway or a peer can plant rows that the ledger did not name.
+means that no bug in a gateway or a peer can plant rows that the ledger did not name. Large gaps have since come to be
+filled with [whole files](shipping-files.md), which are checked in another way.
 
 Nothing is deleted on a timer. An uncommitted copy goes when the ledger has fenced its attempt. A
 replaced replica stays in `leaving`, with its data, until all its successors have shown that they hold

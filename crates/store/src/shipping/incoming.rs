@@ -143,6 +143,7 @@ impl Checked {
         folder.put_to_use(Segment::new(path, outline));
         folder.holdings.lock().dead_bytes += entries_bytes;
         folder.may_need_upkeep.notify_one();
+        folder.delete_needless_incoming();
         Ok(Arrival::Installed)
     }
 
@@ -180,7 +181,7 @@ impl Folder {
         let names = self.around.host.list(&self.path).unwrap_or_default();
         for name in names.iter().filter(|name| name.ends_with(SUFFIX)) {
             if last_snapshot(name).is_none_or(|through| through <= followed) {
-                // Should this fail, the next round of the scrubber tries again.
+                // Should this fail, the scrubber tries again.
                 let _ = self.delete(&format!("{}/{name}", self.path));
             }
         }

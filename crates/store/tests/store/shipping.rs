@@ -311,8 +311,8 @@ fn a_file_that_is_compacted_away_in_a_transfer_leaves_nothing_behind() {
         holder.catch_up(&world).await;
         assert_eq!(holder.store.read_chunk(SHARD, id, chunks.next().unwrap()).await, None);
         assert_eq!(holder.repair(&mut world).await.installed, 1);
-        world.check_recovers().await;
         assert_eq!(world.files(".incoming"), [""; 0]);
+        world.check_recovers().await;
     });
 }
 
