@@ -7,8 +7,12 @@ use tallyfold_host::MemoryMachine;
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Step;
 use tallyfold_model::{BatchId, NodeId, TableSpec};
+use tallyfold_mutate::for_cases;
 use tallyfold_net::Purpose;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    runtime::Builder,
+    time::{Instant, sleep},
+};
 
 use crate::cluster::*;
 
@@ -147,4 +151,30 @@ async fn a_disk_that_has_no_room_for_a_file_is_reported_and_filled_once_it_has()
     seconds(30).await;
     cluster.heal().await;
     assert_eq!(cluster.count(4, held), BATCHES);
+}
+
+#[test]
+fn forged_offers_chunks_and_summaries_cost_only_time() {
+    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let (mut cluster, _) = runtime.block_on(cluster_with_files());
+    let shard = cluster.store(3).shards()[0];
+    for name in ["0a", "0b", "manifest"] {
+        cluster.store(3).summaries(shard).unwrap().put(name, b"states").unwrap();
+    }
+    for_cases(24, 2 * tallyfold_codec::LARGEST_COLUMN_BYTES, |mut mutator| {
+        let victim = *mutator.pick(&[40, 41, 42, 43]);
+        cluster.wires.set_meddler(move |method, body| {
+            let is_chosen = method.id == victim && mutator.below(3) == 0;
+            if is_chosen { mutator.bytes(&body).into() } else { body }
+        });
+        runtime.block_on(async {
+            cluster.start(4, MemoryMachine::new(44)).await;
+            seconds(20).await;
+            cluster.wires.set_meddler(|_, body| body);
+            cluster.heal().await;
+            while !cluster.store(4).scrub().await.round_ended {}
+            assert_eq!(cluster.count(4, held), BATCHES);
+            cluster.kill(4);
+        });
+    });
 }
