@@ -71,3 +71,5 @@ feed goes on without that shard, and goes back for it, as it already did for a s
 
 They go first, before the first segment, while the shard has nothing to summarize. Any replica's checkpoint serves any other, and one that is ahead of the rows merely waits for them. Shipping them last would
 have meant either computing them meanwhile, or a mark on the disk that says not to. A replica that lacks only a part of its history keeps its own.
+
+For the 2 hours above the summaries are 1 MB. With them the receiver's CPU falls from 1.2 s to 0.6, and the cluster is quiet as soon as it is healthy.

@@ -114,7 +114,7 @@ impl Store {
     }
 
     /// Whether a shard is being filled from nothing: it lacks its very first batch. Its summaries may
-    /// be on their way from another replica, and should not be opened yet.
+    /// still be replaced by those of another replica, since nobody reads them until it has a batch.
     pub fn is_unfilled(&self, shard: Shard) -> bool {
         let is_unfilled = |holdings: &Holdings| {
             holdings.lacking_count() > 0 && holdings.changed(holdings.followed()) == Snapshot::EMPTY
