@@ -281,3 +281,14 @@ It found six relatives on the old code at once: an answer of 1,600 columns stall
 
 **Twenty-four statements of a million tokens took a gateway to 2.1 GiB over the PostgreSQL port**, even with sandboxes. A session kept a statement's words while it ran, and with them the memory of all its tokens.
 The fuzzer speaks only HTTP, so a trial by hand found it. A session now keeps the first 2,048 words.
+
+## By converting a golden folder
+
+The conversion of 0.1's segments had been written and never run. A [folder written by the old code](../crates/store/tests/store/upgrade) showed two faults, and reading that code a third.
+
+**A node did not start if its log still had the batches of an old segment.** The flush after the first old segment took the name of the second, which was then found "damaged". The first golden folder missed this,
+because its writer was too calm: under load an entry reaches the log before its batch is flushed.
+
+**The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
+
+**The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.

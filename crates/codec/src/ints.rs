@@ -21,8 +21,8 @@ use crate::{
     corrupt,
     lazy::Ints,
     packing::{self, Packed},
-    unpacked::narrowed,
     survey::{self, Outline},
+    unpacked::narrowed,
 };
 
 /// Tags up to this one mean bit packing, in that many bits.

@@ -5,3 +5,4 @@ mod deltas;
 mod layout;
 mod repair;
 mod saving;
+mod shipping;
