@@ -56,7 +56,7 @@ would hold a producer to one batch for each round trip, and was not built.
 So [`Lane::Brief`](../crates/host/src/lib.rs) runs such a job on the async thread that has it. Only one thread at a time does so, and a job that has waited 5 ms
 goes to the pool after all. That took the context switches from 15 a batch to 9. The risk is that queries wait behind batches again, which
 [overload.md](overload.md) had cured. Under a backfill that triples a million readings a second on three nodes, Q1's p99 was 160, 119 and 93 ms without the lane,
-and 107, 72 and 99 ms with it. The commit before TRIAL_COMMIT is the build without it.
+and 107, 72 and 99 ms with it. The commit before 092c007 is the build without it.
 
 **Integers are not written in a coding that will lose.** Bit packing was always written first, and then thrown away if runs won. And differences were tried on any
 skewed column, three levels deep, since a few outliers widen the range and make unordered values look smooth. The [test](../crates/codec/src/survey.rs) now compares the

@@ -46,7 +46,7 @@ list is not the ledger's: each batch in it is then hashed like any fetched copy,
 A file counts once every checksum in it has been verified, and its list of batches equals the ledger's entries for its span: snapshots, attempts, digests, row counts, times and keys. The lists are compared under the receiver's
 retention watermark, so a file may have batches that have expired there, and may not lack one that has not. The rows themselves are not hashed.
 
-Commit TRIAL_COMMIT unpacks every file, so that each row is. On the 2 hours above it took 13.6 s in place of 1.2, and 33 s of CPU in place of 1.2. That is 450 ns a row, and nearly four core-hours for a worker of
+Commit 2e02838 unpacks every file, so that each row is. On the 2 hours above it took 13.6 s in place of 1.2, and 33 s of CPU in place of 1.2. That is 450 ns a row, and nearly four core-hours for a worker of
 the full scale. Part of that is coding the blocks again, which a check could leave out; but decoding and hashing a copy alone was [measured](repair.md) at 42 ns a row, more than twice all that a refill costs now.
 
 The checksums are made when a block is coded, from rows that were hashed on arrival, and they travel with it. So rot on either disk, and damage on the way, are caught. A fault of the coder is not, but it is the same on all three replicas,

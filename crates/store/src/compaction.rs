@@ -6,7 +6,10 @@
 //! Only the coding has a low priority. A thread that waits long for a core must not be inside the
 //! file system, where it would hold up the syncs of every process on the machine.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -140,10 +143,11 @@ impl Compaction {
                 self.folder.read_committed(self.batch(at), place).map(Input::Copy)
             }
             Origin::Segment { source, unit, place } => {
-                if !needed.contains_key(&(source, unit)) {
-                    needed.insert((source, unit), self.load_unit(source, unit)?);
-                }
-                Ok(match &needed[&(source, unit)] {
+                let loaded = match needed.entry((source, unit)) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(gap) => gap.insert(self.load_unit(source, unit)?),
+                };
+                Ok(match loaded {
                     Loaded::Block(block) => Input::InBlock(block.clone(), place),
                     Loaded::Copies(copies) => Input::Copy(copies[place].clone()),
                 })
@@ -199,7 +203,7 @@ impl Compaction {
     fn decode(&self, members: &[u32], inputs: &[Input]) -> Result<Batches> {
         let mut batches =
             Batches::new(members.iter().map(|&at| outline_of(self.batch(at))).collect())?;
-        let mut blocks: Vec<(&Arc<BlockReader>, Vec<(usize, usize)>)> = Vec::new();
+        let mut blocks: Vec<(&Arc<BlockReader>, Vec<_>)> = Vec::new();
         for (at, input) in inputs.iter().enumerate() {
             match input {
                 Input::Copy(copy) => batches.fill_from_copy(at, copy)?,

@@ -21,6 +21,9 @@ pub const VOLTS: usize = 10;
 pub const COLUMNS: usize = 14;
 pub const HOUR: i64 = 3_600_000_000;
 
+/// A meter's number, a round, and a time.
+type Row = (i64, i64, i64);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Order {
     ByTime,
@@ -115,10 +118,10 @@ impl Shape {
         self.columns(&rows, serial, random)
     }
 
-    fn columns(self, rows: &[(i64, i64, i64)], serial: i64, random: &mut Random) -> RecordBatch {
+    fn columns(self, rows: &[Row], serial: i64, random: &mut Random) -> RecordBatch {
         let attribute =
             |nulls: i64| rows.iter().map(move |row| (row.0 % nulls != 3).then_some(row.0));
-        let mut measure = |value: &dyn Fn(&(i64, i64, i64), i64) -> i64| -> Vec<Option<i64>> {
+        let mut measure = |value: &dyn Fn(&Row, i64) -> i64| -> Vec<Option<i64>> {
             let mut each = |row| {
                 let value = value(row, random.random_range(0..1000));
                 (!random.random_bool(self.null_share)).then_some(value)

@@ -60,6 +60,7 @@ fn main() {
         ("crowds", crowds::STORIES),
         ("shuffles", shuffles::STORIES),
         ("summaries", summaries::STORIES),
+        ("tiles", tiles::STORIES),
         ("darkness", darkness::STORIES),
     ] {
         for &(name, story) in stories {

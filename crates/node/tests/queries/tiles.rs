@@ -9,7 +9,18 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tallyfold_query::{Question, ScanConfig};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Setup, text};
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, text},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("any_query_0", || Box::pin(any_query_gives_what_it_gives_over_the_rows(0))),
+    ("any_query_1", || Box::pin(any_query_gives_what_it_gives_over_the_rows(1))),
+    ("any_query_2", || Box::pin(any_query_gives_what_it_gives_over_the_rows(2))),
+    ("any_query_3", || Box::pin(any_query_gives_what_it_gives_over_the_rows(3))),
+    ("little_is_read", || Box::pin(stored_totals_and_one_meter_read_little_of_the_disk())),
+];
 
 const TABLE: &str = "CREATE TABLE readings (meter BIGINT, feeder INT, tariff TEXT, district TEXT, \
     ts TIMESTAMP, kwh DECIMAL(12,3), pulses BIGINT, volts DOUBLE PRECISION, state TEXT) \
@@ -125,14 +136,13 @@ fn any_query(random: &mut SmallRng) -> String {
     format!("SELECT {} FROM readings WHERE ({filter}){positions}", columns.join(", "))
 }
 
-#[tokio::test(start_paused = true)]
-async fn any_query_over_tiles_gives_what_it_gives_over_their_rows() {
+async fn any_query_gives_what_it_gives_over_the_rows(seed: u64) -> anyhow::Result<()> {
     let mut clusters = Vec::new();
     for setup in SETUPS {
         clusters.push(filled(setup).await);
     }
-    let random = &mut SmallRng::seed_from_u64(0);
-    for _ in 0..200 {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    for _ in 0..60 {
         let sql = any_query(random);
         let over_rows = format!("WITH readings AS ({FORMULA}) {sql}");
         let expected = clusters[0].ask(&over_rows, None).await.unwrap().rows;
@@ -141,10 +151,10 @@ async fn any_query_over_tiles_gives_what_it_gives_over_their_rows() {
             assert!(found.unwrap().rows == expected, "{sql} on {}", cluster.setup.name);
         }
     }
+    Ok(())
 }
 
-#[tokio::test(start_paused = true)]
-async fn totals_by_series_or_by_time_and_one_meter_read_little_of_the_disk() {
+async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result<()> {
     let cluster = filled(&SETUPS[0]).await;
     let read_bytes = async |sql: &str| {
         let before = cluster.read_bytes();
@@ -160,4 +170,5 @@ async fn totals_by_series_or_by_time_and_one_meter_read_little_of_the_disk() {
         let bytes = read_bytes(sql).await;
         assert!(bytes * share < all, "{sql} reads {bytes} of {all}");
     }
+    Ok(())
 }
