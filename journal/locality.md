@@ -35,7 +35,7 @@ the ledger supplies the values and no census is needed.
 **The cost.** About 2 B a value at each gateway, and each value crosses the network once for each
 gateway; that census is not in the figures above where a rollup had it taken beforehand (`meter_id`),
 and is where it was not (`feeder`). A worker keeps a lexicon of about 30 B a value. The directory knows
-nothing of time: a value that strayed once stays a stray until the gateway restarts.
+nothing of time: a value that strayed once stays a stray until the directory is [replaced](summaries-on-disk.md#forgetting-keys-without-a-rescan).
 
 ## Distinct counts: a wrong first plan
 

@@ -46,7 +46,7 @@ equal counts mean equal sets: a worker that is behind waits, and one that is ahe
 the floor after each read of the ledger, and begins the question again if it has risen.
 
 A segment is deleted when all its batches have expired, and written anew when half have. A rollup keeps its buckets above the
-floor and scans the rest as an edge; it does the same when it outgrows its memory. Only one that has no bucket of the time column,
+floor and scans the rest as an edge. Only one that has no bucket of the time column,
 or has seen a row without a time, is built again.
 
 ## What the simulation found
@@ -55,6 +55,7 @@ In every other seed a table with a retention of three seconds is saved to and as
 distinct meters where there were 11. I had taken a worker's lexicon for harmless if it remembered expired values. But a gateway
 had taken its census from a replica that never saw the expired batch; when the value came back, another replica did not think it
 new, and two partitions each counted it as private. Lexicons now keep their numbers, and find out again what is held under each floor.
+(They have since become key dictionaries, which [forget keys without a rescan](summaries-on-disk.md#forgetting-keys-without-a-rescan).)
 
 ## Not done
 
@@ -64,7 +65,6 @@ new, and two partitions each counted it as private. Lexicons now keep their numb
 - A fold that begins to read after the next step fails, so with a retention of seconds a question that takes longer than a step
   may never end.
 - Batches scattered over the far future cost the ledger a tally each, in memory, until their time comes.
-- Lexicons and key directories never forget a value; they are given up when they outgrow their budgets.
 - Up to 64 KB of a shard's log, and under half of a segment, may be expired rows that wait for a rewrite. The ledger's index
   gives its disk back when fjall compacts. Retention is for space, and is no proof of erasure.
 - A table's retention cannot be changed.
