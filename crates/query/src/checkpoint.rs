@@ -17,7 +17,6 @@ use tallyfold_model::Result;
 use tallyfold_store::Blobs;
 use xxhash_rust::xxh3::xxh3_128;
 
-const MANIFEST: &str = "manifest";
 /// Raise this when a manifest, or the encoding of anything that it names, changes. A checkpoint in
 /// another format is ignored and recomputed.
 const FORMAT: u8 = 1;
@@ -72,7 +71,7 @@ impl Checkpoint {
 
     /// The last manifest that was committed, if it can be read.
     pub async fn manifest<M: DeserializeOwned>(&self) -> Option<M> {
-        let file = self.get(MANIFEST.into()).await?;
+        let file = self.get(Blobs::MANIFEST.into()).await?;
         postcard::from_bytes(file.strip_prefix(&[FORMAT])?).ok()
     }
 
@@ -98,8 +97,8 @@ impl Checkpoint {
             for (id, contents) in &draft.new {
                 blobs.put(&id.name(), contents)?;
             }
-            blobs.put(MANIFEST, &manifest)?;
-            let is_unused = |name: &String| name != MANIFEST && !draft.named.contains(name);
+            blobs.put(Blobs::MANIFEST, &manifest)?;
+            let is_unused = |name: &String| name != Blobs::MANIFEST && !draft.named.contains(name);
             for name in blobs.list().into_iter().flatten().filter(is_unused) {
                 // The new checkpoint stands even if this fails, and the next one tries again.
                 let _ = blobs.remove(&name);

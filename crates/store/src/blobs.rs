@@ -25,6 +25,9 @@ pub struct Blobs {
 }
 
 impl Blobs {
+    /// The name of the blob that lists the others of a checkpoint. It is written and shipped last.
+    pub const MANIFEST: &str = "manifest";
+
     /// The blobs in a folder that belongs to no shard.
     pub fn new(host: Host, folder: String) -> Self {
         Self { host, folder, removed: CancellationToken::new() }

@@ -15,7 +15,6 @@ use tallyfold_store::Blobs;
 use super::{Replica, repair::Sweep};
 use crate::copies;
 
-const MANIFEST: &str = "manifest";
 /// A holder that writes a checkpoint during a pass may delete blobs of the last one. Each further pass
 /// fetches only what is new, and after so many the set is taken as it is.
 const MOST_PASSES: usize = 4;
@@ -51,7 +50,7 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, ListSummaries(shard)| {
             let replica = replica.clone();
-            let list = |blobs: Blobs| Ok(blobs.get(MANIFEST).zip(Some(blobs.list()?)));
+            let list = |blobs: Blobs| Ok(blobs.get(Blobs::MANIFEST).zip(Some(blobs.list()?)));
             async move { replica.with_summaries(shard, list).await }
         });
         let replica = self.clone();
@@ -79,7 +78,7 @@ impl Sweep<'_> {
         let Self { replica, shard, timeout, .. } = *self;
         let here = replica.with_summaries(shard, |blobs| blobs.list()).await?;
         let mut here = BTreeSet::from_iter(here);
-        if here.contains(MANIFEST) {
+        if here.contains(Blobs::MANIFEST) {
             return Ok(());
         }
         for pass in 1..=MOST_PASSES {
@@ -92,7 +91,9 @@ impl Sweep<'_> {
                 is_whole &= self.ship_blob(holder, name).await?;
             }
             if is_whole || pass == MOST_PASSES {
-                return replica.with_summaries(shard, move |it| it.put(MANIFEST, &manifest)).await;
+                return replica
+                    .with_summaries(shard, move |it| it.put(Blobs::MANIFEST, &manifest))
+                    .await;
             }
         }
         Ok(())

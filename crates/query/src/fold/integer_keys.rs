@@ -155,7 +155,10 @@ impl IntegerKeys {
     }
 
     pub fn column(&self, numbers: &[usize]) -> Result<ArrayRef> {
-        let keys: Int64Array = numbers.iter().map(|&number| self.key(number)).collect();
+        let keys: Int64Array = match self.null {
+            None => Int64Array::from_iter_values(numbers.iter().map(|&number| self.values[number])),
+            Some(_) => numbers.iter().map(|&number| self.key(number)).collect(),
+        };
         cast(&keys, &self.data_type).or_model()
     }
 

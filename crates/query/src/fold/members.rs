@@ -78,34 +78,31 @@ impl Members {
             let end = end.min(self.single_rows * NUMBERS_PER_ROW);
             self.last_groups.resize(end.max(self.last_groups.len()), 0);
         }
-        let mut news = Vec::new();
-        let mut add_rows = |(mut start, end): (usize, usize)| {
-            for run in groups[start..end].chunk_by(|a, b| a == b) {
-                let mut numbers = &values[start..][..run.len()];
-                if let Ok(mark) = u16::try_from(run[0] + 1)
-                    && !self.last_groups.is_empty()
-                {
-                    news.clear();
-                    news.extend(numbers.iter().filter(|&&number| {
-                        let last = self.last_groups.get_mut(number as usize);
-                        last.is_none_or(|last| std::mem::replace(last, mark) != mark)
-                    }));
-                    numbers = &news;
-                }
-                self.insert(run[0], numbers);
-                start += run.len();
-            }
+        let mut news: Vec<(usize, u32)> = Vec::new();
+        let mut note_rows = |(start, end): (usize, usize)| {
+            let rows = groups[start..end].iter().copied().zip(values[start..end].iter().copied());
+            news.extend(rows.filter(|&(group, number)| {
+                let last = self.last_groups.get_mut(number as usize);
+                let known = last.zip(u16::try_from(group + 1).ok());
+                known.is_none_or(|(last, mark)| std::mem::replace(last, mark) != mark)
+            }));
         };
         match numbers.nulls() {
-            Some(nulls) => nulls.valid_slices().for_each(add_rows),
-            None => add_rows((0, groups.len())),
+            Some(nulls) => nulls.valid_slices().for_each(note_rows),
+            None => note_rows((0, groups.len())),
+        }
+        // Each change of a set costs as much as many numbers, so mixed groups are sorted out first.
+        news.sort_by_key(|&(group, _)| group);
+        let numbers: Vec<u32> = news.iter().map(|&(_, number)| number).collect();
+        let mut rest = &numbers[..];
+        for run in news.chunk_by(|a, b| a.0 == b.0) {
+            let own;
+            (own, rest) = rest.split_at(run.len());
+            self.insert(run[0].0, own);
         }
     }
 
     fn insert(&mut self, group: usize, numbers: &[u32]) {
-        if numbers.is_empty() {
-            return;
-        }
         let mut single_rows = 0;
         self.change(group, |set| {
             for stretch in numbers.chunk_by(|a, b| a + 1 == *b) {

@@ -76,10 +76,14 @@ impl Export {
 
     /// The groups that another partition may hold too.
     pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
-        let mut groups: Vec<usize> = (0..cells.keys().len()).collect();
-        let mut is_private = self.known.are_private(&cells.keys().columns(&groups)?).into_iter();
-        groups.retain(|_| is_private.next() == Some(false));
-        Ok(groups)
+        Ok(self.private_and_open(cells)?.1)
+    }
+
+    /// The groups that no other partition can hold, and the others.
+    fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
+        let groups: Vec<usize> = (0..cells.keys().len()).collect();
+        let is_private = self.known.are_private(&cells.keys().columns(&groups)?);
+        Ok(groups.into_iter().partition(|&group| is_private[group]))
     }
 
     /// For an asker that has all of `whole` but `news`.
@@ -111,35 +115,30 @@ impl Export {
         whole: Option<&Cells>,
         revise: Option<Revise>,
     ) -> Result<Bytes> {
-        let groups = news.keys().sorted();
-        let keys = news.keys().columns(&groups)?;
-        let is_private = self.known.are_private(&keys);
-        let in_whole =
-            whole.map_or_else(|| Ok(groups.clone()), |whole| whole.keys().find(&keys))?;
-        let (mut done, mut open, mut open_in_whole) = (Vec::new(), Vec::new(), Vec::new());
-        for ((group, in_whole), is_private) in groups.into_iter().zip(in_whole).zip(is_private) {
-            if !is_private {
-                open.push(group);
-                open_in_whole.push(in_whole);
-            } else if group < with_rows {
-                done.push(in_whole);
-            }
-        }
         let plan = &self.folder.plan;
-        if let Some(whole) = whole.filter(|_| plan.sieve.is_some()) {
-            done = whole.keys().sorted();
-            let mut is_private = self.known.are_private(&whole.keys().columns(&done)?).into_iter();
-            done.retain(|_| is_private.next() == Some(true));
-        }
-        let (whole, has_private) = (whole.unwrap_or(news), !done.is_empty());
+        let (mut done, mut open) = self.private_and_open(news)?;
+        done.retain(|&group| group < with_rows);
+        let in_whole = |groups: &[usize]| match whole {
+            Some(whole) => whole.keys().find(&news.keys().columns(groups)?),
+            None => Ok(groups.to_vec()),
+        };
+        done = match whole.filter(|_| plan.sieve.is_some()) {
+            Some(whole) => self.private_and_open(whole)?.0,
+            None => in_whole(&done)?,
+        };
+        let has_private = !done.is_empty();
+        let whole = whole.unwrap_or(news);
         if let Some(sieve) = &plan.sieve {
             done = picked(&done, &finished::needed(plan, whole, &done)?);
             // A key that is not among the first here is not among the first of all, now or later.
             if sieve.is_by_keys {
-                let first = finished::needed(plan, news, &open)?;
-                (open, open_in_whole) = (picked(&open, &first), picked(&open_in_whole, &first));
+                open = picked(&open, &finished::needed(plan, news, &open)?);
             }
         }
+        // Sorted keys compress well. They are sorted last, since a sieve may leave few of them.
+        whole.keys().sort(&mut done);
+        news.keys().sort(&mut open);
+        let open_in_whole = in_whole(&open)?;
         self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
