@@ -32,20 +32,50 @@ A checkpoint is written when the rows since the last are four times the bytes of
 ## Forgetting keys without a rescan
 
 A worker may tell a directory "nothing new" only if each key has a batch that is both old enough and not expired ([why](retention.md#what-the-simulation-found)). A first and a last time for each key cannot say that once the first batch has gone.
-So there is a bitmap of keys for each step of the floor, in at most 32 parts by snapshot of arrival. Keys that were numbered together are runs: at the deep scale the whole of it is 118 B. A step of the floor drops one bitmap, and reads only the batches that straddle it.
+So there is a bitmap of keys for each step of the floor, in at most 32 parts by snapshot of arrival. Keys that were numbered together are runs: at the deep scale the whole of it is about 100 B. A step of the floor drops one bitmap, and reads only the batches that straddle it.
 Numbers are never used again, so forgetting a key rewrites no page.
 
 A gateway's directory still only adds, since workers know their lists of strays by length. Each census now says how many keys the partition holds, and when an eighth of the directory has expired a new one is filled beside it.
 
 ## Measured
 
-One run each, on a machine with three to five times more runnable threads than cores, so times are upper bounds. All answers were checked.
+One run each, on a machine with two to four times more runnable threads than cores, so times are high. The build also had the series tiles and the chained deltas. All answers were checked.
 
-RESULTS
+`tallyfold bench --scale deep --history-hours 24 --quiet-seconds 15 --measure dashboards,restart`, which is 847M rows:
+
+| | before | now | mark |
+| --- | --- | --- | --- |
+| all nodes killed: until Q3 is answered | 17 to 25 s | 2.0 s | 3 s |
+| CPU until quiet | 358 s | 6.4 s | 15 s |
+| a node's own memory at rest | 223 MiB | 153 MiB | 223 MiB |
+| summaries on disk | | 1.3 MB, or 0.0015 B a row | |
+
+Nearly all of that wait is the ledger's start. A copy of the same cluster, started at a busier moment, took 3.3 s to answer `SELECT 1`, and 0.12 s more for Q3.
+On that copy a second view was backfilled in 13 s and 11 CPU-seconds on each node. Q3 meanwhile took 5 to 53 ms, and a query that the new view fits gave the same answer throughout.
+
+The same command with `--collectors 2 --meters-each 700 --history-hours 1008 --checkpoints 24,168,840 --retention-hours 840` and `scans`. This has the cells of the deep scale, with far fewer rows in each:
+
+| days, of which 35 are kept | 1 | 7 | 35 | 42 |
+| --- | --- | --- | --- | --- |
+| until Q3 is answered, s | 0.4 | 1.4 | 1.6 | 2.5 |
+| CPU until quiet, s | 0.3 | 1.4 | 3.5 | 5.1 |
+| memory at rest; after the restart, MiB | 71; 18 | 105; 48 | 181; 33 | 162; 53 |
+| a repeated dashboard query, CPU ms | 3.3 | 3.2 | 3.6 | 3.9 |
+| all history by district and day, with no page in memory: ms; CPU ms | 6; 6 | 23; 16 | 103; 179 | 131; 161 |
+| a worker's disk, MB | 9 | 60 | 298 | 303 |
+
+The restart is not flat. By a profile after one day, what remains of it is the ledger's index and the scrubber, and both grow with history.
+At the true density three days of cells took 12 ms from memory, so 35 days would take about 140 ms, and more from disk. That was not run.
+
+A restarted gateway receives 0.033 MB where it took 0.32 (`--scale deep --nodes 12 --history-hours 1 --quiet-seconds 12 --measure gateway`).
+At the small scale a backfill of 48-hour-old data took the dashboards' p99 from 79–100 ms to 100–111 ms (`--scale small --phases everything,backfill --seconds 30`).
 
 ## Wrong guesses
 
-GUESSES
+- **That the restart would be over once the rollup was on disk.** It still took 3.2 s, of which 1.2 s was the ledger applying its log again: Raft checkpoints every 4,096 entries, and under load each holds dozens of batches. The ledger now also checkpoints after a MiB of commands.
+- **That memory at rest was ours.** It was 519 MiB after a day, and we blamed first the summaries and then the allocator. On a thinner load of seven days it was no lower with summaries turned off, and a heap profile put 266 of 311 MiB in the contexts that replicas keep for decoding deltas, and 5 in rollups.
+  With the chained deltas it fell to 153.
+- **That bitmaps of neighbouring numbers are stored as runs.** Only those inserted as ranges are. The pages of one day took 3.1 MB until they were optimised before writing, and take 0.7 now.
 
 ## Not done
 

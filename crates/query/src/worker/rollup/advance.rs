@@ -190,7 +190,7 @@ impl Rollup {
     fn apply(&self, task: Task, delta: &Delta, loaded: Vec<(PageKey, PageCells)>) -> Result<()> {
         let mut table = self.table.write();
         for (key, cells) in loaded {
-            table.pages.entry(key).or_default().contents = Contents::Dirty(cells);
+            table.pages.entry(key).or_default().contents = Contents::Dirty(Box::new(cells));
         }
         let applied = self.merge(&mut table, task, delta);
         // A page may have taken in only a part of the step, and no query may see that.

@@ -35,7 +35,7 @@ pub enum Contents {
     #[default]
     Empty,
     /// The cells have changed since the last checkpoint, and are only in memory.
-    Dirty(PageCells),
+    Dirty(Box<PageCells>),
     Stored(StoredCells),
 }
 
@@ -165,8 +165,8 @@ impl PageTable {
             cells.copy(layout, &Vec::from_iter(chosen.map(|(cell, _)| cell)))
         };
         let earlier = within(start, middle - 1)?;
-        let later = Contents::Dirty(within(middle, i64::MAX)?);
-        *cells = earlier;
+        let later = Contents::Dirty(Box::new(within(middle, i64::MAX)?));
+        **cells = earlier;
         let later = Page { contents: later, ..*page };
         self.pages.insert(Some(middle), later);
         self.split(layout, start, page_bytes)?;

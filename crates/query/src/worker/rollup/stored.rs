@@ -107,7 +107,7 @@ impl Rollup {
             if let Contents::Dirty(cells) =
                 mem::replace(&mut page.contents, Contents::Stored(stored))
             {
-                self.cache(stored.blob, Arc::new(cells));
+                self.cache(stored.blob, cells.into());
             }
         }
         let mut progress = self.progress.lock();
