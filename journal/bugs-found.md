@@ -292,3 +292,9 @@ because its writer was too calm: under load an entry reaches the log before its 
 **The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
 
 **The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.
+
+## By an independent check of the tiles
+
+**A long text that repeats made a query fail as "corrupt", or take a gigabyte.** A block stores such a text once, and a slice spelled it out for 65,536 rows. With 40 KB for each device,
+`WHERE note LIKE '%q%' OR v > 5` passed the limit of a column and was retried until its timeout. A batch is bounded in bytes, but a slice was bounded only in rows, and no test had texts of over ten bytes in a block.
+A block's head now lists its long texts. A slice that wants one is shorter, and so is a tile that has one for each row, since the writer spells it out too.

@@ -130,7 +130,7 @@ impl Request {
         }
         if unit.is_block() {
             let (head, body) = source.block(unit)?;
-            let block = BlockReader::new(&head, body, &self.schema)?;
+            let block = BlockReader::new(&head, body, &self.schema, &self.columns)?;
             if block.batches() != unit.places.len() {
                 return Err(Error::corrupt("a block has other batches than its segment lists"));
             }

@@ -107,6 +107,12 @@ impl CodeColumn {
         Some(dictionary.word(code))
     }
 
+    /// No value in it is a longer text than this.
+    pub fn longest_text_bytes(&self) -> usize {
+        let words = self.dictionary.as_ref().map_or(0, |dictionary| dictionary.ends.len());
+        (0..words as i64).filter_map(|code| self.text_of(code)).map(<[u8]>::len).max().unwrap_or(0)
+    }
+
     pub fn has_nulls(&self) -> bool {
         !self.is_null.is_empty()
     }

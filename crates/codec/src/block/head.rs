@@ -133,6 +133,8 @@ pub struct Head {
     pub shared: Vec<Part>,
     pub orders: Part,
     pub tiles: Vec<TileHead>,
+    /// Each column that has a long text, with the length of its longest.
+    pub long_texts: Vec<(usize, usize)>,
 }
 
 /// The body of a block while it is written. Parts must be added in the order of [`Head::write`].
@@ -173,6 +175,10 @@ impl Head {
                 write_column(column, &mut out);
             }
         }
+        for &(column, bytes) in &self.long_texts {
+            out.varint(column as u64);
+            out.varint(bytes as u64);
+        }
         out.into_bytes()
     }
 
@@ -193,8 +199,11 @@ impl Head {
             rows_left -= tile.rows;
             tiles.push(tile);
         }
-        reader.input.finish()?;
-        Ok(Self { carriers, levels, batches, series, shared, orders, tiles })
+        let mut long_texts = Vec::new();
+        while reader.input.remaining() > 0 {
+            long_texts.push((reader.input.count()?, reader.input.count()?));
+        }
+        Ok(Self { carriers, levels, batches, series, shared, orders, tiles, long_texts })
     }
 }
 

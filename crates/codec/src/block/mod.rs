@@ -47,3 +47,7 @@ pub(crate) use reader::TileReader;
 
 /// No block has more rows than this, so a sum of 42-bit values over any of its rows fits 63 bits.
 pub const MOST_BLOCK_ROWS: usize = 1 << 21;
+/// A block stores a repeated text once. A slice spells out at most about this much of such texts.
+const SLICE_TEXT_BYTES: usize = 16 << 20;
+/// Texts up to this length fit that budget in a slice of 65,536 rows, so a block does not list them.
+const SHORT_TEXT_BYTES: usize = SLICE_TEXT_BYTES >> 16;

@@ -14,7 +14,7 @@ use crc32c::crc32c;
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Axis, Level, Total, Totals,
+    Axis, Level, SLICE_TEXT_BYTES, Total, Totals,
     head::{ColumnHead, Head, Part, TileHead},
     presence::Presence,
     runs::PackedRuns,
@@ -59,6 +59,8 @@ pub struct Damage {
 pub struct BlockReader {
     pub(crate) head: Head,
     pub(crate) types: Vec<DataType>,
+    /// The most rows whose wanted columns may be spelled out at once.
+    pub(crate) most_slice_rows: usize,
     storage: Arc<dyn Storage>,
     /// Whether it stands for a lone batch, which has no checksums of its own.
     is_copy: bool,
@@ -66,9 +68,19 @@ pub struct BlockReader {
 }
 
 impl BlockReader {
-    /// Reads a block of a table with this schema.
-    pub fn new(head: &[u8], storage: Arc<dyn Storage>, schema: &Schema) -> Result<Arc<Self>> {
-        Self::of(Head::read(head)?, types_of(schema), storage).map(Arc::new)
+    /// Reads a block of a table with this schema. If any of the `wanted` columns has long texts, its
+    /// slices are short.
+    pub fn new(
+        head: &[u8],
+        storage: Arc<dyn Storage>,
+        schema: &Schema,
+        wanted: &[usize],
+    ) -> Result<Arc<Self>> {
+        let mut block = Self::of(Head::read(head)?, types_of(schema), storage)?;
+        let texts = block.head.long_texts.iter().filter(|(column, _)| wanted.contains(column));
+        let row_bytes = texts.map(|&(_, bytes)| bytes).sum();
+        block.most_slice_rows = SLICE_TEXT_BYTES.checked_div(row_bytes).unwrap_or(usize::MAX);
+        Ok(Arc::new(block))
     }
 
     /// Reads a block without its schema. Each column comes in a type that can carry it.
@@ -121,7 +133,7 @@ impl BlockReader {
             return Err(Error::corrupt("rows have another number of columns than their schema"));
         }
         let shared = types.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { head, types, storage, is_copy: false, shared })
+        Ok(Self { head, types, most_slice_rows: usize::MAX, storage, is_copy: false, shared })
     }
 
     /// How many batches it has.

@@ -7,7 +7,7 @@ use tallyfold_model::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Batches, BlockReader, Level,
+    Batches, BlockReader, Level, SHORT_TEXT_BYTES,
     batches::Comparable,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
@@ -20,6 +20,8 @@ use crate::{Writer, column::carrier_byte, corrupt};
 
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
+/// A column of text is spelled out while its tile is written, and then takes about this much at most.
+const TILE_TEXT_BYTES: usize = 32 << 20;
 
 /// The bytes of a block.
 pub struct Block {
@@ -112,7 +114,9 @@ impl<'a> Matrix<'a> {
     fn write(&self, tile_rows: usize) -> Result<Block> {
         let Batches { columns, ranges, .. } = self.batches;
         let mut body = Body::default();
+        let longest_texts = columns.iter().map(CodeColumn::longest_text_bytes).enumerate();
         let mut head = Head {
+            long_texts: longest_texts.filter(|&(_, bytes)| bytes > SHORT_TEXT_BYTES).collect(),
             carriers: columns.iter().map(|column| carrier_byte(&column.carrier)).collect(),
             levels: self.levels.clone(),
             batches: ranges.len(),
@@ -144,11 +148,24 @@ impl<'a> Matrix<'a> {
             1 => tile_rows.min(MOST_ROWS_WITHOUT_SERIES),
             _ => tile_rows,
         };
+        let text_bytes = head.long_texts.iter().map(|&(at, _)| self.text_bytes_per_row(at)).max();
+        let most_rows = most_rows.min(TILE_TEXT_BYTES.div_ceil(text_bytes.unwrap_or(0).max(1)));
         for ticks in self.ticks.tiles(self.series.len(), most_rows) {
             let rows = self.transpose(&Vec::from_iter(ticks.iter().copied().map(rows_of_tick)));
             head.tiles.push(self.write_tile(&ticks, &rows, &mut body)?);
         }
         Ok(Block { head: head.write(), body: body.0.into(), keys })
+    }
+
+    /// The mean length of a column's texts, if tiles store one for each row.
+    fn text_bytes_per_row(&self, column: usize) -> usize {
+        if self.levels[column] != Level::Row {
+            return 0;
+        }
+        let rows = Vec::from_iter(0..self.batches.rows() as u32);
+        let codes = self.batches.gather(column, &rows).codes;
+        let texts = codes.iter().filter_map(|&code| self.batches.columns[column].text_of(code));
+        texts.map(<[u8]>::len).sum::<usize>() / rows.len()
     }
 
     /// Sorts the rows of some ticks by series, with a counting sort.

@@ -175,7 +175,8 @@ impl Tile {
             Some(runs) => runs,
             None => Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?,
         };
-        let runs = self.runs.insert(left).take_front(most_rows.max(1));
+        let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
+        let runs = self.runs.insert(left).take_front(most_rows);
         Slice::new(self.reader.clone(), runs, &self.conditions)
     }
 

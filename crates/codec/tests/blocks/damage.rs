@@ -30,8 +30,12 @@ fn a_flaw_costs_the_batches_of_its_tile_or_block_and_in_totals_nothing() {
     for at in (0..block.body.len()).step_by(5) {
         let mut body = block.body.to_vec();
         body[at] ^= 1;
-        let reader =
-            BlockReader::new(&block.head, Arc::new(Bytes::from(body)), batches[0].schema_ref());
+        let reader = BlockReader::new(
+            &block.head,
+            Arc::new(Bytes::from(body)),
+            batches[0].schema_ref(),
+            &[],
+        );
         let reader = reader.unwrap();
         let damage = reader.check();
         assert!(damage.is_any);
@@ -106,7 +110,8 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
         }
         let body = Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery });
         let conditions = [is_short(TARIFF, None), is_within(WH, 0..=999), is_within(12, 2..=30)];
-        if let Ok(typed) = BlockReader::new(&head, body.clone(), batches[0].schema_ref()) {
+        if let Ok(typed) = BlockReader::new(&head, body.clone(), batches[0].schema_ref(), &[STATE])
+        {
             let tiles = Tile::all_of(&typed, None, &conditions[mutator.below(4)..]);
             tiles.and_then(|tiles| read(tiles, 999)).ok();
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use tallyfold_codec::{Block, BlockReader, Expression, Level, Tile, Total};
 
 use crate::readings::*;
@@ -120,4 +120,32 @@ fn batches_that_are_unlike_or_huge_are_refused() {
     let words = (0..65).map(|number| format!("{number}{}", "x".repeat(1 << 20)));
     let text: ArrayRef = Arc::new(StringArray::from_iter_values(words));
     assert!(write(&[RecordBatch::try_from_iter([("", text)]).unwrap()], 99).is_err());
+}
+
+#[test]
+fn a_long_text_that_repeats_is_not_spelled_out_for_many_rows_at_once() {
+    const TEXT_BYTES: usize = 20_000;
+    let meters: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100));
+    // The text belongs to the meter, or else to the reading.
+    for (drift, level) in [(0, Level::Series), (1, Level::Row)] {
+        let batch = |round: usize| {
+            let word = |meter: usize| (meter + drift * round * meter.pow(3) / 7) % 10;
+            let texts = (0..100).map(|meter| word(meter).to_string().repeat(TEXT_BYTES));
+            let texts: ArrayRef = Arc::new(StringArray::from_iter_values(texts));
+            RecordBatch::try_from_iter([("meter", meters.clone()), ("text", texts)]).unwrap()
+        };
+        let batches = Vec::from_iter((0..40).map(batch));
+        let block = write(&batches, 1 << 19).unwrap();
+        let largest_slice_bytes = |wanted: &[usize]| {
+            let body = Arc::new(block.body.clone());
+            let reader = BlockReader::new(&block.head, body, batches[0].schema_ref(), wanted);
+            let mut tile = Tile::all_of(&reader.unwrap(), None, &[]).unwrap().remove(0);
+            assert_eq!(tile.level(&Expression::column(1)), level);
+            tile.next_slice(usize::MAX).unwrap().rows() * TEXT_BYTES
+        };
+        assert!(largest_slice_bytes(&[0, 1]) <= 16 << 20);
+        let tile_bytes = largest_slice_bytes(&[0]);
+        assert!(tile_bytes > 16 << 20, "a scan that does not want the text is not held back");
+        assert!(level == Level::Series || tile_bytes <= 32 << 20);
+    }
 }

@@ -192,5 +192,6 @@ pub fn write(batches: &[RecordBatch], tile_rows: usize) -> Result<Block> {
 }
 
 pub fn open(block: &Block, like: &RecordBatch) -> Arc<BlockReader> {
-    BlockReader::new(&block.head, Arc::new(block.body.clone()), like.schema_ref()).unwrap()
+    let all = Vec::from_iter(0..like.num_columns());
+    BlockReader::new(&block.head, Arc::new(block.body.clone()), like.schema_ref(), &all).unwrap()
 }
