@@ -67,7 +67,11 @@ impl Series {
         let chosen = choose(&candidates, sample_rows, ticks)?;
         // A column that stood still in the sample may turn out to be a measurement.
         [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
-            let numbering = Numbering::of(chosen, rows, rows * 3 / 4)?;
+            let numbering = Numbering::of(
+                &Vec::from_iter(chosen.iter().map(|it| it.codes)),
+                rows,
+                rows * 3 / 4,
+            )?;
             Some(numbering.into_series(chosen, ticks))
         })
     }
@@ -81,7 +85,7 @@ fn choose<'a>(
 ) -> Option<Vec<&'a Candidate<'a>>> {
     let most_tuples = rows * 3 / 4;
     let alone = candidates.iter().filter_map(|candidate| {
-        let numbering = Numbering::of(&[candidate], rows, most_tuples)?;
+        let numbering = Numbering::of(&[candidate.codes], rows, most_tuples)?;
         Some((candidate, numbering))
     });
     let mut alone: Vec<_> = alone.collect();
@@ -98,7 +102,10 @@ fn choose<'a>(
             bits += candidate.bits;
             continue;
         }
-        let joint = Numbering::of(&chosen, rows, most_tuples);
+        // The numbers stand for all the columns so far, so a step costs no more in a wide table.
+        let numbers = best.of_row.iter().map(|&number| i64::from(number)).collect();
+        let so_far = Comparable { codes: numbers, index: None };
+        let joint = Numbering::of(&[&so_far, candidate.codes], rows, most_tuples);
         match joint.filter(|joint| joint.is_better(candidate.bits, &best, bits, ticks)) {
             Some(joint) => {
                 best = joint;
@@ -125,15 +132,14 @@ struct Numbering {
 
 impl Numbering {
     /// Numbers the tuples of the first `rows`, unless there are over `most` of them.
-    fn of(columns: &[&Candidate], rows: usize, most: usize) -> Option<Self> {
-        let columns: Vec<&Comparable> = columns.iter().map(|it| it.codes).collect();
+    fn of(columns: &[&Comparable], rows: usize, most: usize) -> Option<Self> {
         let mut numbering = Self {
             of_row: Vec::with_capacity(rows),
             first_rows: Vec::new(),
             next: Vec::new(),
             breaks: 0,
         };
-        let mut tuples = Tuples { columns: &columns, codes: Vec::new(), numbers: HashTable::new() };
+        let mut tuples = Tuples { columns, codes: Vec::new(), numbers: HashTable::new() };
         // Rows that point to the same values have the same tuple, which spares nearly all comparisons.
         let index = columns[0].index.filter(|&index| {
             columns.iter().all(|it| it.index.is_some_and(|other| std::ptr::eq(index, other)))
