@@ -298,3 +298,5 @@ because its writer was too calm: under load an entry reaches the log before its 
 **A long text that repeats made a query fail as "corrupt", or take a gigabyte.** A block stores such a text once, and a slice spelled it out for 65,536 rows. With 40 KB for each device,
 `WHERE note LIKE '%q%' OR v > 5` passed the limit of a column and was retried until its timeout. A batch is bounded in bytes, but a slice was bounded only in rows, and no test had texts of over ten bytes in a block.
 A block's head now lists its long texts. A slice that wants one is shorter, and so is a tile that has one for each row, since the writer spells it out too.
+
+**A merge that could not make a block decoded a whole tile for each batch.** It cost 14 µs a row on a log with messages. No test merged blocks that were sound apart and too large together.

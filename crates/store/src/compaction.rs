@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_codec::{Batches, Block, BlockReader, Reader};
+use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Reader};
 use tallyfold_model::{Floor, Result, Span};
 
 use crate::{
@@ -177,45 +177,107 @@ impl Compaction {
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
     /// lone batch that would gain nothing.
     fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
-        let members = &self.units[unit];
+        let outlines = self.units[unit].iter().map(|&at| outline_of(self.batch(at)));
+        let outlines: Vec<_> = outlines.collect();
         let tile_rows = self.folder.around.config.tile_rows;
-        let block = self.decode(members, inputs).and_then(|all| Block::write(&all, tile_rows));
-        let copies = || {
-            let copy = |(at, input): (usize, &Input)| match input {
-                Input::Copy(copy) => Ok(copy.clone()),
-                Input::InBlock(..) => {
-                    copy_of(&self.decode(&members[at..=at], &inputs[at..=at])?, 0)
-                }
-            };
-            inputs.iter().enumerate().map(copy).collect::<Result<Vec<_>>>()
-        };
-        match block {
-            Ok(block) if members.len() > 1 => Ok(CodedUnit::Block(block)),
+        match decode(&outlines, inputs).and_then(|all| Block::write(&all, tile_rows)) {
+            Ok(block) if inputs.len() > 1 => Ok(CodedUnit::Block(block)),
             Ok(block) => {
-                let copies = copies()?;
+                let copies = copies_of(&outlines, inputs)?;
                 let is_smaller = 2 * block.head.len() + block.body.len() < copies[0].len();
                 Ok(if is_smaller { CodedUnit::Block(block) } else { CodedUnit::Copies(copies) })
             }
-            Err(_) => copies().map(CodedUnit::Copies),
+            Err(_) => copies_of(&outlines, inputs).map(CodedUnit::Copies),
+        }
+    }
+}
+
+/// A block, and for each input that lies in it, its place there and its position among the inputs.
+type BlockInputs<'a> = (&'a Arc<BlockReader>, Vec<(usize, usize)>);
+
+fn by_block(inputs: &[Input]) -> Vec<BlockInputs<'_>> {
+    let mut blocks: Vec<BlockInputs> = Vec::new();
+    for (at, input) in inputs.iter().enumerate() {
+        let Input::InBlock(block, place) = input else { continue };
+        match blocks.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, block)) {
+            Some((_, pairs)) => pairs.push((*place, at)),
+            None => blocks.push((block, vec![(*place, at)])),
+        }
+    }
+    blocks
+}
+
+fn decode(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Batches> {
+    let mut batches = Batches::new(outlines.to_vec())?;
+    for (at, input) in inputs.iter().enumerate() {
+        if let Input::Copy(copy) = input {
+            batches.fill_from_copy(at, copy)?;
+        }
+    }
+    by_block(inputs).iter().try_for_each(|(block, pairs)| block.restore(pairs, &mut batches))?;
+    Ok(batches)
+}
+
+/// Each input as a copy. The batches of one block are decoded together, since they share its tiles.
+fn copies_of(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Vec<Bytes>> {
+    let mut copies = Vec::from_iter(inputs.iter().map(|input| match input {
+        Input::Copy(copy) => copy.clone(),
+        Input::InBlock(..) => Bytes::new(),
+    }));
+    for (block, pairs) in by_block(inputs) {
+        let mut batches = Batches::new(pairs.iter().map(|&(_, at)| outlines[at]).collect())?;
+        let places = pairs.iter().map(|&(place, _)| place);
+        block.restore(&Vec::from_iter(places.zip(0..)), &mut batches)?;
+        for (nth, &(_, at)) in pairs.iter().enumerate() {
+            copies[at] = copy_of(&batches, nth)?;
+        }
+    }
+    Ok(copies)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use arrow::array::{ArrayRef, Int64Array};
+    use tallyfold_codec::{Storage, Writer};
+    use tallyfold_model::Error;
+
+    use super::*;
+
+    struct CountedBody {
+        body: Bytes,
+        read_bytes: Mutex<usize>,
+    }
+
+    impl Storage for CountedBody {
+        fn read(&self, range: Range<usize>) -> Option<Bytes> {
+            *self.read_bytes.lock() += range.len();
+            self.body.read(range)
+        }
+
+        fn report_damage(&self, is_essential: bool) -> Error {
+            self.body.report_damage(is_essential)
         }
     }
 
-    fn decode(&self, members: &[u32], inputs: &[Input]) -> Result<Batches> {
-        let mut batches =
-            Batches::new(members.iter().map(|&at| outline_of(self.batch(at))).collect())?;
-        let mut blocks: Vec<(&Arc<BlockReader>, Vec<_>)> = Vec::new();
-        for (at, input) in inputs.iter().enumerate() {
-            match input {
-                Input::Copy(copy) => batches.fill_from_copy(at, copy)?,
-                Input::InBlock(block, place) => {
-                    match blocks.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, block)) {
-                        Some((_, pairs)) => pairs.push((*place, at)),
-                        None => blocks.push((block, vec![(*place, at)])),
-                    }
-                }
-            }
-        }
-        blocks.iter().try_for_each(|(block, pairs)| block.restore(pairs, &mut batches))?;
-        Ok(batches)
+    #[test]
+    fn a_block_is_decoded_once_when_its_batches_become_copies_again() {
+        let outlines = [BatchOutline { rows: 10, times: None }; 50];
+        let copies = Vec::from_iter((0..50i64).map(|batch| {
+            let values = (0..10).map(|row| (batch * 10 + row).pow(3));
+            let column: ArrayRef = Arc::new(Int64Array::from_iter_values(values));
+            let mut out = Writer::new();
+            out.columns(10, &[column]).unwrap();
+            Bytes::from(out.into_bytes())
+        }));
+        let mut inputs = Vec::from_iter(copies.iter().cloned().map(Input::Copy));
+        let Block { head, body, .. } =
+            Block::write(&decode(&outlines, &inputs).unwrap(), 1000).unwrap();
+        let counted = Arc::new(CountedBody { body, read_bytes: Mutex::default() });
+        let block = BlockReader::untyped(&head, counted.clone()).unwrap();
+        (0..50).step_by(2).for_each(|at| inputs[at] = Input::InBlock(block.clone(), at));
+        assert_eq!(copies_of(&outlines, &inputs).unwrap(), copies);
+        assert!(*counted.read_bytes.lock() <= counted.body.len());
     }
 }
