@@ -300,3 +300,6 @@ because its writer was too calm: under load an entry reaches the log before its 
 A block's head now lists its long texts. A slice that wants one is shorter, and so is a tile that has one for each row, since the writer spells it out too.
 
 **A merge that could not make a block decoded a whole tile for each batch.** It cost 14 µs a row on a log with messages. No test merged blocks that were sound apart and too large together.
+
+**A log with messages lost its tiles when it was merged.** A batch's weight counted its compressed bytes, so a block of a million rows had 190 MB of text, which no dictionary holds. The unit fell back to copies,
+and a mean by hour went from 4 to 36 ns a row. The web log of the benchmark has no free text. A batch's weight now counts its text before compression.

@@ -5,7 +5,7 @@
 //! be clearly smaller to be chosen.
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions},
     datatypes::{DataType, SchemaRef},
 };
 use tallyfold_model::{Error, Result};
@@ -14,7 +14,7 @@ use crate::{
     Reader, Writer,
     column::{carrier, check_size},
     corrupt,
-    unpacked::Unpacked,
+    unpacked::{Unpacked, Values},
 };
 
 const VERSION: u8 = 2;
@@ -103,6 +103,21 @@ impl<'a> Reader<'a> {
     /// How many columns some rows have.
     pub fn column_count(&mut self) -> Result<usize> {
         self.coded_rows().map(|coded| coded.columns.len())
+    }
+
+    /// The bytes of the texts that some rows have, where a text that is coded once counts once.
+    pub fn text_bytes(&mut self) -> Result<usize> {
+        let coded = self.coded_rows()?;
+        let carriers = coded.carriers()?;
+        let texts = carriers.iter().enumerate().filter(|(_, carrier)| **carrier == DataType::Utf8);
+        let bytes_of = |(at, carrier)| {
+            Ok(match coded.unpack(at, carrier)?.values {
+                Values::Words { words, .. } => words.value_data().len(),
+                Values::Array(text) => text.as_string::<i32>().value_data().len(),
+                Values::Ints(_) => 0,
+            })
+        };
+        texts.map(bytes_of).sum()
     }
 
     pub(crate) fn coded_rows(&mut self) -> Result<CodedRows<'a>> {

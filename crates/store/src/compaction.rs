@@ -29,6 +29,8 @@ use crate::{
 /// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
 const NARROW_COLUMNS: usize = 8;
 pub const NARROW_BYTES: u32 = 16;
+/// It has at most this much text before compression, so that a block's dictionaries hold all of it.
+const NARROW_TEXT_BYTES: usize = 48;
 
 /// Where a batch lies.
 enum Origin {
@@ -99,14 +101,9 @@ impl Compaction {
                 }));
             }
         }
-        let first = logged.iter().find(|(batch, _)| batch.rows > 0);
-        let first = first.map(|(batch, place)| folder.read_committed(batch, place)).transpose()?;
-        let columns = first.and_then(|copy| Reader::new(&copy).column_count().ok()).unwrap_or(0);
-        members.extend(logged.into_iter().map(|(batch, place)| {
-            let by_columns = batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS) as u32);
-            let weight = batch.rows.max(by_columns).max(place.copy_bytes() / NARROW_BYTES);
-            (batch, weight, Origin::Log(place))
-        }));
+        let weights = weights_of(folder, &logged)?;
+        let logged = logged.into_iter().zip(weights);
+        members.extend(logged.map(|((batch, place), weight)| (batch, weight, Origin::Log(place))));
         members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
 
         let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) = members.into_iter().collect();
@@ -190,6 +187,26 @@ impl Compaction {
             Err(_) => copies_of(&outlines, inputs).map(CodedUnit::Copies),
         }
     }
+}
+
+/// The [weights](Contents::weights) of some batches in the log. Texts have to be decoded to be
+/// measured, so that is done for each batch only if the first has long ones.
+fn weights_of(folder: &Arc<Folder>, logged: &[(Batch, Place)]) -> Result<Vec<u32>> {
+    let Some((first, place)) = logged.iter().find(|(batch, _)| batch.rows > 0) else {
+        return Ok(logged.iter().map(|(_, place)| place.copy_bytes() / NARROW_BYTES).collect());
+    };
+    let by_text =
+        |copy: &[u8]| (Reader::new(copy).text_bytes().unwrap_or(0) / NARROW_TEXT_BYTES) as u32;
+    let copy = folder.read_committed(first, place)?;
+    let columns = Reader::new(&copy).column_count().unwrap_or(0);
+    let has_long_texts = by_text(&copy) > first.rows;
+    let weight = |(batch, place): &(Batch, Place)| {
+        let by_columns = batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS) as u32);
+        let weight = batch.rows.max(by_columns).max(place.copy_bytes() / NARROW_BYTES);
+        let copy = has_long_texts.then(|| folder.read_committed(batch, place)).transpose()?;
+        Ok(weight.max(copy.map_or(0, |copy| by_text(&copy))))
+    };
+    logged.iter().map(weight).collect()
 }
 
 /// A block, and for each input that lies in it, its place there and its position among the inputs.

@@ -6,17 +6,17 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, AsArray, BooleanArray},
+    array::{Array, AsArray, BooleanArray, RecordBatch, StringArray},
     datatypes::TimestampMicrosecondType,
 };
-use tallyfold_codec::{Condition, Expression};
+use tallyfold_codec::{Condition, Expression, digest};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
 use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
 
 use crate::{
     meters::{HOUR_MICROS, Traffic, copy_of, table},
-    world::{SHARD, rest},
+    world::{SHARD, everything, rest},
 };
 
 struct Settled {
@@ -28,10 +28,14 @@ struct Settled {
 impl Settled {
     /// Saves batches in some bursts with a pause after each, and checks that all come back.
     async fn new(traffic: Traffic, batches: usize, bursts: usize) -> Self {
+        Self::of(traffic.batches().take(batches), batches / bursts).await
+    }
+
+    async fn of(batches: impl Iterator<Item = (Entry, RecordBatch)>, burst_batches: usize) -> Self {
         let machine = MemoryMachine::new(0);
         let store = Store::open(Host::new(machine.clone()), StoreConfig::default()).await.unwrap();
         let (mut entries, mut copies) = (Vec::new(), Vec::new());
-        for (entry, rows) in traffic.batches().take(batches) {
+        for (entry, rows) in batches {
             let copy = copy_of(&rows);
             store.put(SHARD, entry.attempt, entry.digest, copy.clone()).await.unwrap();
             store
@@ -39,7 +43,7 @@ impl Settled {
                 .unwrap();
             entries.push(entry);
             copies.push(Some(copy));
-            if entries.len() % (batches / bursts) == 0 {
+            if entries.len() % burst_batches == 0 {
                 rest().await;
             }
         }
@@ -124,4 +128,23 @@ async fn scattered_batches_share_what_they_can() {
     Settled::new(Traffic { collectors: 250, ..Traffic::SCATTERED }, 1000, 1)
         .await
         .assert_bytes_a_row(3.4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn texts_that_compress_well_and_outgrow_one_dictionary_still_make_blocks() {
+    const BATCHES: usize = 100;
+    let with_messages = |(entry, rows): (Entry, RecordBatch)| {
+        let message = |row| format!("{} {row} {}", entry.snapshot, "served ".repeat(600));
+        let mut columns = rows.columns().to_vec();
+        columns[3] = Arc::new(StringArray::from_iter_values((0..rows.num_rows()).map(message)));
+        let rows = RecordBatch::try_new(rows.schema(), columns).unwrap();
+        (Entry { digest: digest(&rows), ..entry }, rows)
+    };
+    let batches = Traffic { collectors: 1, ..Traffic::LIVE }.batches().take(BATCHES);
+    let settled = Settled::of(batches.map(with_messages), BATCHES).await;
+    let reader = settled.store.local_reader(SHARD).unwrap();
+    let scan = everything(Span::through(reader.through()));
+    let morsels = reader.scan_where(scan, &table().arrow_schema(), Vec::new());
+    let tiles = std::iter::from_fn(|| morsels.next_tile().unwrap()).count();
+    assert!(tiles < BATCHES / 10, "{tiles} tiles");
 }
