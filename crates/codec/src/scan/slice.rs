@@ -102,6 +102,7 @@ impl Slice {
 
     /// A column's value in each row, or in some of the rows.
     pub fn column(&self, column: usize, rows: Option<&[u32]>) -> Result<ArrayRef> {
+        self.tile().note_work(WORK_PER_ENTRY * rows.map_or(self.rows, <[u32]>::len));
         self.kept(column)?.pick(rows)
     }
 

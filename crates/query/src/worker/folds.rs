@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_codec::{Expression, Tile};
+use tallyfold_codec::Tile;
 use tallyfold_model::Result;
 
 use super::{
@@ -78,7 +78,7 @@ impl Fold for RowsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         let slice = tile.next_slice(most_rows.min(ROWS_AT_ONCE))?;
         let selection = &self.plan.selection;
-        let read = |&column: &usize| slice.evaluate(&Expression::column(column))?.into_array();
+        let read = |&column: &usize| slice.column(column, None);
         let columns = selection.reads.iter().map(read).collect::<Result<_>>()?;
         self.keep(selection.apply(&selection.input(columns, slice.rows())?)?)?;
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
