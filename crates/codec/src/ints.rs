@@ -137,7 +137,7 @@ impl Writer {
         };
 
         // Each end of a run is a mispredicted branch for whoever decodes it.
-        let shortest_mean_run = if self.for_tiles { 16 } else { 3 };
+        let shortest_mean_run = if self.for_tiles { 6 } else { 3 };
         if changes < values.len() / shortest_mean_run {
             let (heads, lengths) = survey::runs(values, changes + 1);
             challenge(self, &|writer| {
