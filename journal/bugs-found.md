@@ -303,3 +303,6 @@ A block's head now lists its long texts. A slice that wants one is shorter, and 
 
 **A log with messages lost its tiles when it was merged.** A batch's weight counted its compressed bytes, so a block of a million rows had 190 MB of text, which no dictionary holds. The unit fell back to copies,
 and a mean by hour went from 4 to 36 ns a row. The web log of the benchmark has no free text. A batch's weight now counts its text before compression.
+
+**The orders of a sales table were taken for series.** Their lines are neighbours, which passed for a steady order, so a block had 400,000 series of under three rows, each in the key index.
+A series must now come back, or have a long run.

@@ -17,6 +17,8 @@ const SAMPLE_BATCHES: usize = 4;
 const BREAK_BITS: f64 = 8.0;
 /// Series must save this share of all bits. Less is not worth giving up the order of the rows.
 const LEAST_SAVING: f64 = 1.0 / 8.0;
+/// Series that never come back must have this many rows on average.
+const SHORTEST_LONE_RUN: usize = 4;
 
 /// A column that may describe series.
 struct Candidate<'a> {
@@ -66,14 +68,11 @@ impl Series {
         let candidates: Vec<_> = columns.map(|it| Candidate::new(it, sample_rows)).collect();
         let chosen = choose(&candidates, sample_rows, ticks)?;
         // A column that stood still in the sample may turn out to be a measurement.
-        [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
-            let numbering = Numbering::of(
-                &Vec::from_iter(chosen.iter().map(|it| it.codes)),
-                rows,
-                rows * 3 / 4,
-            )?;
-            Some(numbering.into_series(chosen, ticks))
-        })
+        let (chosen, numbering) = [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
+            let columns = Vec::from_iter(chosen.iter().map(|it| it.codes));
+            Some((chosen, Numbering::of(&columns, rows, rows * 3 / 4)?))
+        })?;
+        numbering.do_tuples_last().then(|| numbering.into_series(chosen, ticks))
     }
 }
 
@@ -201,6 +200,13 @@ impl Numbering {
             std::mem::replace(&mut last_tick[**number as usize], **tick) == **tick
         };
         self.of_row.iter().zip(&ticks.of_row).filter(is_repeat).count() < rows / 64
+    }
+
+    /// Whether the tuples come back, or else have long runs. The few lines of an order do neither, and
+    /// what a block keeps for each series would outweigh them.
+    fn do_tuples_last(&self) -> bool {
+        let returns = || self.of_row.chunk_by(|a, b| a == b).count() - self.len();
+        self.of_row.len() >= self.len() * SHORTEST_LONE_RUN || returns() >= self.len() / 8
     }
 
     /// Whether this numbering, which has one more column of `more_bits`, is better than `before`.

@@ -149,3 +149,22 @@ fn a_long_text_that_repeats_is_not_spelled_out_for_many_rows_at_once() {
         assert!(level == Level::Series || tile_bytes <= 32 << 20);
     }
 }
+
+#[test]
+fn the_lines_of_an_order_are_not_a_series_unless_it_comes_back() {
+    for (orders, level) in [(i64::MAX, Level::Row), (5000, Level::Series)] {
+        let batch = |serial: i64| {
+            let lines = serial * 1500..(serial + 1) * 1500;
+            let order = lines.clone().map(|line| line / 3 % orders);
+            let customer = order.clone().map(|order| order.pow(3) % 9_973 * 1000);
+            let columns = [
+                Int64Array::from_iter_values(order),
+                Int64Array::from_iter_values(customer),
+                Int64Array::from_iter_values(lines.map(|line| line.pow(3) % 997)),
+            ];
+            RecordBatch::try_from_iter(columns.map(|it| ("", Arc::new(it) as ArrayRef))).unwrap()
+        };
+        let tile = tiles(&Vec::from_iter((0..40).map(batch))).remove(0);
+        assert_eq!([0, 1].map(|column| tile.level(&Expression::column(column))), [level; 2]);
+    }
+}
