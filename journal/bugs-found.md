@@ -303,3 +303,9 @@ A block's head now lists its long texts. A slice that wants one is shorter, and 
 
 **A log with messages lost its tiles when it was merged.** A batch's weight counted its compressed bytes, so a block of a million rows had 190 MB of text, which no dictionary holds. The unit fell back to copies,
 and a mean by hour went from 4 to 36 ns a row. The web log of the benchmark has no free text. A batch's weight now counts its text before compression.
+
+## By an independent check under faults
+
+**Repair waited for a compaction that had no core.** A shipped segment was installed under the lock that lets a node write one segment at a time, and compaction holds that lock at a low priority.
+On a machine with 400 runnable threads a file that had arrived lay for 103 s, and three of six clusters were not healthy 75 s after a fault. No answer was wrong.
+The tests ran their chores as fast as everything else. Repair now waits only for a compaction of an overlapping span of its own shard.

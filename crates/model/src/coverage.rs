@@ -35,6 +35,11 @@ impl Span {
     pub fn contains(self, snapshot: Snapshot) -> bool {
         self.after < snapshot && snapshot <= self.through
     }
+
+    /// Whether some snapshot lies in both.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.after.max(other.after) < self.through.min(other.through)
+    }
 }
 
 impl fmt::Display for Span {

@@ -8,7 +8,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Floor, Result, Shard, Snapshot};
+use tallyfold_model::{Error, Floor, Result, Shard, Snapshot, Span};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +45,9 @@ pub struct Folder {
     pub log: Mutex<Log>,
     /// Never held through I/O.
     pub holdings: Mutex<Holdings>,
+    /// The span that is being flushed or compacted. Whoever gives a segment its name, or empties the
+    /// trash, holds this lock meanwhile. It is not held while rows are coded.
+    pub span_in_compaction: tokio::sync::Mutex<Option<Span>>,
     /// Wakes the readers that wait for entries or copies.
     pub advanced: Notify,
     pub may_need_upkeep: Notify,
@@ -65,6 +68,7 @@ impl Folder {
             log: Mutex::new(Log::new(&path)),
             path,
             holdings: Mutex::default(),
+            span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
             may_need_upkeep: Notify::new(),
             removed: CancellationToken::new(),

@@ -126,11 +126,18 @@ pub async fn do_chores(
 async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
     let Surroundings { host, compacting, .. } = &*folder.around;
     let _turn = compacting.lock().await;
+    let mut claim = folder.span_in_compaction.lock().await;
     let chooser = folder.clone();
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
+    *claim = Some(span);
+    drop(claim);
+
     let writer = write_units(folder, span, floor).await;
+
+    let mut claim = folder.span_in_compaction.lock().await;
+    *claim = None;
     let folder = folder.clone();
     let put_to_use = move || {
         let written = writer.and_then(SegmentWriter::finish);
@@ -161,7 +168,7 @@ impl Folder {
         self.empty_trash().map(|()| chosen)
     }
 
-    /// Only the task whose turn it is to write a segment may call this.
+    /// The caller must hold the lock of [`Self::span_in_compaction`].
     pub fn empty_trash(&self) -> Result<()> {
         let trash = self.holdings.lock().trash.clone();
         if !trash.is_empty() {

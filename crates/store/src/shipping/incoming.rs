@@ -93,11 +93,21 @@ impl Incoming {
     /// Checks the whole file, and installs it if it is sound, has just the batches that the ledger
     /// lists for its span, and cuts through none of the shard's own segments.
     pub async fn finish(self) -> Result<Arrival> {
-        let around = self.folder.around.clone();
+        let folder = self.folder.clone();
+        let span = self.id.span;
+        let around = &folder.around;
         let checked = around.host.io(move || self.check()).await?;
-        // No segment may be written between the comparison with the shard's own and the rename.
-        let _turn = around.compacting.lock().await;
-        around.host.io(move || checked.install()).await
+        // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
+        let mut claim = folder.span_in_compaction.lock().await;
+        let _turn;
+        if claim.is_some_and(|claimed| claimed.overlaps(span)) {
+            drop(claim);
+            _turn = around.compacting.lock().await;
+            claim = folder.span_in_compaction.lock().await;
+        }
+        let arrival = around.host.io(move || checked.install()).await;
+        drop(claim);
+        arrival
     }
 
     fn check(self) -> Result<Checked> {

@@ -127,6 +127,23 @@ fn an_empty_store_takes_just_the_bytes_of_the_files() {
 }
 
 #[test]
+fn files_are_installed_while_a_compaction_of_another_span_is_starved() {
+    for_seeds_and_setups(4, async |mut world| {
+        world.machine.slow_cores(10 * UNLESS_HALTED);
+        world.save(10).await;
+        world.miss(20);
+        let holder = Holder::of(&world).await;
+        assert_eq!(holder.repair(&mut world).await.installed, 2);
+        assert_eq!(world.store.followed(SHARD), world.newest);
+
+        world.machine.slow_cores(Duration::ZERO);
+        tokio::time::sleep(10 * UNLESS_HALTED).await;
+        assert_eq!(world.lost().await, NONE);
+        world.check_recovers().await;
+    });
+}
+
+#[test]
 fn a_file_replaces_the_segments_inside_it_and_is_unpacked_if_it_cuts_one() {
     for_seeds_and_setups(4, async |mut world| {
         let holder = fall_behind(&mut world).await;
