@@ -306,3 +306,9 @@ and a mean by hour went from 4 to 36 ns a row. The web log of the benchmark has 
 
 **The orders of a sales table were taken for series.** Their lines are neighbours, which passed for a steady order, so a block had 400,000 series of under three rows, each in the key index.
 A series must now come back, or have a long run.
+
+## By an independent check under faults
+
+**Repair waited for a compaction that had no core.** A shipped segment was installed under the lock that lets a node write one segment at a time, and compaction holds that lock at a low priority.
+On a machine with 400 runnable threads a file that had arrived lay for 103 s, and three of six clusters were not healthy 75 s after a fault. No answer was wrong.
+The tests ran their chores as fast as everything else. Repair now waits only for a compaction of an overlapping span of its own shard.
