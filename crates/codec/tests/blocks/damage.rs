@@ -12,6 +12,7 @@ use tallyfold_model::Error;
 use tallyfold_mutate::for_cases;
 
 use crate::{
+    extremes,
     readings::*,
     scans::{is_short, is_within, read},
 };
@@ -82,16 +83,18 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
         Shape { order: Order::Shuffled, missing_share: 0.6, ..small },
         Shape { order: Order::Drawn, meters_each: 450, batches_each: 10, ..small },
     ];
-    let blocks = shapes.map(|shape| {
-        let batches = shape.batches(0);
+    let long = Shape { meters_each: 900, batches_each: 6, ..Shape::STEADY };
+    let skewed = [long, Shape { null_share: 0.05, ..long }].map(|it| extremes::batches(it, 0));
+    let all = shapes.map(|shape| shape.batches(0)).into_iter().chain(skewed);
+    let blocks = Vec::from_iter(all.map(|batches| {
         let block = write(&batches, 1 << 19).unwrap();
         let noting =
             Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery: None });
         BlockReader::untyped(&block.head, noting.clone()).unwrap().check();
         let parts = noting.parts.lock().unwrap().clone();
         (batches, block, parts)
-    });
-    for_cases(4000, 2 * LARGEST_COLUMN_BYTES, |mut mutator| {
+    }));
+    for_cases(7000, 2 * LARGEST_COLUMN_BYTES, |mut mutator| {
         let (batches, block, parts) = mutator.pick(&blocks);
         let mut head = block.head.clone();
         let mut forgery = None;

@@ -2,6 +2,7 @@
 //! either of them panic.
 
 mod damage;
+mod extremes;
 mod layout;
 mod readings;
 mod scans;

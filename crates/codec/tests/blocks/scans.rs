@@ -21,7 +21,7 @@ fn integers(column: &ArrayRef) -> Int64Array {
     }
 }
 
-fn condition(
+pub fn condition(
     column: usize,
     test: impl Fn(&ArrayRef) -> Result<BooleanArray> + Send + Sync + 'static,
 ) -> Condition {
@@ -68,7 +68,7 @@ fn any_condition(shape: Shape, random: &mut Random) -> Condition {
     }
 }
 
-fn passing(rows: RecordBatch, conditions: &[Condition]) -> RecordBatch {
+pub fn passing(rows: RecordBatch, conditions: &[Condition]) -> RecordBatch {
     conditions.iter().fold(rows, |rows, Condition { test, .. }| {
         let columns = rows.project(test.columns()).unwrap().columns().to_vec();
         filter_record_batch(&rows, test.apply(columns, rows.num_rows()).unwrap().as_boolean())
@@ -77,7 +77,7 @@ fn passing(rows: RecordBatch, conditions: &[Condition]) -> RecordBatch {
 }
 
 /// The rows as bytes, in order, so that two sets of them can be compared.
-fn sorted(parts: &[Vec<ArrayRef>]) -> Vec<Vec<u8>> {
+pub fn sorted(parts: &[Vec<ArrayRef>]) -> Vec<Vec<u8>> {
     let mut all = Vec::new();
     for columns in parts {
         let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));

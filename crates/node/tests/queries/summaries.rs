@@ -284,6 +284,9 @@ async fn larger_than_memory() -> Result<()> {
     }
     let all = meters.cluster.ask("SELECT sum(v) FROM t", None).await?;
     ensure!(all.rows == [[56 * 4950 + 1]], "{all:?}");
+    let cut = "SELECT sum(v) FROM t WHERE ts >= '2027-01-01 00:00:01'";
+    let cut = meters.cluster.ask(cut, None).await?;
+    ensure!(cut.rows == [[54 * 4950]], "a window that cuts a bucket gives {cut:?}");
     Ok(())
 }
 

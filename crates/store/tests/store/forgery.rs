@@ -10,7 +10,7 @@ use tallyfold_store::{Store, Wanted};
 use crate::world::*;
 
 /// Changes one of the frames of a log, or of the index with which a segment starts.
-fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
+fn forge(path: &str, mut rest: &[u8], change: impl FnOnce(&mut [Vec<u8>])) -> Vec<u8> {
     // A segment's frames do not depend on the generation of their folder.
     let name = if path.ends_with(".log") { path.into() } else { path.replace("-1/", "/") };
     let mut bodies = Vec::new();
@@ -21,8 +21,7 @@ fn forge(path: &str, mut rest: &[u8], mutator: &mut Mutator) -> Vec<u8> {
         (body, rest) = rest[12..].split_at(u32::from_le_bytes(length) as usize);
         bodies.push(body.to_vec());
     }
-    let victim = mutator.below(bodies.len());
-    bodies[victim] = mutator.bytes(&bodies[victim]);
+    change(&mut bodies);
     let mut file = Vec::new();
     for body in bodies {
         let header = [body.len() as u32, crc32c(&body)].map(u32::to_le_bytes).concat();
@@ -40,9 +39,15 @@ async fn story(setup: Setup, mut mutator: Mutator) {
     world.send(1).await;
 
     let mut disk = world.machine.image();
-    let mut files: Vec<_> = disk.files.iter_mut().filter(|(_, file)| !file.is_empty()).collect();
+    let has_copies = |path: &str, file: &[u8]| !file.is_empty() && !path.ends_with("/format.log");
+    let mut files =
+        Vec::from_iter(disk.files.iter_mut().filter(|(path, file)| has_copies(path, file)));
     let (path, file) = files.swap_remove(mutator.below(files.len()));
-    *file = forge(path, file, &mut mutator);
+    assert!(forge(path, file, |_| ()) == *file, "the checksums forged for {path} are not true");
+    *file = forge(path, file, |bodies| {
+        let victim = mutator.below(bodies.len());
+        bodies[victim] = mutator.bytes(&bodies[victim]);
+    });
     let host = Host::new(world.machine.restart_from(disk));
     let Ok(store) = Store::open(host, tiny()).await else { return };
     world.store = store;

@@ -140,6 +140,8 @@ pub struct World {
     pub acknowledged: BTreeSet<u64>,
     pub newest: Snapshot,
     pub floor: Floor,
+    /// The snapshots of the committed batches that have expired.
+    expired: Vec<Snapshot>,
     serials: u64,
 }
 
@@ -163,6 +165,7 @@ impl World {
             acknowledged,
             newest: Snapshot(0),
             floor: Floor::NONE,
+            expired: Vec::new(),
             serials: 0,
         }
     }
@@ -237,7 +240,8 @@ impl World {
     pub fn expire(&mut self, floor: i64) {
         self.floor = self.floor.max(Floor(floor));
         let is_live = |copy: &Copy| !self.floor.is_above(copy.entry.extent.times);
-        self.committed.retain(is_live);
+        let expired = self.committed.extract_if(.., |copy| !is_live(copy));
+        self.expired.extend(expired.map(|copy| copy.entry.snapshot));
         self.pending.retain(is_live);
     }
 
@@ -317,14 +321,20 @@ impl World {
     /// Whatever the store claims to hold, a scan gives exactly that or an error.
     pub async fn check_claims(&self) -> Result<()> {
         let Ok(reader) = self.store.local_reader(SHARD) else { return Ok(()) };
-        let cursor = self.status().cursor;
+        let Status { cursor, batches: reported, .. } = self.status();
         let batches = self.store.count(SHARD, cursor).await?;
+        // The status reads no list, so it may also count the expired batches of a segment.
+        assert!((batches..=batches + self.expired.len() as u64).contains(&reported));
         assert_eq!(batches * ROWS, self.expected(Span::through(cursor)).len() as u64);
         let through = reader.through();
         let commits = self.committed.iter().map(|copy| copy.entry.snapshot);
         let last_commit = commits.filter(|&at| at <= through).max().unwrap_or_default();
-        assert!((last_commit..=through).contains(&reader.changed()));
-        assert!(reader.changed() == last_commit || through < cursor || self.floor > Floor::NONE);
+        let changed = reader.changed();
+        assert!((last_commit..=through).contains(&changed));
+        let may_end_within_a_segment = changed == through && through < cursor;
+        assert!(
+            changed == last_commit || may_end_within_a_segment || self.expired.contains(&changed)
+        );
         let part = Span { after: Snapshot(self.draw(through.0 + 1)), through };
         for span in [part, Span::through(through)] {
             assert_eq!(scanned(&reader, everything(span))?, self.expected(span));

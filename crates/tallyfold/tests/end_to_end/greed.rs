@@ -6,7 +6,7 @@ use std::{io::Write, net::TcpStream, path::Path};
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_workload::{
-    client::Question,
+    client::{Failure, Question},
     greedy::{MEMORY_BYTES, Rig, known, sandboxes_of},
 };
 
@@ -132,4 +132,86 @@ async fn no_statement_overflows_a_stack_that_matters() {
         let question = Question { timeout_ms: Some(600_000), ..Question::new(&sql) };
         assert_eq!(refusal(cluster.client(0).ask(&question).await).code, "too_large", "{sql:.80}");
     }
+}
+
+#[tokio::test]
+async fn what_only_might_be_large_is_answered() {
+    let cluster = small(1);
+    let long = "repeat(repeat('x', 1000), 1000)";
+    let few = "generate_series(1, 1000) n";
+    let many = "generate_series(1, 100000) n";
+    let cases = [
+        // Each might give 100 MB, as far as the lengths of its arguments tell.
+        (format!("SELECT sum(length(replace(lpad(n::text, 100), 'x', repeat('y', 1000)))) FROM {few}"), 100000),
+        (format!("SELECT max(strpos(repeat('0', 1000), n::text)) FROM {many}"), 0),
+        ("SELECT count(*) FROM generate_series(1, 99) n WHERE 'A17' !~* ('a' || n)".into(), 97),
+        (format!("SELECT length(x) + y FROM (SELECT {long} x) a, (SELECT 1 y) b"), 1000001),
+        // These would not fit if all their rows were kept.
+        (format!("SELECT sum(d) FROM (SELECT n - lag(n) OVER () d FROM {many}) a"), 99999),
+        ("SELECT sum(cardinality(d)) FROM (SELECT array_agg(n) OVER (PARTITION BY n / 2) d FROM generate_series(0, 9999) n) a".into(), 20000),
+    ];
+    for (sql, wanted) in cases {
+        let question = Question { timeout_ms: Some(600_000), ..Question::new(&sql) };
+        let rows = cluster.client(0).ask(&question).await.unwrap().rows;
+        assert_eq!(json!(rows).to_string().replace('"', ""), format!("[[{wanted}]]"), "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_known_statement_ends_and_leaves_the_room_free() {
+    let cluster = small(1);
+    Rig::load(cluster.local.nodes().unwrap()).await.unwrap();
+    for (name, sql) in known::all() {
+        assert_ends_well(&cluster, &sql, name).await;
+        assert_eq!(cluster.rows("SELECT length(repeat('x', 2000000))").await, json!([[2_000_000]]));
+    }
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[200_000]]));
+}
+
+/// The middle depths matter most: they pass the sandbox, and so reach the node's own threads.
+#[tokio::test]
+async fn no_depth_of_nesting_harms_a_node() {
+    let cluster = small(1);
+    cluster.ask("CREATE TABLE t (k INT)").await;
+    cluster.put(0, 0, "k\n1\n").await.unwrap();
+    let shapes = [
+        ("(", ")"),
+        ("", " * 1"),
+        ("", "::int"),
+        ("coalesce(", ", 1)"),
+        ("nullif(", ", 1)"),
+        ("abs(CASE WHEN k > 0 THEN ", " END)"),
+        ("(", " BETWEEN 0 AND 1)::int"),
+    ];
+    for times in [4, 8, 13, 20, 45, 95, 190, 3000] {
+        let values =
+            shapes.map(|(open, close)| format!("{}k{}", open.repeat(times), close.repeat(times)));
+        let mut statements =
+            Vec::from_iter(values.iter().map(|it| format!("SELECT max({it}) FROM t")));
+        statements.extend([
+            format!("SELECT {} FROM t GROUP BY k", values[1]),
+            format!("SELECT count(*) FROM t WHERE {}k = 0", "k = 1 OR ".repeat(times)),
+            format!("SELECT count(*) FROM t WHERE {}k = 0", "k / k = 1 OR ".repeat(times)),
+            format!(
+                "SELECT max(k) FROM {}t{}",
+                "(SELECT k % k AS k FROM ".repeat(times),
+                ") s".repeat(times)
+            ),
+            format!("SELECT 1{}", " UNION ALL SELECT 1".repeat(times)),
+            format!("SELECT 1 FROM (SELECT 1) s{}", " CROSS JOIN (SELECT 1)".repeat(times)),
+        ]);
+        for sql in statements {
+            assert_ends_well(&cluster, &sql, &format!("{times} deep: {sql:.80}")).await;
+        }
+    }
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+}
+
+/// The statement must be answered, or refused for a reason that is not a bug.
+async fn assert_ends_well(cluster: &Cluster, sql: &str, name: &str) {
+    let question = Question { timeout_ms: Some(1000), ..Question::new(sql) };
+    if let Err(Failure::Refused(refusal)) = cluster.client(0).ask_unparsed(&question).await {
+        assert_ne!(refusal.code, "internal", "{name}");
+    }
+    assert!(!has_ended(cluster.node(0).pid), "{name}");
 }
