@@ -273,3 +273,32 @@ While it was being written the check was wrong once: a new run waited for its ow
 
 On the same commit, 10,000 seeds of the simulation passed, and 2,000 with changes of voters. We also ran the independent client and checker on 9 virtual machines, and cut the power
 during ingest in one site, in two, and three times in all. None of 12,963 requests broke a promise, and none of 5,841 batches was lost or counted twice.
+
+## The ninth check
+
+This one followed the rewriting of the store, the summaries and repair. It had a new client and checker, in Go, which recompute every answer from the rows that were sent.
+Its clusters had six or nine processes and two partitions. They took series with NULLs, late batches, replays and rival batches, into tables with views, one of which kept its rows for 30 seconds.
+
+**In 16 clusters and 429 faults, no answer was wrong and no batch was lost or counted twice.** There were 3.0 million batches and 42,866 answers (704 partial), and none of 593,409 estimates missed its bound.
+Each of 2,181 transactions took effect whole or not at all. Nodes were killed in 21 merges of sixteen segments or more, 25 shipments and 6 conversions from `54f7501`, and also all at once.
+Disks were wiped, restored and mixed with their old files; 543 files were flipped, cut or deleted; and 464 sandboxes were killed.
+
+**But checks of service failed** in three of the six clusters that ran at `b942746` on 32 cores with a load of 400. The ten that ran at `6f5f727`, with a load of 100 to 220, had passed.
+
+- Three clusters were not healthy 75 s after a worker was wiped, restored or replaced. All healed later. In the one that we traced, a shipped segment had arrived within a second and was installed 103 s later.
+  It had waited for the node's one lock on compaction, which another shard held while its segment was coded at a low priority.
+- In one of the three, four scans of up to 48 million rows did not finish in 10 s. Long scans have a low priority too.
+
+Not checked: power losses, the network, full disks, clocks, latency during faults, `approx_top_k`, and queries on PostgreSQL's wire.
+
+### The tests that were rewritten
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| the store's oracle | `Status::batches` was unchecked, and `changed` could be anything in a range once a batch had expired | both are checked again |
+| forged segments | nothing showed that the forged checksums were still true, and the format marker took a share of the cases | an unchanged forgery must equal its file |
+| blocks | integers that span 64 bits, skewed columns, and conditions on doubles, booleans and dates | `extremes.rs`, and the skewed blocks are forged too |
+| greedy statements | 44 of the known ones ran only in a benchmark; middle depths of nesting and the six that must be answered were gone | all run against a node |
+| a rollup larger than memory | a window that cuts a bucket | it is asked again |
+
+The budgets of density were raised on purpose, and [tiles.md](tiles.md#what-it-costs) says why. The other changes were as strict as before, or stricter.
