@@ -14,8 +14,8 @@ pub struct Config {
     /// How long requests gather before they are sent, while there are many. A longer tick means
     /// fewer bytes and later answers.
     pub tick: Duration,
-    /// How often an idle leader shows that it is alive. After five beats of silence the others
-    /// stop trusting it, and after two to five more they elect another.
+    /// How often an idle leader shows that it is alive. The others ping it when a heartbeat is late,
+    /// and elect another after two and a half beats of silence, or more if it has lately been slow.
     pub heartbeat: Duration,
     /// How long a voter is silent before its seat goes to another replica, if there is one.
     pub replace_voter_after: Duration,
@@ -38,6 +38,11 @@ impl Config {
             replace_voter_after: Duration::from_secs(60),
             checkpoint_entries: 4096,
         }
+    }
+
+    /// An append is as good as a heartbeat, so the leader skips one that is due this soon after it.
+    pub(crate) fn heartbeat_skipped_within(&self) -> Duration {
+        self.heartbeat * 3 / 4
     }
 }
 

@@ -169,8 +169,14 @@ impl Ledger {
         leader.filter(|_| self.0.life().is_ok_and(|life| life.is_in_touch()))
     }
 
-    /// If this node leads, has another take over, which spares the cluster a second without a leader
-    /// when this one stops.
+    /// How many elections the cluster has held, as far as this replica knows. This is Raft's term, so
+    /// it includes hand-overs and elections that nobody won.
+    pub fn elections(&self) -> u64 {
+        self.0.life().map_or(0, |life| life.raft.metrics().borrow_watched().current_term)
+    }
+
+    /// If this node leads, has another take over, so that no request is lost and sent again when this
+    /// one stops.
     pub async fn step_down(&self) -> Result<()> {
         consensus::step_down(&self.0, &*self.0.life()?).await
     }

@@ -109,7 +109,8 @@ impl Ticks {
         self.pace.lock().is_late
     }
 
-    fn join_in(&self) {
+    /// Lets ticks leave without waiting for the beat, for a moment.
+    pub fn join_in(&self) {
         self.metronome.lock().join_in(Instant::now());
         self.cut_short.notify_waiters();
     }
@@ -133,11 +134,14 @@ impl Node {
             if let Some(refusal) = self.cluster.refusal.get() {
                 return Err(unavailable(refusal));
             }
+            let tried = *self.leader.borrow();
             match self.ticks.once(commands.clone()).await {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
                     if !self.ticks.queue.is_closed() =>
                 {
-                    sleep(RETRY_PAUSE).await;
+                    let mut leaders = self.leader.subscribe();
+                    let successor = leaders.wait_for(|leader| leader.is_some() && *leader != tried);
+                    let _ = timeout(RETRY_PAUSE, successor).await;
                 }
                 reply => return reply,
             }
@@ -230,6 +234,8 @@ async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
         } else {
+            // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
+            life.get_in_touch().await;
             let written =
                 life.raft.client_write(Commands::of(commands)).await.map_err(unavailable)?;
             Ok((Snapshot(written.log_id.index), written.data))

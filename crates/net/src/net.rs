@@ -95,9 +95,9 @@ impl Net {
             let call = net.transport.call(destination, R::METHOD, Letter { body, linger });
             let reply = within(timeout, to, call).await;
             match reply {
-                Ok(_) => net.last_failures.lock().remove(&to),
-                Err(_) => net.last_failures.lock().insert(to, Instant::now()),
-            };
+                Ok(_) => drop(net.last_failures.lock().remove(&to)),
+                Err(_) => net.suspect(to),
+            }
             decode(&reply?)?
         }
     }
@@ -121,6 +121,11 @@ impl Net {
     /// they nor their replies linger any longer.
     pub fn hurry(&self, node: NodeId) {
         self.transport.hurry(node);
+    }
+
+    /// Holds a node's silence against it as if a call had failed, for a caller that still waits.
+    pub fn suspect(&self, node: NodeId) {
+        self.last_failures.lock().insert(node, Instant::now());
     }
 
     /// Whether the node's last calls failed or have stalled. Only a hint for whom to ask first,

@@ -10,10 +10,14 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use super::{
     Ballot, Commands, LogEntry, LogId, Raft,
+    failover::{FailureDetector, watch_over_leaders},
     machine::Machine,
     peers::Peers,
     runtime::OnHost,
@@ -39,7 +43,8 @@ pub(crate) struct Life {
     pub replica: Arc<Replica>,
     pub(super) standing: Mutex<Standing>,
     pub(super) transfers: Transfers,
-    lease: Duration,
+    pub(super) detector: FailureDetector,
+    pub(super) lease: Duration,
 }
 
 impl Life {
@@ -50,6 +55,13 @@ impl Life {
         let alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
         let heard = [metrics.last_quorum_acked, metrics.last_leader_contact];
         alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease)
+    }
+
+    /// Waits until this replica [is in touch](Self::is_in_touch), but for no longer than a lease.
+    pub async fn get_in_touch(&self) {
+        let mut metrics = self.raft.metrics();
+        let wait = async { while !self.is_in_touch() && metrics.changed().await.is_ok() {} };
+        let _ = timeout(self.lease, wait).await;
     }
 
     /// Whether this replica leads, and that one has answered it within a lease.
@@ -120,6 +132,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         replica,
         standing: Mutex::new(Standing::Suspect),
         transfers: Transfers::default(),
+        detector: FailureDetector::default(),
         lease: node.config.heartbeat * LEASE_BEATS,
     });
     let living = node.begin(life.clone(), view);
@@ -127,7 +140,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
 
     let take_part = async {
         come_back(node, &life).await?;
-        voters::tend(node, &life).await;
+        tokio::join!(biased; voters::tend(node, &life), watch_over_leaders(node, &life));
         Ok(())
     };
     let ended = tokio::select! {
@@ -174,6 +187,8 @@ async fn watch_leader(node: &Node, life: &Life) -> Result<()> {
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader)
             && let Some(leader) = leader
         {
+            // The requests that waited for this leader need not wait for a beat as well.
+            node.ticks.join_in();
             tracing::info!(%leader, "the ledger has a leader");
         }
         if metrics.changed().await.is_err() {
@@ -188,8 +203,7 @@ fn raft_config(config: &Config) -> Result<Arc<openraft::Config>> {
     let lease_ms = beat_ms * u64::from(LEASE_BEATS);
     let raft = openraft::Config {
         heartbeat_interval: beat_ms,
-        // An append is as good as a heartbeat.
-        heartbeat_min_interval: Some(beat_ms * 3 / 4),
+        heartbeat_min_interval: Some(config.heartbeat_skipped_within().as_millis() as u64),
         election_timeout_min: beat_ms * 2,
         election_timeout_max: lease_ms,
         enable_elect: false,

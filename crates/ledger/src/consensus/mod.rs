@@ -2,8 +2,10 @@
 //!
 //! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
-//! and to storage; `voters` changes who votes, and `succession` who leads.
+//! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
+//! leader that is lost.
 
+mod failover;
 mod life;
 mod machine;
 mod peers;
@@ -14,7 +16,7 @@ mod succession;
 mod transfer;
 mod voters;
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use bytes::Bytes;
 use openraft::type_config::alias;
@@ -68,10 +70,17 @@ impl fmt::Display for Commands {
 
 /// Answers the other replicas from now on.
 pub(crate) fn serve(node: &Arc<Node>) {
+    failover::serve(node);
     peers::serve(node);
     standing::serve(node);
     succession::serve(node);
     transfer::serve(node);
+}
+
+/// Whether these replicas are a majority of the voters, and during a change of both sets of them.
+fn is_quorum(membership: &Membership, replicas: &BTreeSet<NodeId>) -> bool {
+    let carries = |voters: &BTreeSet<_>| voters.intersection(replicas).count() > voters.len() / 2;
+    membership.get_joint_config().iter().all(carries)
 }
 
 /// Whatever Raft refuses may succeed later or elsewhere.

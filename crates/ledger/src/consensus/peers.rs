@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use super::{
-    Ballot, LogId, Types, Vote,
+    Ballot, LogId, Types, Vote, is_quorum,
     machine::{Parcel, RaftSnapshot},
     succession::{Abdicate, CALL_TIMEOUT},
     transfer, unavailable,
@@ -82,6 +82,7 @@ pub(super) fn serve(node: &Arc<Node>) {
             return Ok(Appended::Outvoted(vote));
         }
         life.may_follow()?;
+        life.detector.hear();
         if request.prev_log_id > life.log.last() {
             let _ = timeout(OVERTAKEN_WAIT, life.log.synced(request.prev_log_id)).await;
         }
@@ -164,7 +165,7 @@ impl Peer {
             || node.cluster.call(self.to, Append { is_notice, request: request.clone() }, limit);
         let reply = self.insist(limit, call).await?;
         if has_entries {
-            node.rivals.compare(self.to, sent - start, sent.elapsed());
+            node.rivals.compare(self.to, start, sent);
         }
         Ok(match reply {
             Appended::All => Ok(last),
@@ -216,9 +217,7 @@ impl Peer {
         let read = life.raft.with_raft_state(|state| state.membership_state.effective().clone());
         let membership = read.await.map_err(unavailable)?;
         let has_quorum = |(latest, backers): &(_, BTreeSet<_>)| {
-            let carries =
-                |voters: &BTreeSet<_>| voters.intersection(backers).count() > voters.len() / 2;
-            *latest == ballot && membership.get_joint_config().iter().all(carries)
+            *latest == ballot && is_quorum(&membership, backers)
         };
         timeout(VOTE_TIMEOUT, backers.subscribe().wait_for(has_quorum))
             .await

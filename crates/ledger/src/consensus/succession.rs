@@ -14,7 +14,7 @@ use openraft::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{NodeId, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Life, Types, unavailable};
 use crate::{
@@ -29,7 +29,8 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const LEAST_REIGN: Duration = Duration::from_secs(3);
 /// A sync that takes less is never worth an election.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
-/// By how many the appends that waited for the leader's disk must outnumber the others.
+/// By how many the appends that waited for the leader's disk must outnumber the others. Appends that
+/// overlap count as one, since a single late sync holds up all that are in flight.
 const SLOW_APPENDS: u8 = 8;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -50,19 +51,31 @@ message!(Volunteer => (), 12, Upkeep);
 
 /// How strongly each voter seems a better leader than this one.
 #[derive(Default)]
-pub(crate) struct Rivals(Mutex<BTreeMap<NodeId, u8>>);
+pub(crate) struct Rivals(Mutex<BTreeMap<NodeId, Rival>>);
+
+#[derive(Default)]
+struct Rival {
+    score: u8,
+    /// When the last append that counted had been synced here.
+    counted_until: Option<Instant>,
+}
 
 impl Rivals {
-    /// Notes that an append waited so long for this disk, and then so long for the peer and its disk.
-    pub(super) fn compare(&self, peer: NodeId, ours: Duration, theirs: Duration) {
-        let mut scores = self.0.lock();
-        let score = scores.entry(peer).or_default();
-        let is_slow = ours > SLOW_SYNC.max(2 * theirs);
+    /// Notes that an append waited for this disk from `start` until it was `sent`, and from then until
+    /// now for the peer and its disk.
+    pub(super) fn compare(&self, peer: NodeId, start: Instant, sent: Instant) {
+        let mut rivals = self.0.lock();
+        let Rival { score, counted_until } = rivals.entry(peer).or_default();
+        if Some(start) < *counted_until {
+            return;
+        }
+        *counted_until = Some(sent);
+        let is_slow = sent - start > SLOW_SYNC.max(2 * sent.elapsed());
         *score = if is_slow { SLOW_APPENDS.min(*score + 1) } else { score.saturating_sub(1) };
     }
 
     pub(super) fn is_better(&self, peer: NodeId) -> bool {
-        self.0.lock().get(&peer) == Some(&SLOW_APPENDS)
+        self.0.lock().get(&peer).is_some_and(|rival| rival.score == SLOW_APPENDS)
     }
 
     pub(super) fn forget(&self) {
@@ -87,7 +100,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
     });
     node.serve(|node, voter, Volunteer| async move {
-        node.rivals.0.lock().insert(voter, SLOW_APPENDS);
+        node.rivals.0.lock().entry(voter).or_default().score = SLOW_APPENDS;
         Ok(())
     });
 }

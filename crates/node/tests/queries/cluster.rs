@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
 use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_ingest::{Format, Receipt};
+use tallyfold_ingest::{Format, Intake, Receipt};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
@@ -176,6 +176,10 @@ impl Cluster {
         Self { setup, wires, ledger, machines, hosts, fronts, requests: AtomicUsize::new(0) }
     }
 
+    pub fn kill(&self, NodeId(id): NodeId) {
+        self.hosts[id as usize].stop();
+    }
+
     /// Kills a node, and starts it again on its disk.
     pub async fn restart(&mut self, NodeId(id): NodeId) {
         let (host, machine) = (&mut self.hosts[id as usize], &mut self.machines[id as usize]);
@@ -218,6 +222,10 @@ impl Cluster {
 
     pub fn gateway(&self, nth: usize) -> &Gateway {
         &self.fronts[nth % self.fronts.len()].gateway
+    }
+
+    pub fn intake(&self, nth: usize) -> &Intake {
+        &self.fronts[nth % self.fronts.len()].intake
     }
 
     /// How many files all nodes have spilled to, and not yet closed.

@@ -13,6 +13,7 @@
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
 //! - `summaries::*` restarts nodes on summaries that are whole, damaged, old or too large for memory.
+//! - `leader_loss::*` kills and freezes the ledger's leader, and holds every request to 0.7 s.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
 //! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
 //! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
@@ -25,6 +26,7 @@ mod crowds;
 mod darkness;
 mod dialect;
 mod frozen;
+mod leader_loss;
 mod medley;
 mod random;
 mod repeats;
@@ -66,6 +68,11 @@ fn main() {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));
         }
+    }
+    for &setup in leader_loss::SHAPES {
+        let name = |fault| format!("leader_loss::{fault}::{}", setup.name);
+        trials.push(trial(name("killed"), async move || leader_loss::killed(setup).await));
+        trials.push(trial(name("frozen"), async move || leader_loss::frozen(setup).await));
     }
     trials.push(trial("frozen".into(), frozen::run));
     trials.push(trial("cold".into(), frozen::cold));

@@ -86,6 +86,8 @@ fn node(registry: &mut Registry, node: &Node) {
         registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);
         let leads = ConstGauge::new(i64::from(ledger.leader() == Some(me.id)));
         registry.register("ledger_leader", "Whether this node leads the ledger", leads);
+        let elections = ConstCounter::new(ledger.elections());
+        registry.register("ledger_elections", "Elections that the cluster has held", elections);
         let caught_up = ConstGauge::new(i64::from(ledger.is_caught_up()));
         registry.register(
             "ledger_caught_up",
