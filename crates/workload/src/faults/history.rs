@@ -188,6 +188,8 @@ pub struct Fault {
     pub ended: Moment,
     /// When the cluster called itself healthy again.
     pub healed: Moment,
+    /// How many elections the ledger held until then, if they were counted.
+    pub elections: Option<u64>,
 }
 
 /// How much service a fault must leave.

@@ -91,7 +91,8 @@ impl<G: Gateways> Load<G> {
     /// Notes that a fault is about to strike.
     pub fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
         let (began, ended, healed) = (self.recorder.now(), Moment::NEVER, Moment::NEVER);
-        self.recorder.history().faults.push(Fault { name, victims, expect, began, ended, healed });
+        let fault = Fault { name, victims, expect, began, ended, healed, elections: None };
+        self.recorder.history().faults.push(fault);
     }
 
     /// Lets the fault last for `time`, and on until the clients have had the service that it must
@@ -108,6 +109,13 @@ impl<G: Gateways> Load<G> {
     /// Notes that the cluster has recovered from the fault.
     pub fn fault_healed(&self) {
         self.mark(|fault| &mut fault.healed);
+    }
+
+    /// Notes how many elections the last fault has set off.
+    pub fn note_elections(&self, count: u64) {
+        if let Some(fault) = self.recorder.history().faults.last_mut() {
+            fault.elections = Some(count);
+        }
     }
 
     fn is_served(&self) -> bool {

@@ -10,6 +10,7 @@ mod plan;
 mod relay;
 mod report;
 mod stage;
+mod starve;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -41,6 +42,9 @@ pub struct Args {
     /// Only these faults, in this order, such as kill-leader,wipe-worker [default: all]
     #[arg(long, value_delimiter = ',', requires = "faults")]
     only: Vec<Step>,
+    /// Delay what nodes of different sites send each other, by this much there and back
+    #[arg(long, value_name = "MS", default_value_t = 0, requires = "faults")]
+    round_trip_ms: u64,
     /// Save what the clients sent and got to this file, also if every promise is kept
     #[arg(long, value_name = "FILE", requires = "faults")]
     history: Option<PathBuf>,
@@ -59,10 +63,12 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
     let steps = if args.only.is_empty() { FULL_RUN } else { &args.only };
     let mut repeat = format!("--seed {seed} --nodes {} --seconds {}", spec.nodes, lasts.as_secs());
     repeat.extend(args.only.iter().map(|step| format!(" --only {step}")));
+    repeat.push_str(&format!(" --round-trip-ms {}", args.round_trip_ms));
     repeat.extend(spec.options.iter().map(|option| format!(" {option}")));
     eprintln!("to repeat this run: tallyfold bench --faults {repeat}");
 
-    let mut stage = Stage::start(spec, steps.len()).await?;
+    let round_trip = Duration::from_millis(args.round_trip_ms);
+    let mut stage = Stage::start(spec, steps.len(), round_trip).await?;
     stage.healthy().await?;
     let load = Load::start(stage.gateways.clone(), seed, PACE).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);

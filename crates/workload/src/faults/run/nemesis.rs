@@ -14,6 +14,7 @@ use super::{
     plan::{Harm, Step, Victim},
     relay::Cuts,
     stage::{Stage, eventually},
+    starve::starve,
 };
 use crate::{
     client::Client,
@@ -44,17 +45,19 @@ impl Nemesis<'_> {
             return Ok(Some("libfaketime is not installed"));
         }
         let (voters, left) = (self.voters(&[])?.len(), self.voters(&victims)?.len());
-        let has_quorum = 2 * left > voters || step.0 == Harm::Overload;
+        let has_quorum = 2 * left > voters || matches!(step.0, Harm::Overload | Harm::Starve);
         let expect = if has_quorum { step.expect() } else { Expect::Outage };
         let names: Vec<_> = victims.iter().map(|number| format!("n{number}")).collect();
         let name = match step.1 {
             Victim::Cluster => step.to_string(),
             _ => format!("{step} {}", names.join(",")),
         };
+        let elections_before = self.stage.elections().await?;
         self.load.fault_begins(name, victims.clone(), expect);
         self.harm(step.0, &victims).await?;
         self.stage.healthy().await?;
         self.load.fault_healed();
+        self.load.note_elections(self.stage.elections().await?.saturating_sub(elections_before));
         Ok(None)
     }
 
@@ -182,6 +185,7 @@ impl Nemesis<'_> {
                 })?;
                 a_while.await;
             }
+            Harm::Starve => starve(stage.cluster.dir(), a_while).await?,
             Harm::Overload => {
                 self.overload = Some(overload(stage, self.lasts).await?);
                 self.load.fault_lasts(Duration::ZERO).await;

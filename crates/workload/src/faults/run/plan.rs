@@ -54,6 +54,8 @@ pub enum Harm {
     Swap,
     /// Offered three times the load that they can carry.
     Overload,
+    /// Made to share their cores with busy loops, and their disk with a flood of synced writes.
+    Starve,
 }
 
 /// One step of a run, written like `kill-leader`.
@@ -95,6 +97,9 @@ pub const FULL_RUN: &[Step] = {
     ]
 };
 
+/// A step that is taken only if it is named, since it slows down all else on the machine.
+const SOAK: Step = Step(Harm::Starve, Victim::Cluster);
+
 impl Step {
     /// What clients may count on, provided that the step leaves the ledger a quorum.
     pub fn expect(self) -> Expect {
@@ -117,8 +122,9 @@ impl FromStr for Step {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let names: Vec<_> = FULL_RUN.iter().map(Self::to_string).collect();
-        let found = names.iter().position(|known| known == name).map(|at| FULL_RUN[at]);
+        let steps = [FULL_RUN, &[SOAK]].concat();
+        let names: Vec<_> = steps.iter().map(Self::to_string).collect();
+        let found = names.iter().position(|known| known == name).map(|at| steps[at]);
         found.ok_or_else(|| format!("the faults are {}", names.join(", ")))
     }
 }

@@ -1,8 +1,9 @@
-//! Cuts between nodes, with no need for root.
+//! Cuts and delays between nodes, with no need for root.
 //!
 //! Each node tells the others to reach it through a relay. A cut makes the relay hold back the
 //! bytes that go one way, which is how a dead link looks to a TCP connection: silence, and then,
-//! if the link returns in time, everything that was sent meanwhile.
+//! if the link returns in time, everything that was sent meanwhile. A relay can also delay all
+//! that goes from one site to another.
 
 use std::{
     collections::BTreeSet,
@@ -10,17 +11,22 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, tcp},
-    sync::{OnceCell, watch},
+    sync::{OnceCell, mpsc, watch},
     task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep_until},
 };
 
 use super::stage::members_in;
+
+/// How many reads may be on their way in one direction, before the sender is held up.
+const MOST_IN_FLIGHT: usize = 256;
 
 /// Pairs of nodes, by number, such that nothing sent by the first reaches the second.
 pub type Cuts = BTreeSet<(usize, usize)>;
@@ -33,12 +39,19 @@ pub struct Relays {
 
 impl Relays {
     /// Relays port `base_port + i` to node `i` of the cluster that lives, or soon will, in `dir`.
-    pub async fn start(dir: PathBuf, base_port: u16, count: usize) -> Result<Self> {
+    /// Bytes take `delay` from one site to another.
+    pub async fn start(
+        dir: PathBuf,
+        base_port: u16,
+        count: usize,
+        delay: Duration,
+    ) -> Result<Self> {
         let (cuts, mut listeners) = (watch::Sender::new(Cuts::new()), JoinSet::new());
         for (node, port) in (0..count).zip(base_port..) {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
             let listener = listener.with_context(|| format!("opening a relay on port {port}"))?;
-            let relay = Arc::new(Relay { dir: dir.clone(), node, port, cuts: cuts.subscribe() });
+            let relay =
+                Arc::new(Relay { dir: dir.clone(), node, port, delay, cuts: cuts.subscribe() });
             listeners.spawn(async move {
                 while let Ok((stream, caller)) = listener.accept().await {
                     tokio::spawn(relay.clone().carry(stream, caller));
@@ -58,26 +71,31 @@ struct Relay {
     dir: PathBuf,
     node: usize,
     port: u16,
+    delay: Duration,
     cuts: watch::Receiver<Cuts>,
 }
 
 impl Relay {
     async fn carry(self: Arc<Self>, mut near: TcpStream, address: SocketAddr) -> Result<()> {
-        let target = members_in(&self.dir)?.get(&self.node).context("no such node yet")?.peer;
-        let mut far = TcpStream::connect(target).await?;
+        let members = members_in(&self.dir)?;
+        let target = members.get(&self.node).context("no such node yet")?;
+        let mut far = TcpStream::connect(target.peer).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
-        // Finding the caller is slow, and matters only once there is a cut.
+        // Finding the caller is slow, and matters only once there is a cut or a delay.
         let known = OnceCell::new();
         let caller = async || {
             let relay = self.clone();
             let find = async { spawn_blocking(move || relay.owner_of(address)).await.ok()? };
             *known.get_or_init(|| find).await
         };
+        let is_neighbour = |caller| members.get(&caller).is_some_and(|it| it.site == target.site);
+        let is_prompt = self.delay.is_zero() || caller().await.is_some_and(is_neighbour);
+        let delay = if is_prompt { Duration::ZERO } else { self.delay };
         let ((from_caller, to_caller), (from_node, to_node)) = (near.split(), far.split());
         tokio::try_join!(
-            self.pump(from_caller, to_node, || async { Some((caller().await?, self.node)) }),
-            self.pump(from_node, to_caller, || async { Some((self.node, caller().await?)) }),
+            self.pump(from_caller, to_node, delay, || async { Some((caller().await?, self.node)) }),
+            self.pump(from_node, to_caller, delay, || async { Some((self.node, caller().await?)) }),
         )?;
         Ok(())
     }
@@ -86,20 +104,37 @@ impl Relay {
         &self,
         mut from: tcp::ReadHalf<'_>,
         mut to: tcp::WriteHalf<'_>,
+        delay: Duration,
         link: impl Fn() -> Link,
     ) -> Result<()> {
-        let (mut cuts, mut buffer) = (self.cuts.clone(), vec![0; 16 << 10]);
-        loop {
-            let length = from.read(&mut buffer).await?;
-            let is_whole = cuts.borrow().is_empty();
-            if !is_whole && let Some(link) = link().await {
-                cuts.wait_for(|cuts| !cuts.contains(&link)).await?;
+        let (wire, mut arrivals) = mpsc::channel(MOST_IN_FLIGHT);
+        let send = async move {
+            let mut buffer = vec![0; 16 << 10];
+            loop {
+                // A reset travels like bytes do, so it too is delayed, and held back by a cut.
+                let read = from.read(&mut buffer).await.map(|length| buffer[..length].to_vec());
+                let is_last = !read.as_ref().is_ok_and(|bytes| !bytes.is_empty());
+                wire.send((Instant::now() + delay, read)).await?;
+                if is_last {
+                    return anyhow::Ok(());
+                }
             }
-            if length == 0 {
-                return Ok(to.shutdown().await?);
+        };
+        let deliver = async {
+            let mut cuts = self.cuts.clone();
+            while let Some((due, read)) = arrivals.recv().await {
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                let is_whole = cuts.borrow().is_empty();
+                if !is_whole && let Some(link) = link().await {
+                    cuts.wait_for(|cuts| !cuts.contains(&link)).await?;
+                }
+                to.write_all(&read?).await?;
             }
-            to.write_all(&buffer[..length]).await?;
-        }
+            Ok(to.shutdown().await?)
+        };
+        tokio::try_join!(send, deliver).map(drop)
     }
 
     /// The node whose socket at `address` is connected to this relay. The kernel is asked, since

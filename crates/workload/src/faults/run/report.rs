@@ -29,6 +29,10 @@ pub struct Cost {
     during: Service,
     /// From when it was undone until the next.
     after: Service,
+    /// The longest wait during the fault, at the gateways that it did not strike.
+    elsewhere_ms: u128,
+    /// How many elections the ledger held until the cluster was healthy.
+    elections: Option<u64>,
     /// The longest time with no batch acknowledged, or with no query answered.
     stall_ms: u128,
     /// From when it was undone until the cluster was healthy, if it ever was.
@@ -53,15 +57,19 @@ impl Report {
             let span = fault.began..fault.healed;
             let saved = replies(&history.saves).map(|(call, _)| call.visit.end);
             let answered = replies(&history.asks).map(|(call, _)| call.visit.end);
+            let overlaps = |visit: &Visit| fault.began < visit.end && visit.start < fault.ended;
+            let elsewhere = Service::of(history, |visit| {
+                overlaps(visit) && !fault.victims.contains(&visit.gateway)
+            });
             faults.push(Cost {
                 name: fault.name.clone(),
                 before: Service::of(history, |visit| {
                     calm_since < visit.start && visit.end < fault.began
                 }),
-                during: Service::of(history, |visit| {
-                    fault.began < visit.end && visit.start < fault.ended
-                }),
+                during: Service::of(history, overlaps),
                 after: Service::of(history, |visit| fault.ended < visit.start && visit.end < next),
+                elsewhere_ms: elsewhere.longest_ms,
+                elections: fault.elections,
                 stall_ms: longest_gap(saved, &span).max(longest_gap(answered, &span)).as_millis(),
                 recovery_ms: (fault.healed != Moment::NEVER)
                     .then(|| fault.healed.since(fault.ended).as_millis()),
@@ -109,10 +117,13 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heads = "   failed    p99    max |".repeat(3);
         writeln!(f, "{:26} |{:^24}|{:^24}|{:^24}|", "times in ms", "before", "during", "after")?;
-        writeln!(f, "{:26} |{heads}  stall  recovery", "fault")?;
-        for Cost { name, before, during, after, stall_ms, recovery_ms } in &self.faults {
-            let recovery = recovery_ms.map_or("never".into(), |ms| ms.to_string());
-            writeln!(f, "{name:26} |{before}{during}{after} {stall_ms:>6} {recovery:>9}")?;
+        writeln!(f, "{:26} |{heads}  stall  recovery  elsewhere  elections", "fault")?;
+        for cost in &self.faults {
+            let Cost { name, before, during, after, stall_ms, elsewhere_ms, .. } = cost;
+            let recovery = cost.recovery_ms.map_or("never".into(), |ms| ms.to_string());
+            let elections = cost.elections.map_or("?".into(), |count| count.to_string());
+            write!(f, "{name:26} |{before}{during}{after} {stall_ms:>6} {recovery:>9}")?;
+            writeln!(f, " {elsewhere_ms:>10} {elections:>10}")?;
         }
         if let Some(overload) = &self.overload {
             writeln!(f, "{overload}")?;

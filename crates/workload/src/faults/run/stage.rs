@@ -39,12 +39,12 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Starts a cluster that has ports for `spare` more nodes.
-    pub async fn start(mut spec: Spec, spare: usize) -> Result<Self> {
+    /// Starts a cluster that has ports for `spare` more nodes, and `round_trip` between its sites.
+    pub async fn start(mut spec: Spec, spare: usize, round_trip: Duration) -> Result<Self> {
         let most = spec.nodes + spare;
         let base_port = spec.base_port.map_or_else(|| free_ports(2 * most), Ok)?;
         let relay_port = base_port + (most * PORTS_PER_NODE) as u16;
-        let relays = Relays::start(spec.dir.clone(), relay_port, most).await?;
+        let relays = Relays::start(spec.dir.clone(), relay_port, most, round_trip / 2).await?;
         spec.base_port = Some(base_port);
         spec.options.push(format!("--relay-base-port={relay_port}"));
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
@@ -103,6 +103,11 @@ impl Stage {
     /// The cluster as the first gateway sees it.
     pub async fn status(&self) -> Result<Status> {
         Ok(self.gateways[0].status().await?)
+    }
+
+    /// How many elections the ledger has held, as far as the first gateway knows.
+    pub async fn elections(&self) -> Result<u64> {
+        Ok(self.gateways[0].metrics().await?.total("tallyfold_ledger_elections_total") as u64)
     }
 
     /// Returns once every node and every gateway says that all is well, and has said so for a while:
