@@ -292,3 +292,9 @@ because its writer was too calm: under load an entry reaches the log before its 
 **The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
 
 **The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.
+
+## By counting elections
+
+**One late sync could unseat a healthy leader.** A leader hands over when eight more appends have waited for its own disk than for a follower's. But eight appends are in flight at once, and one sync holds up
+them all, so under load a single hiccup counted eight times. With all disks equally slow and their speed varying, a simulated minute had two elections. The test of the hand-over had one client that waited for each answer, so its
+appends never overlapped, and nothing counted elections. Appends that overlap now count as one, and [a test](../crates/ledger/tests/cluster/failover.rs) counts elections under load.

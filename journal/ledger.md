@@ -60,6 +60,8 @@ Rejected: lease reads, which would save the rounds but rest on clocks.
 
 ## Failover
 
+These are the figures of Raft's own timers, which are now only the last resort: see [leader-loss.md](leader-loss.md).
+
 From the fault until a write and then a read have completed, 50 seeds each, 30 ms round trips:
 
 | the leader is | 3 voters: median / worst | 6 voters: median / worst |
