@@ -312,6 +312,7 @@ A series must now come back, or have a long run.
 **Repair waited for a compaction that had no core.** A shipped segment was installed under the lock that lets a node write one segment at a time, and compaction holds that lock at a low priority.
 On a machine with 400 runnable threads a file that had arrived lay for 103 s, and three of six clusters were not healthy 75 s after a fault. No answer was wrong.
 The tests ran their chores as fast as everything else. Repair now waits only for a compaction of an overlapping span of its own shard.
+
 ## By counting elections
 
 **One late sync could unseat a healthy leader.** A leader hands over when eight more appends have waited for its own disk than for a follower's. But eight appends are in flight at once, and one sync holds up
