@@ -72,10 +72,9 @@ impl Scale {
 
     /// The inverse of [`Self::of`].
     pub fn doubles(&self, wholes: Vec<i64>) -> Vec<f64> {
-        let ints = wholes.into_iter();
         let mut values: Vec<_> = match POWERS_OF_TEN.get(usize::from(self.digits)) {
-            Some(power) => ints.map(|whole| whole as f64 / power).collect(),
-            None => ints.map(|bits| f64::from_bits(bits as u64)).collect(),
+            Some(&power) => quotients(&wholes, power),
+            None => wholes.into_iter().map(|bits| f64::from_bits(bits as u64)).collect(),
         };
         for (value, &correction) in values.iter_mut().zip(&self.corrections) {
             *value = f64::from_bits(value.to_bits().wrapping_add_signed(correction));
@@ -101,6 +100,15 @@ impl Scale {
             _ => Err(corrupt("its doubles have no known coding")),
         }
     }
+}
+
+#[multiversion(targets = "simd")]
+fn quotients(wholes: &[i64], power: f64) -> Vec<f64> {
+    let mut quotients = vec![0.0; wholes.len()];
+    for (quotient, &whole) in quotients.iter_mut().zip(wholes) {
+        *quotient = whole as f64 / power;
+    }
+    quotients
 }
 
 fn correction(value: f64, whole: i64, power: f64) -> i64 {

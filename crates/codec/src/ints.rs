@@ -14,7 +14,7 @@ use pco::{
 };
 use tallyfold_model::{Error, Result};
 
-use crate::scalars::{varint_bytes, zigzag};
+use crate::scalars::{unzigzag, varint_bytes, zigzag};
 use crate::{
     Reader, Writer,
     bins::{self, Binned},
@@ -22,7 +22,6 @@ use crate::{
     lazy::Ints,
     packing::{self, Packed},
     survey::{self, Outline},
-    unpacked::narrowed,
 };
 
 /// Tags up to this one mean bit packing, in that many bits.
@@ -267,7 +266,8 @@ impl Reader<'_> {
     /// The inverse of [`Writer::counts`], for values of which none is over `most`.
     pub fn counts(&mut self, count: usize, most: usize) -> Result<Vec<u32>> {
         let end = most.min(u32::MAX as usize) as u64 + 1;
-        narrowed(&self.ints(count)?, 0, end).ok_or_else(|| corrupt("a count is out of its range"))
+        let counts = self.lazy_ints(count)?.codes(None, end as usize);
+        counts.ok_or_else(|| corrupt("a count is out of its range"))
     }
 
     pub(crate) fn lazy_ints(&mut self, count: usize) -> Result<Ints> {
@@ -288,8 +288,8 @@ impl Reader<'_> {
             }
             RUNS if depth > 0 => return self.runs(count, depth - 1),
             BINS => return Ok(Ints::Binned(Binned::read(self.bytes()?, count)?.into())),
-            VARINTS => (0..count).map(|_| self.signed()).collect(),
-            NATURAL_VARINTS => (0..count).map(|_| Ok(self.varint()? as i64)).collect(),
+            VARINTS => self.varints(count, unzigzag),
+            NATURAL_VARINTS => self.varints(count, |value| value as i64),
             DIFFERENCES if depth > 0 => {
                 let mut sum = self.signed()?;
                 let mut values = Vec::with_capacity(count);
@@ -308,10 +308,10 @@ impl Reader<'_> {
             DICTIONARY if depth > 0 => {
                 let distinct = Some(self.count()?).filter(|&it| it <= MOST_DICTIONARY_VALUES);
                 let distinct = distinct.ok_or_else(|| corrupt("its dictionary is too long"))?;
-                let mut of_code = [0; MOST_DICTIONARY_VALUES];
-                of_code[..distinct].copy_from_slice(&self.nested_ints(distinct, depth - 1)?);
-                let codes = self.coded_ints(count, depth - 1)?;
-                return Ok(codes.map(|code| of_code[code as usize % MOST_DICTIONARY_VALUES]));
+                let values = self.nested_ints(distinct, depth - 1)?;
+                let codes = self.coded_ints(count, depth - 1)?.codes(None, distinct);
+                let codes = codes.ok_or_else(|| corrupt("a code has no value"))?;
+                return Ok(Ints::Dictionary { values, codes });
             }
             PCO => {
                 let mut values = vec![0; count];

@@ -1,8 +1,9 @@
 //! A column of integers that is decoded only as far as it takes to find any one of them.
 
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
+use multiversion::multiversion;
 
-use crate::{bins::Binned, packing::Packed};
+use crate::{bins::Binned, packing::Packed, unpacked::narrowed};
 
 /// Some rows of a column, in any order and as often as they are named; or `None` for all.
 pub(crate) type Rows<'a> = Option<&'a [u32]>;
@@ -13,6 +14,11 @@ pub(crate) enum Ints {
     Binned(Box<Binned>),
     /// Each run's value, and the row before which it ends.
     Runs(Vec<(i64, usize)>),
+    /// A few distinct values, and each row's position among them, which has been checked.
+    Dictionary {
+        values: Vec<i64>,
+        codes: Vec<u32>,
+    },
 }
 
 impl Ints {
@@ -28,6 +34,9 @@ impl Ints {
             Self::Plain(values) => values.clone(),
             Self::Packed(packed) => packed.all(),
             Self::Binned(binned) => (0..binned.len()).map(|row| binned.get(row)).collect(),
+            Self::Dictionary { values, codes } => {
+                codes.iter().map(|&code| values[code as usize]).collect()
+            }
             Self::Runs(runs) => {
                 let mut values = Vec::with_capacity(runs.last().map_or(0, |&(_, end)| end));
                 runs.iter().for_each(|&(value, end)| values.resize(end, value));
@@ -62,7 +71,18 @@ impl Ints {
         match self {
             Self::Packed(packed) => packed.is_constant(),
             Self::Plain(values) => values.len() == 1,
-            Self::Runs(_) | Self::Binned(_) => false,
+            Self::Runs(_) | Self::Binned(_) | Self::Dictionary { .. } => false,
+        }
+    }
+
+    /// The values of some rows as positions in a dictionary, unless one is not below `end`.
+    pub fn codes(&self, rows: Rows, end: usize) -> Option<Vec<u32>> {
+        match (self, rows) {
+            (Self::Plain(values), None) => narrowed(values, 0, end as u64),
+            (Self::Packed(packed), None) if let Some(codes) = packed.narrow() => {
+                are_below(&codes, end).then_some(codes)
+            }
+            _ => narrowed(&self.pick(rows), 0, end as u64),
         }
     }
 
@@ -75,6 +95,9 @@ impl Ints {
             Self::Packed(packed) if packed.is_constant() => vec![packed.get(0); rows.len()],
             Self::Packed(packed) => rows.map(|row| packed.get(row)).collect(),
             Self::Binned(binned) => rows.map(|row| binned.get(row)).collect(),
+            Self::Dictionary { values, codes } => {
+                rows.map(|row| values[codes[row] as usize]).collect()
+            }
             Self::Runs(runs) => {
                 let (mut value, mut span) = (0, 0..0);
                 let look_up = move |row| {
@@ -89,6 +112,11 @@ impl Ints {
             }
         }
     }
+}
+
+#[multiversion(targets = "simd")]
+fn are_below(codes: &[u32], end: usize) -> bool {
+    codes.is_empty() || (codes.iter().fold(0, |greatest, &code| greatest.max(code)) as usize) < end
 }
 
 #[cfg(test)]

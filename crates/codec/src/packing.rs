@@ -136,9 +136,38 @@ impl Packed {
     }
 
     pub fn all(&self) -> Vec<i64> {
-        let stretch =
-            Stretch { bit: 0, count: self.count, width: self.width as u8, base: self.base };
-        unpack(&self.bits.0, &[stretch])
+        unpack(&self.bits.0, &[self.stretch()])
+    }
+
+    /// All its values in half the memory, if they are seen to fit.
+    pub fn narrow(&self) -> Option<Vec<u32>> {
+        let fits = u32::try_from(self.base).is_ok_and(|base| {
+            u32::try_from(self.mask).is_ok_and(|mask| base.checked_add(mask).is_some())
+        });
+        fits.then(|| unpack(&self.bits.0, &[self.stretch()]))
+    }
+
+    fn stretch(&self) -> Stretch {
+        Stretch { bit: 0, count: self.count, width: self.width as u8, base: self.base }
+    }
+}
+
+/// An integer type that values are unpacked to.
+pub trait Lane: Copy + Default {
+    fn truncate(value: i64) -> Self;
+}
+
+impl Lane for i64 {
+    #[inline(always)]
+    fn truncate(value: i64) -> Self {
+        value
+    }
+}
+
+impl Lane for u32 {
+    #[inline(always)]
+    fn truncate(value: i64) -> Self {
+        value as Self
     }
 }
 
@@ -156,17 +185,17 @@ pub struct Stretch {
 /// The width is not a constant here. Neighbouring series differ in it, so a jump to code for each
 /// width would be mispredicted, and a vector shift takes a count for each lane at no cost.
 #[multiversion(targets = "simd")]
-pub fn unpack(bytes: &[u8], stretches: &[Stretch]) -> Vec<i64> {
+pub fn unpack<T: Lane>(bytes: &[u8], stretches: &[Stretch]) -> Vec<T> {
     let count = stretches.iter().map(|stretch| stretch.count).sum();
-    let mut values = vec![0; count + MOST_LANES];
+    let mut values = vec![T::default(); count + MOST_LANES];
     let mut start = 0;
     for stretch in stretches {
         let out = &mut values[start..];
         match stretch.width {
-            ..=7 => unpack_lanes::<MOST_LANES>(bytes, stretch, out),
-            8..=14 => unpack_lanes::<4>(bytes, stretch, out),
-            15..=28 => unpack_lanes::<2>(bytes, stretch, out),
-            _ => unpack_lanes::<1>(bytes, stretch, out),
+            ..=7 => unpack_lanes::<MOST_LANES, T>(bytes, stretch, out),
+            8..=14 => unpack_lanes::<4, T>(bytes, stretch, out),
+            15..=28 => unpack_lanes::<2, T>(bytes, stretch, out),
+            _ => unpack_lanes::<1, T>(bytes, stretch, out),
         }
         start += stretch.count;
     }
@@ -176,14 +205,15 @@ pub fn unpack(bytes: &[u8], stretches: &[Stretch]) -> Vec<i64> {
 
 /// Takes `LANES` values from each word that it loads, so it may write a few too many.
 #[inline(always)]
-fn unpack_lanes<const LANES: usize>(bytes: &[u8], stretch: &Stretch, out: &mut [i64]) {
+fn unpack_lanes<const LANES: usize, T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
     let width = usize::from(stretch.width);
     let mask = u64::MAX.unbounded_shr(64 - u32::from(stretch.width));
     let shifts: [u64; LANES] = array::from_fn(|lane| (lane * width) as u64);
+    let base = stretch.base;
     let mut bit = stretch.bit;
     for lanes in out[..stretch.count.next_multiple_of(LANES)].as_chunks_mut::<LANES>().0 {
         let word = word(bytes, bit);
-        *lanes = shifts.map(|shift| stretch.base.wrapping_add((word >> shift & mask) as i64));
+        *lanes = shifts.map(|shift| T::truncate(base.wrapping_add((word >> shift & mask) as i64)));
         bit += LANES * width;
     }
 }

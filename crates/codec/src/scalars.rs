@@ -76,6 +76,10 @@ impl Writer {
     }
 }
 
+pub(crate) fn unzigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
 pub(crate) fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
@@ -139,7 +143,23 @@ impl<'a> Reader<'a> {
 
     /// The inverse of [`Writer::signed`].
     pub fn signed(&mut self) -> Result<i64> {
-        self.varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.varint().map(unzigzag)
+    }
+
+    /// So many varints. Eight that take a byte each are read at once.
+    pub(crate) fn varints(&mut self, count: usize, value: impl Fn(u64) -> i64) -> Result<Vec<i64>> {
+        const CONTINUATION_BITS: u64 = u64::from_le_bytes([0x80; 8]);
+        let mut values = Vec::with_capacity(count.min(self.rest.len()));
+        while values.len() < count {
+            match self.rest.split_first_chunk::<8>().filter(|_| values.len() + 8 <= count) {
+                Some((&eight, rest)) if u64::from_le_bytes(eight) & CONTINUATION_BITS == 0 => {
+                    values.extend(eight.map(|byte| value(byte.into())));
+                    self.rest = rest;
+                }
+                _ => values.push(value(self.varint()?)),
+            }
+        }
+        Ok(values)
     }
 
     /// The inverse of [`Writer::bytes`].

@@ -1,6 +1,6 @@
 //! A column of text: a dictionary and codes where values repeat, and zstd where that still helps.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, cell::RefCell, ops::Range};
 
 use arrow::{
     array::{Array, StringArray},
@@ -8,6 +8,7 @@ use arrow::{
 };
 use hashbrown::HashMap;
 use tallyfold_model::Result;
+use zstd::bulk::Decompressor;
 
 use crate::{Reader, Writer, corrupt, is_uniform, lazy::Ints};
 
@@ -19,6 +20,11 @@ const ZSTD_LEVEL: i32 = 1;
 const SHORT_WORD_BYTES: usize = 16;
 /// The cache of short words has two to this power lines.
 const CACHE_BITS: u32 = 8;
+
+thread_local! {
+    /// Making one takes longer than decompressing the dictionary of a tile.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 impl Writer {
     /// A column of text with no NULLs. Its length is not written.
@@ -150,7 +156,8 @@ impl<'a> Reader<'a> {
         match self.bytes()? {
             [] => self.raw(length).map(Cow::Borrowed),
             compressed => {
-                let bytes = zstd::bulk::decompress(compressed, length).map_err(corrupt)?;
+                let bytes = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(compressed, length));
+                let bytes = bytes.map_err(corrupt)?;
                 (bytes.len() == length)
                     .then_some(bytes.into())
                     .ok_or_else(|| corrupt("it is short"))

@@ -3,7 +3,7 @@
 //! That last step is the dear one: words must be spelled out, and decimals widened to 128 bits. A
 //! scan takes it only for the rows that it picks.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
@@ -15,12 +15,15 @@ use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use crate::{
-    corrupt,
+    Buckets, LARGEST_COLUMN_BYTES, corrupt,
     lazy::{Ints, Rows},
     text::spell_out,
 };
 
 const SHORTEST_MEAN_RUN: usize = 8;
+
+/// A few values among which each row has its own, and the position of each row's value.
+pub(crate) type Dictionary = (ArrayRef, Vec<u32>);
 
 pub(crate) struct Unpacked {
     pub data_type: DataType,
@@ -40,6 +43,12 @@ pub(crate) enum Values {
 }
 
 impl Unpacked {
+    /// A column of a type that is stored as integers.
+    pub fn of_integers(data_type: &DataType, values: Vec<i64>, nulls: Option<NullBuffer>) -> Self {
+        let values = Values::Ints(Ints::Plain(values));
+        Self { data_type: data_type.clone(), nulls, values, limit_bytes: LARGEST_COLUMN_BYTES }
+    }
+
     /// Every row.
     pub fn whole(self) -> Result<ArrayRef> {
         let Self { data_type, nulls, values, limit_bytes } = self;
@@ -127,30 +136,50 @@ impl Unpacked {
         Some((values, self.nulls.as_ref()))
     }
 
-    /// A few values among which each row has its own, and the position of each row's value.
-    /// It is `None` if they would not be few. The column must have been [gathered](Self::gather).
-    pub fn dictionary(&self) -> Result<Option<(ArrayRef, Vec<u32>)>> {
-        if let Values::Words { words, codes: Ints::Plain(codes) } = &self.values {
-            if words.len() > codes.len() || self.data_type != DataType::Utf8 {
-                return Ok(None);
-            }
-            let codes = narrowed(codes, 0, words.len() as u64);
-            let codes = codes.ok_or_else(|| corrupt("a code has no word"))?;
-            return Ok(Some((Arc::new(words.clone()), codes)));
+    /// How many values its stored dictionary has, if it has one.
+    pub fn dictionary_length(&self) -> Option<usize> {
+        match &self.values {
+            Values::Words { words, .. } if self.data_type == DataType::Utf8 => Some(words.len()),
+            Values::Ints(Ints::Dictionary { values, .. }) => Some(values.len()),
+            _ => None,
         }
-        let Some((values, nulls)) = self.integers() else { return Ok(None) };
-        let Some((mut domain, mut codes)) = narrow_range(values).or_else(|| long_runs(values))
-        else {
+    }
+
+    /// Its stored dictionary, unless that is longer than `count`, and the codes of so many rows.
+    pub fn stored_dictionary(&self, rows: Rows, count: usize) -> Result<Option<Dictionary>> {
+        if self.dictionary_length().is_none_or(|length| length > count) {
             return Ok(None);
+        }
+        match &self.values {
+            Values::Words { words, codes } => {
+                let codes = codes.codes(rows, words.len());
+                let codes = codes.ok_or_else(|| corrupt("a code has no word"))?;
+                Ok(Some((Arc::new(words.clone()), codes)))
+            }
+            Values::Ints(Ints::Dictionary { values, codes }) => {
+                let picked = |rows: &[u32]| rows.iter().map(|&row| codes[row as usize]).collect();
+                let codes = rows.map_or_else(|| codes.clone(), picked);
+                Ok(Some((Self::of_integers(&self.data_type, values.clone(), None).whole()?, codes)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// A dictionary of its integers, if a short one is quickly found. With `buckets`, one value stands
+    /// for all in its bucket. The column must have been [gathered](Self::gather).
+    pub fn found_dictionary(&self, buckets: Option<Buckets>) -> Result<Option<Dictionary>> {
+        let Some((values, nulls)) = self.integers() else { return Ok(None) };
+        let found = match buckets {
+            Some(buckets) => long_runs(values, |value| buckets.around(value)),
+            None => narrow_range(values).or_else(|| long_runs(values, |value| value..=value)),
         };
+        let Some((mut domain, mut codes)) = found else { return Ok(None) };
         let nulls = nulls.map(|nulls| {
             (!nulls.inner()).set_indices().for_each(|row| codes[row] = domain.len() as u32);
             domain.push(0);
             NullBuffer::from_iter((1..=domain.len()).map(|end| end < domain.len()))
         });
-        let values = Values::Ints(Ints::Plain(domain));
-        let domain = Self { data_type: self.data_type.clone(), nulls, values, ..*self };
-        Ok(Some((domain.whole()?, codes)))
+        Ok(Some((Self::of_integers(&self.data_type, domain, nulls).whole()?, codes)))
     }
 
     fn nulls_of(&self, rows: Rows) -> Option<NullBuffer> {
@@ -185,13 +214,20 @@ pub(crate) fn narrowed(values: &[i64], base: i64, end: u64) -> Option<Vec<u32>> 
     (!is_any_beyond).then_some(distances)
 }
 
-/// The value of each run of equal neighbours, if the runs are long.
-fn long_runs(values: &[i64]) -> Option<(Vec<i64>, Vec<u32>)> {
+/// The first value of each run, if the runs are long. A run goes on while its values are `alike` that one.
+fn long_runs(
+    values: &[i64],
+    alike: impl Fn(i64) -> RangeInclusive<i64>,
+) -> Option<(Vec<i64>, Vec<u32>)> {
     let mut heads = Vec::new();
     let mut codes = Vec::with_capacity(values.len());
-    for run in values.chunk_by(|a, b| a == b) {
-        codes.resize(codes.len() + run.len(), heads.len() as u32);
-        heads.push(run[0]);
+    while let Some((&head, rest)) = values[codes.len()..].split_first() {
+        let (first, last) = alike(head).into_inner();
+        let width = last.abs_diff(first);
+        let is_alike = |value: &&i64| value.wrapping_sub(first) as u64 <= width;
+        let length = 1 + rest.iter().take_while(is_alike).count();
+        codes.resize(codes.len() + length, heads.len() as u32);
+        heads.push(head);
         if heads.len() > SHORTEST_MEAN_RUN + codes.len() / SHORTEST_MEAN_RUN {
             return None;
         }

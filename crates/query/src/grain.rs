@@ -9,6 +9,7 @@ use datafusion::{
     logical_expr::{Expr, ident},
     scalar::ScalarValue,
 };
+use tallyfold_codec::Buckets;
 use tallyfold_model::TimeSpan;
 
 const SECOND: i64 = 1_000_000;
@@ -86,6 +87,11 @@ impl Grain {
             ("to_timestamp", [bucket]) => Self::naming(bucket, column),
             _ => None,
         })
+    }
+
+    /// The same buckets, as a scan takes them.
+    pub fn buckets(self) -> Buckets {
+        Buckets { width: self.width, origin: self.origin }
     }
 
     /// The start of the bucket that `column` lies in.

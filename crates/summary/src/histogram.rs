@@ -3,7 +3,7 @@
 //! Measurements tend to be integers that crowd into a narrow range. That range is kept as a
 //! *window* of plain counters, where a row costs one increment and a merge is a vector addition.
 //! All other values are appended to a list. Each time that list has doubled it is *settled*: sorted,
-//! its duplicates folded, and the window chosen afresh. Which form holds a value never shows.
+//! its duplicates folded, and the window widened or chosen afresh. Which form holds a value never shows.
 
 use std::{iter, mem, ops::Range};
 
@@ -115,21 +115,55 @@ impl<V: Value> Histogram<V> {
         }
     }
 
-    /// If it is time, settles the list, and lets `revise` change the entries while they are sorted.
+    /// If it is time, settles the list. Should there be over `most_values` distinct values, `reduce`
+    /// may then change the entries while they are sorted.
     #[inline]
-    pub fn settle_if_due(&mut self, revise: impl FnOnce(&mut Vec<Entry<V>>)) {
+    pub fn settle_if_due(&mut self, most_values: usize, reduce: impl FnOnce(&mut Vec<Entry<V>>)) {
         // Settling reads the whole window, so a large one must wait for more strays.
         if self.outside.len() >= 2 * self.settled + self.window.len() / 8 + SETTLE_FROM_ENTRIES {
-            self.settle(revise);
+            self.settle(most_values, reduce);
         }
     }
 
     #[inline(never)]
-    fn settle(&mut self, revise: impl FnOnce(&mut Vec<Entry<V>>)) {
-        let outside = sorted(mem::take(&mut self.outside), self.settled);
+    fn settle(&mut self, most_values: usize, reduce: impl FnOnce(&mut Vec<Entry<V>>)) {
+        self.outside = sorted(mem::take(&mut self.outside), self.settled);
+        let counted = self.window.iter().filter(|&&count| count > 0).count();
+        let is_too_many = counted + self.outside.len() > most_values;
+        // A window that has most of the values is only widened, which spares listing them.
+        if !is_too_many && counted > self.outside.len() {
+            return self.widen();
+        }
+        let outside = mem::take(&mut self.outside);
         let mut entries = self.with_window(outside);
-        revise(&mut entries);
+        if is_too_many {
+            reduce(&mut entries);
+        }
         *self = Self::of(entries);
+    }
+
+    /// Extends the window over those of its neighbours in the sorted list that crowd enough.
+    fn widen(&mut self) {
+        let integer = |entry: &Entry<V>| V::to_integer(entry.0.raw());
+        let base = V::from_integer(self.base).expect("it is in a window");
+        let last = self.base + (self.window.len() - 1) as i64;
+        let split = self.outside.partition_point(|entry| entry.0 < base);
+        let below = crowding(self.base, self.outside[..split].iter().rev().map(integer));
+        let above = crowding(last, self.outside[split..].iter().map(integer));
+        let taken = Vec::from_iter(self.outside.drain(split - below..split + above));
+        let taken = taken.iter().map(|it| (integer(it).expect("it crowds a window"), it.1));
+
+        let new_base = taken.clone().fold(self.base, |least, (value, _)| least.min(value));
+        let new_last = taken.clone().fold(last, |greatest, (value, _)| greatest.max(value));
+        let mut counters = vec![0; (new_last - new_base) as usize + 1];
+        let offset = (self.base - new_base) as usize;
+        counters[offset..][..self.window.len()].copy_from_slice(&self.window);
+        taken.for_each(|(value, count)| counters[(value - new_base) as usize] = count as u32);
+        self.window = counters.into();
+        self.base = new_base;
+        self.settled = self.outside.len();
+        self.outside.shrink_to_fit();
+        self.value_bytes = self.outside.iter().map(|entry| V::heap_bytes(entry.0.raw())).sum();
     }
 
     /// The value of the row with this rank, counted from 1, if there is such a row.
@@ -225,6 +259,15 @@ fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>>
     entries
 }
 
+/// How many of some values, which lead away from a window's edge, gain most by joining the window.
+fn crowding(edge: i64, values: impl Iterator<Item = Option<i64>>) -> usize {
+    let gain = |(count, value): (usize, i64)| {
+        (count as i128 * i128::from(COUNTERS_PER_VALUE) - i128::from(value.abs_diff(edge)), count)
+    };
+    let gains = (1..).zip(values.map_while(|value| value)).map(gain);
+    gains.chain([(0, 0)]).max().map_or(0, |(_, count)| count)
+}
+
 /// The stretch of rising entries that gains most by becoming a window (Kadane's algorithm).
 fn most_crowded<V: Value>(entries: &[Entry<V>]) -> Range<usize> {
     let (mut best, mut best_gain) = (0..0, 0);
@@ -249,12 +292,12 @@ impl<V: Value> Summary for Histogram<V> {
     #[inline]
     fn add(&mut self, values: &[Raw<'_, V>]) {
         self.push(values);
-        self.settle_if_due(|_| ());
+        self.settle_if_due(usize::MAX, |_| ());
     }
 
     fn merge(&mut self, other: &Self) {
         self.absorb(other);
-        self.settle_if_due(|_| ());
+        self.settle_if_due(usize::MAX, |_| ());
     }
 
     fn heap_bytes(&self) -> usize {

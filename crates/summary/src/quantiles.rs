@@ -51,10 +51,7 @@ impl<V: Value> Quantiles<V> {
     #[inline]
     fn thin_if_due(&mut self) {
         let (rows, blur_rows) = (self.sample.rows(), &mut self.blur_rows);
-        self.sample.settle_if_due(|entries| {
-            if entries.len() <= MOST_EXACT_VALUES {
-                return;
-            }
+        self.sample.settle_if_due(MOST_EXACT_VALUES, |entries| {
             let room = square(rows / ROWS_PER_BLUR).saturating_sub(square(*blur_rows));
             let block_rows = (room.isqrt() as u64).min(rows / FEWEST_BLOCKS);
             // Unless the sample would halve, it is better to let it grow and earn more room.

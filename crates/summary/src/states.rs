@@ -6,8 +6,8 @@
 use std::{any::Any, fmt};
 
 use arrow::{
-    array::{Array, ArrayRef},
-    datatypes::DataType,
+    array::{Array, ArrayRef, AsArray},
+    datatypes::{DataType, Float64Type},
 };
 use tallyfold_codec::{Reader, Totals, Writer};
 use tallyfold_model::{Code, Error, Result};
@@ -16,7 +16,7 @@ use crate::{
     Kind, Statistic,
     count::Count,
     distinct::{DistinctSketch, DistinctValues},
-    exact::{Doubles, NarrowIntegers, Total, WideIntegers},
+    exact::{Doubles, FixedPointSums, NarrowIntegers, Total, WideIntegers},
     extreme::{Max, Min},
     frequent::Frequent,
     histogram::Histogram,
@@ -88,7 +88,7 @@ impl States {
     }
 
     /// Gives row i to group `groups[codes[i]]`, unless it is NULL. `sizes` says how many rows have each
-    /// code. It sorts the rows by code first, so it is the faster way where groups are mixed and few.
+    /// code. It touches each state once, so it is the faster way where groups are mixed and few.
     pub fn add_by_code(
         &mut self,
         groups: &[usize],
@@ -97,6 +97,15 @@ impl States {
     ) -> Result<()> {
         assert_eq!(codes.len(), values.len(), "each row has one code");
         self.check(self.kind, values.data_type())?;
+        if let Some(column) =
+            (&mut *self.column as &mut dyn Any).downcast_mut::<Column<Sum<Doubles>>>()
+            && let Some(doubles) = values.as_primitive_opt::<Float64Type>()
+            && let Some(sums) =
+                FixedPointSums::of(doubles.values(), doubles.nulls(), (codes, sizes))
+        {
+            column.add_fixed_point(groups, &sums);
+            return Ok(());
+        }
         self.column.add_by_code(groups, (codes, sizes), values, self.has_one_zero())
     }
 
@@ -232,7 +241,7 @@ fn of_values<V: Value>(kind: Kind) -> Box<dyn AnyColumn> {
 }
 
 /// A [`Column`] of any summary.
-trait AnyColumn: Send + Sync {
+trait AnyColumn: Any + Send + Sync {
     fn len(&self) -> usize;
     fn resize(&mut self, groups: usize);
     fn heap_bytes(&self) -> usize;
@@ -284,6 +293,19 @@ impl<S: Summary> Column<S> {
 
     fn pick(&self, groups: &[usize]) -> Vec<&S> {
         groups.iter().map(|&group| &self.states[group]).collect()
+    }
+}
+
+impl Column<Sum<Doubles>> {
+    /// Gives the i-th sum to group `groups[i]`.
+    fn add_fixed_point(&mut self, groups: &[usize], sums: &FixedPointSums) {
+        let sets = groups.iter().zip(&sums.counts).zip(&sums.sums);
+        for ((&group, &count), &sum) in sets.filter(|((_, count), _)| **count > 0) {
+            self.change(group, |state| {
+                state.count.0 += u64::from(count);
+                state.total.add_fixed_point(sum, sums.exponent);
+            });
+        }
     }
 }
 

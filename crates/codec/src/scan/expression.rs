@@ -8,7 +8,12 @@ use arrow::{
 };
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{block::Level, lazy::Rows, unpacked::Unpacked};
+use super::Buckets;
+use crate::{
+    block::Level,
+    lazy::Rows,
+    unpacked::{Dictionary, Unpacked},
+};
 
 /// Given columns and their length, computes a column of that length.
 type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync;
@@ -22,7 +27,9 @@ pub struct Expression {
     /// `None` for a column as it is.
     function: Option<Arc<Function>>,
     /// Whether equal inputs may give different values, as they do with `random()`.
-    is_volatile: bool,
+    pub(super) is_volatile: bool,
+    /// If it has one column: the ranges of that column's integers within which it has one value.
+    pub(super) buckets: Option<Buckets>,
 }
 
 impl fmt::Debug for Expression {
@@ -40,7 +47,7 @@ pub(super) struct Operand<'a> {
 impl Expression {
     /// The column at this position of the table.
     pub fn column(column: usize) -> Self {
-        Self { columns: vec![column], function: None, is_volatile: false }
+        Self { columns: vec![column], function: None, is_volatile: false, buckets: None }
     }
 
     /// A function of the columns at these positions of the table.
@@ -48,12 +55,18 @@ impl Expression {
         columns: Vec<usize>,
         function: impl Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Self {
-        Self { columns, function: Some(Arc::new(function)), is_volatile: false }
+        Self { columns, function: Some(Arc::new(function)), is_volatile: false, buckets: None }
     }
 
     /// The same expression, computed anew for each row.
     pub fn volatile(self) -> Self {
         Self { is_volatile: true, ..self }
+    }
+
+    /// The same expression of one column, which is known to have one value within each bucket.
+    pub fn constant_within(self, buckets: Buckets) -> Self {
+        assert!(self.columns.len() == 1 && !self.is_volatile, "{self:?} cannot have buckets");
+        Self { buckets: Some(buckets), ..self }
     }
 
     /// The positions of the columns that it reads.
@@ -101,12 +114,18 @@ impl Expression {
                 return Ok(Evaluated { values: apply(Vec::new(), 1)?, codes: Codes::Same, count });
             }
             [only] if count > 0 && !self.is_volatile => {
+                let by_codes = |(domain, codes): Dictionary| {
+                    let values = apply(vec![domain.clone()], domain.len()).ok()?;
+                    Some(Evaluated { values, codes: Codes::Each(codes), count })
+                };
+                if let Some(evaluated) = only.stored_dictionary(picks, count)?.and_then(by_codes) {
+                    return Ok(evaluated);
+                }
                 let gathered = (picks.is_some() || !only.is_plain()).then(|| only.gather(picks));
                 let gathered = gathered.transpose()?;
-                if let Some((domain, codes)) = gathered.as_ref().unwrap_or(only).dictionary()?
-                    && let Ok(values) = apply(vec![domain.clone()], domain.len())
-                {
-                    return Ok(Evaluated { values, codes: Codes::Each(codes), count });
+                let found = gathered.as_ref().unwrap_or(only).found_dictionary(self.buckets)?;
+                if let Some(evaluated) = found.and_then(by_codes) {
+                    return Ok(evaluated);
                 }
                 vec![gathered.map_or_else(|| only.pick(None), Unpacked::whole)?]
             }

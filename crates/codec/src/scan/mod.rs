@@ -5,13 +5,16 @@
 //! it as [`Entries`], which stand for whole runs and have stored totals, or as [`Slice`]s of rows.
 //! An [`Expression`] over a column with few values is computed once for each value.
 
+mod buckets;
 mod condition;
 mod entries;
 mod expression;
+mod passing;
 mod runs;
 mod slice;
 mod tile;
 
+pub use buckets::Buckets;
 pub use condition::Condition;
 pub use entries::Entries;
 pub use expression::{Codes, Evaluated, Expression};

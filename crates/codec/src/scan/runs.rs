@@ -1,6 +1,6 @@
 //! Runs of neighbouring rows of a tile, each of one series, kept by column.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
 use tallyfold_model::Result;
 
@@ -69,6 +69,20 @@ impl Runs {
         self.series.iter().zip(&self.lengths).enumerate().map(|(at, (&series, &length))| {
             let start = self.skipped.as_ref().map_or(0, |skipped| skipped[at]) as usize;
             (series as usize, start..start + length as usize)
+        })
+    }
+
+    /// The positions of the runs, cut into ranges that have at least so many rows, but for the last.
+    pub fn pieces(&self, rows: usize) -> impl Iterator<Item = Range<usize>> {
+        let mut end = 0;
+        iter::from_fn(move || {
+            let start = end;
+            let mut piece_rows = 0;
+            while piece_rows < rows && end < self.lengths.len() {
+                piece_rows += self.lengths[end] as usize;
+                end += 1;
+            }
+            (start < end).then_some(start..end)
         })
     }
 

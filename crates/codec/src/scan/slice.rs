@@ -1,6 +1,6 @@
 //! Rows that have been taken from a tile. A column is decoded when it is first asked for.
 
-use std::{cell::OnceCell, iter, sync::Arc};
+use std::{cell::OnceCell, iter, ops::Range, sync::Arc};
 
 use arrow::{
     array::ArrayRef,
@@ -9,18 +9,22 @@ use arrow::{
 use tallyfold_model::Result;
 
 use super::{
-    Condition, Entries, Evaluated, Expression, condition::truths, entries::evaluate_coarse,
-    expression::Operand, runs::Runs,
+    Condition, Entries, Evaluated, Expression,
+    condition::truths,
+    entries::evaluate_coarse,
+    expression::Operand,
+    passing::{Passed, bitmap_of, bitmap_within},
+    runs::Runs,
 };
 use crate::{
-    LARGEST_COLUMN_BYTES,
     block::{Axis, Level, TileReader, Total, Totals},
-    lazy::Ints,
-    unpacked::{Unpacked, Values},
+    unpacked::Unpacked,
 };
 
 /// An entry, or a value in Arrow's form, costs its reader about as much as this many decoded integers.
 const WORK_PER_ENTRY: usize = 8;
+/// So many integers take half of the CPU's first cache.
+const PIECE_ROWS: usize = 2048;
 
 /// Some rows that meet all of a scan's conditions, series after series.
 pub struct Slice {
@@ -28,6 +32,7 @@ pub struct Slice {
     rows: usize,
     /// The rows that were taken, before any of them failed a condition.
     runs: Runs,
+    taken_rows: usize,
     /// The positions, among those, of the rows that have passed. `None` if all have.
     kept: Option<Vec<u32>>,
     /// For each column, its values in the rows that were taken, and in those that have passed.
@@ -40,11 +45,13 @@ impl Slice {
     pub(super) fn new(tile: Arc<TileReader>, runs: Runs, conditions: &[Condition]) -> Result<Self> {
         let places = runs.series.clone();
         let counts = runs.lengths.clone();
+        let rows = runs.rows();
         let are_whole = runs.skipped.is_none();
         tile.note_work(WORK_PER_ENTRY * places.len());
         let cells = || tile.block.types.iter().map(|_| OnceCell::new()).collect();
         let mut slice = Self {
-            rows: runs.rows(),
+            rows,
+            taken_rows: rows,
             runs,
             kept: None,
             taken_columns: cells(),
@@ -108,6 +115,7 @@ impl Slice {
 
     /// A column's value in each row, if it is stored as integers. Anything may lie under a NULL.
     pub fn integers(&self, column: usize) -> Result<Option<(&[i64], Option<&NullBuffer>)>> {
+        self.tile().note_work(self.rows);
         Ok(self.kept(column)?.integers())
     }
 
@@ -171,7 +179,7 @@ impl Slice {
     /// Decodes a column for each row that was taken.
     pub(crate) fn decode(&self, column: usize) -> Result<Unpacked> {
         let tile = self.tile();
-        let count = self.runs.rows();
+        let count = self.taken_rows;
         tile.note_work(count);
         let starts = tile.series_starts()?;
         let positions = || {
@@ -193,24 +201,61 @@ impl Slice {
                     let are_valid = positions().into_iter().map(|row| nulls.is_valid(row as usize));
                     NullBuffer::new(BooleanBuffer::from_iter(are_valid))
                 });
-                return Ok(Unpacked {
-                    data_type: tile.block.types[column].clone(),
-                    nulls,
-                    values: Values::Ints(Ints::Plain(values)),
-                    limit_bytes: LARGEST_COLUMN_BYTES,
-                });
+                return Ok(Unpacked::of_integers(&tile.block.types[column], values, nulls));
             }
         };
         tile.column(column)?.gather(picks.as_deref())
     }
 
+    /// A column in the rows that were taken. If those are all of the tile, it stays in its coding.
     fn taken(&self, column: usize) -> Result<&Unpacked> {
-        once(&self.taken_columns[column], || self.decode(column))
+        let tile = self.tile();
+        let is_stored_so = tile.level(column) == Level::Row
+            && self.taken_rows == tile.head().rows
+            && !tile.head().columns[column].is_packed_by_series;
+        match is_stored_so {
+            true => tile.column(column),
+            false => once(&self.taken_columns[column], || self.decode(column)),
+        }
     }
 
+    /// A column in the rows that have passed, out of its coding.
     fn kept(&self, column: usize) -> Result<&Unpacked> {
-        let Some(kept) = &self.kept else { return self.taken(column) };
-        once(&self.kept_columns[column], || self.taken(column)?.gather(Some(kept)))
+        if let Some(kept) = self.kept_columns[column].get() {
+            return Ok(kept);
+        }
+        let taken = self.taken(column)?;
+        if self.kept.is_none() && taken.is_plain() {
+            return Ok(taken);
+        }
+        once(&self.kept_columns[column], || taken.gather(self.kept.as_deref()))
+    }
+
+    /// Visits a column's integers some runs at a time, with the positions of those runs' entries.
+    /// It says whether it could, which is if the column is stored as integers and has no NULLs.
+    ///
+    /// A column that nothing else has wanted is decoded in pieces that stay in the CPU's first cache.
+    pub fn visit_integers(
+        &self,
+        column: usize,
+        mut visit: impl FnMut(Range<usize>, &[i64]),
+    ) -> Result<bool> {
+        let tile = self.tile();
+        let is_untouched = self.kept.is_none() && self.taken_columns[column].get().is_none();
+        if is_untouched
+            && tile.level(column) == Level::Row
+            && let Some(packed) = tile.packed_column(column)?.filter(|it| it.nulls.is_none())
+        {
+            tile.note_work(self.rows);
+            let mut runs = self.runs.iter();
+            for entries in self.runs.pieces(PIECE_ROWS) {
+                visit(entries.clone(), &packed.values(runs.by_ref().take(entries.len())));
+            }
+            return Ok(true);
+        }
+        let Some((values, None)) = self.integers(column)? else { return Ok(false) };
+        visit(0..self.entries.counts.len(), values);
+        Ok(true)
     }
 
     /// Drops the rows that fail a condition.
@@ -218,60 +263,56 @@ impl Slice {
         if self.rows == 0 {
             return Ok(());
         }
-        let ranged = condition
-            .range
-            .as_ref()
-            .filter(|range| !range.is_empty())
-            .zip(condition.test.columns().first());
-        let (passed, counts) = if let Some((range, &column)) = ranged
-            && let Some((values, None)) = self.kept(column)?.integers()
-        {
-            let (first, last) = range.clone().into_inner();
-            let width = last.abs_diff(first);
-            passing(values, &self.entries.counts, |it| it.wrapping_sub(first) as u64 <= width)
-        } else {
-            let truths = truths(&self.evaluate(&condition.test)?);
-            passing(&truths, &self.entries.counts, |is_true| is_true)
+        let (passed, tested) = match self.filter_by_range(condition)? {
+            Some((passed, tested)) => (passed, Some(tested)),
+            None => {
+                let mut passed = Passed::default();
+                let truths = truths(&self.evaluate(&condition.test)?);
+                passed.add(&bitmap_of(&truths), &self.entries.counts);
+                (passed, None)
+            }
         };
-        let kept = match &self.kept {
-            Some(kept) => passed.iter().map(|&row| kept[row as usize]).collect(),
-            None => passed,
-        };
-        self.kept_columns.iter_mut().for_each(|column| drop(column.take()));
-        if kept.len() < self.rows {
-            let mut has_rows = counts.iter().map(|&count| count > 0);
-            self.entries.places.retain(|_| has_rows.next() == Some(true));
-            self.entries.counts = counts.into_iter().filter(|&count| count > 0).collect();
-            self.entries.are_whole = false;
-            self.rows = kept.len();
-            self.kept = Some(kept);
+        if passed.rows.len() < self.rows {
+            self.keep(passed);
+        }
+        if let Some(tested) = tested {
+            self.kept_columns[condition.test.columns()[0]] = tested.into();
         }
         Ok(())
     }
-}
 
-/// The rows that pass, and how many of each run do. The loop has no branch to mispredict.
-#[inline(never)]
-pub(super) fn passing<T: Copy>(
-    values: &[T],
-    lengths: &[u32],
-    passes: impl Fn(T) -> bool,
-) -> (Vec<u32>, Vec<u32>) {
-    let mut passed = vec![0; values.len()];
-    let mut counts = Vec::with_capacity(lengths.len());
-    let mut end = 0;
-    let mut start = 0;
-    for &length in lengths {
-        let before = end;
-        for (row, &value) in (start..).zip(&values[start as usize..][..length as usize]) {
-            passed[end] = row;
-            end += usize::from(passes(value));
-        }
-        start += length;
-        counts.push((end - before) as u32);
+    /// The rows that pass and their values, if the condition is a range of integers with no NULLs.
+    fn filter_by_range(&self, condition: &Condition) -> Result<Option<(Passed, Unpacked)>> {
+        let range = condition.range.as_ref().filter(|range| !range.is_empty());
+        let Some((range, &column)) = range.zip(condition.test.columns().first()) else {
+            return Ok(None);
+        };
+        let mut passed = Passed::default();
+        let mut passed_values = Vec::with_capacity(self.rows);
+        passed.rows.reserve(self.rows);
+        let mut start = 0;
+        let has_integers = self.visit_integers(column, |entries, values| {
+            let rows = passed.add(&bitmap_within(values, range), &self.entries.counts[entries]);
+            passed_values.extend(rows.iter().map(|&row| values[row as usize - start]));
+            start += values.len();
+        })?;
+        let tested = Unpacked::of_integers(&self.tile().block.types[column], passed_values, None);
+        Ok(has_integers.then_some((passed, tested)))
     }
-    passed.truncate(end);
-    (passed, counts)
+
+    fn keep(&mut self, Passed { rows, counts, .. }: Passed) {
+        let kept = match &self.kept {
+            Some(kept) => rows.iter().map(|&row| kept[row as usize]).collect(),
+            None => rows,
+        };
+        self.kept_columns.iter_mut().for_each(|column| drop(column.take()));
+        let mut has_rows = counts.iter().map(|&count| count > 0);
+        self.entries.places.retain(|_| has_rows.next() == Some(true));
+        self.entries.counts = counts.into_iter().filter(|&count| count > 0).collect();
+        self.entries.are_whole = false;
+        self.rows = kept.len();
+        self.kept = Some(kept);
+    }
 }
 
 fn once(cell: &OnceCell<Unpacked>, decode: impl FnOnce() -> Result<Unpacked>) -> Result<&Unpacked> {

@@ -6,12 +6,13 @@ use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::{
-    Condition, Entries, Expression, Slice, condition::truths, entries::evaluate_coarse, runs::Runs,
-    slice,
+    Buckets, Condition, Entries, Expression, Slice, condition::truths, entries::evaluate_coarse,
+    passing::unless_all, runs::Runs,
 };
 use crate::{
     block::{Axis, BlockReader, Level, TileReader, Total},
     is_uniform,
+    unpacked::Unpacked,
 };
 
 /// What it costs to open a tile or to take a slice of it, whatever their size.
@@ -49,7 +50,7 @@ impl Tile {
         let mut passes = vec![true; shared.clone().next().map_or(0, |_| block.head.series)];
         let is_decided: Vec<bool> =
             shared.map(|condition| narrow(&first.reader, condition, &mut passes)).collect();
-        let series: Option<Arc<[u32]>> = passing(&passes).map(Into::into);
+        let series: Option<Arc<[u32]>> = unless_all(&passes).map(Into::into);
         for tile in &mut tiles {
             let mut is_decided = is_decided.iter();
             tile.series = series.clone();
@@ -87,7 +88,7 @@ impl Tile {
             condition.test.level(&reader.block.head.levels) != Level::Tick
                 || !narrow(&reader, condition, &mut passes)
         });
-        let ticks = passing(&passes);
+        let ticks = unless_all(&passes);
         let rows_covered = match &ticks {
             None => head.rows,
             Some(ticks) if ticks.is_empty() => return Ok(None),
@@ -138,11 +139,47 @@ impl Tile {
         let count = match self.level(expression) {
             Level::Constant => 1,
             Level::Tick => self.ticks.as_ref().map_or(self.reader.head().batches.len(), Vec::len),
-            Level::Series | Level::Row => return None,
+            Level::Series => return None,
+            Level::Row => return self.value_of_zone(expression),
         };
         let evaluated = evaluate_coarse(&self.reader, expression, self.ticks.as_deref(), count);
         let values = evaluated.and_then(|it| it.without_unused()).ok()?.values;
         (values.len() == 1 || is_uniform(&values)).then(|| values.slice(0, 1))
+    }
+
+    /// The value of an expression whose column lies within one of its buckets. The column is not read.
+    fn value_of_zone(&self, expression: &Expression) -> Option<ArrayRef> {
+        let buckets = expression.buckets?;
+        let column = expression.columns()[0];
+        let zone = self.reader.head().columns[column].zone.as_ref()?;
+        if zone.has_nulls || buckets.count_in(&zone.values) > 1 {
+            return None;
+        }
+        let least = Unpacked::of_integers(
+            &self.reader.block.types[column],
+            vec![*zone.values.start()],
+            None,
+        );
+        expression.apply(vec![least.whole().ok()?], 1).ok()
+    }
+
+    /// At most how many values an expression has in this tile, if that is cheap to tell.
+    pub fn most_values(&self, expression: &Expression) -> Option<usize> {
+        let head = self.reader.head();
+        let column = match (self.level(expression), expression.columns()) {
+            (Level::Constant, _) => return Some(1),
+            (Level::Series, _) => return Some(self.series()),
+            (Level::Tick, _) => return Some(head.batches.len()),
+            (Level::Row, &[column]) if !expression.is_volatile => column,
+            (Level::Row, _) => return None,
+        };
+        let buckets = expression.buckets.unwrap_or(Buckets { width: 1, origin: 0 });
+        let zone = head.columns[column].zone.as_ref();
+        let by_zone =
+            zone.map(|it| buckets.count_in(&it.values).saturating_add(it.has_nulls.into()));
+        let is_plain = !head.columns[column].is_packed_by_series;
+        let by_dictionary = is_plain.then(|| self.reader.column(column).ok()?.dictionary_length());
+        by_zone.into_iter().chain(by_dictionary.flatten()).min()
     }
 
     /// All its rows as whole ticks, if they are that. They are not taken by this.
@@ -200,11 +237,4 @@ fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bo
     };
     passes.iter_mut().zip(truths(&tested)).for_each(|(passes, is_true)| *passes &= is_true);
     true
-}
-
-/// The positions that pass, unless all do.
-fn passing(passes: &[bool]) -> Option<Vec<u32>> {
-    passes
-        .contains(&false)
-        .then(|| slice::passing(passes, &[passes.len() as u32], |passes| passes).0)
 }

@@ -15,10 +15,12 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
-    ("any_query_0", || Box::pin(any_query_gives_what_it_gives_over_the_rows(0))),
-    ("any_query_1", || Box::pin(any_query_gives_what_it_gives_over_the_rows(1))),
-    ("any_query_2", || Box::pin(any_query_gives_what_it_gives_over_the_rows(2))),
-    ("any_query_3", || Box::pin(any_query_gives_what_it_gives_over_the_rows(3))),
+    ("any_query_0", || Box::pin(any_query_gives_what_it_gives_over_the_rows(METERS, 0))),
+    ("any_query_1", || Box::pin(any_query_gives_what_it_gives_over_the_rows(METERS, 1))),
+    ("any_query_2", || Box::pin(any_query_gives_what_it_gives_over_the_rows(METERS, 2))),
+    ("any_query_3", || Box::pin(any_query_gives_what_it_gives_over_the_rows(METERS, 3))),
+    ("any_query_of_a_log_0", || Box::pin(any_query_gives_what_it_gives_over_the_rows(LOG, 4))),
+    ("any_query_of_a_log_1", || Box::pin(any_query_gives_what_it_gives_over_the_rows(LOG, 5))),
     ("little_is_read", || Box::pin(stored_totals_and_one_meter_read_little_of_the_disk())),
 ];
 
@@ -29,7 +31,7 @@ const HEADER: &str = "meter,feeder,tariff,district,ts,kwh,pulses,volts,state";
 
 /// Two producers of 200 meters, a reading a minute for 100 minutes. Every 17th batch is a day late, some
 /// readings are missing or NULL, and some meters change their tariff.
-const FORMULA: &str = "SELECT m * m * 7919 AS meter, (m / 30)::int AS feeder, \
+const METERS: &str = "SELECT m * m * 7919 AS meter, (m / 30)::int AS feeder, \
     CASE WHEN m % 41 = 0 THEN NULL ELSE 't' || (m + (m % 50 = 0 AND t > 70)::int) % 5 END AS tariff, \
     'd' || m / 200 AS district, \
     to_timestamp(1798754400 + t * 60 - (t % 17 = 5)::int * 86400) AS ts, \
@@ -38,6 +40,16 @@ const FORMULA: &str = "SELECT m * m * 7919 AS meter, (m / 30)::int AS feeder, \
     m / 200 AS producer, t AS seq \
     FROM (SELECT n % 400 AS m, n / 400 AS t, n * n % 1000003 AS h \
           FROM generate_series(0, 39999) n) numbers WHERE h % 47 > 0";
+
+/// The same columns with no series: each row has its own time, and the rest is drawn afresh. A few
+/// feeders lie far apart, as status codes do, and the volts use all the bits of a double.
+const LOG: &str = "SELECT h * 7919 AS meter, (h % 7 * (h % 7) * 9)::int AS feeder, \
+    CASE WHEN h % 41 > 0 THEN 't' || h % 5 END AS tariff, 'd' || n % 2 AS district, \
+    CASE WHEN n <> 31000 THEN to_timestamp(1798754400 + n / 7 + h % 3) END AS ts, \
+    CASE WHEN h % 53 > 0 THEN (h % 900 - 20)::decimal(9,0) * 0.001 END::decimal(12,3) AS kwh, \
+    h % 1000 * 3000000 AS pulses, CASE WHEN h % 59 > 0 THEN (h % 9973 - 500)::double precision / 7 END AS volts, \
+    's' || h % 3 AS state, n % 2 AS producer, n / 400 AS seq \
+    FROM (SELECT n, n * n % 1000003 AS h FROM generate_series(0, 39999) n) numbers";
 
 const FILTERS: &[&str] = &[
     "true",
@@ -53,6 +65,7 @@ const FILTERS: &[&str] = &[
     "kwh > 0.150",
     "kwh < 99 AND pulses >= 0",
     "state <> 's1'",
+    "pulses >= 0 AND (kwh > 100 AND 1 / (feeder - feeder) > 0)",
     "kwh * 1000 > feeder * 20",
 ];
 const KEYS: &[&str] = &[
@@ -64,6 +77,8 @@ const KEYS: &[&str] = &[
     "ts",
     "date_trunc('hour', ts)",
     "date_trunc('day', ts)",
+    "date_bin('7 minutes', ts, '2026-01-01 00:00:13')",
+    "extract(minute FROM ts)",
     "state",
     "kwh > 0.2",
     "pulses / 300000000",
@@ -83,6 +98,7 @@ const AGGREGATES: &[&str] = &[
     "min(tariff)",
     "sum(feeder)",
     "sum(volts)",
+    "avg(volts)",
     "count(DISTINCT meter)",
     "count(DISTINCT kwh)",
     "count(DISTINCT meter) FILTER (WHERE kwh > 0.3)",
@@ -105,11 +121,11 @@ const SETUPS: &[Setup] = &[
     Setup { name: "two_partitions", nodes: 2, sites: 1, tune: |it| it.store.tile_rows = 3000 },
 ];
 
-async fn filled(setup: &'static Setup) -> Cluster {
+async fn filled(setup: &'static Setup, formula: &str) -> Cluster {
     let cluster = Cluster::start(setup).await;
     cluster.ask(TABLE, None).await.unwrap();
     let mut batches: BTreeMap<(u64, String), String> = BTreeMap::new();
-    let rows = cluster.ask(&format!("{FORMULA} ORDER BY seq, meter"), None).await.unwrap().rows;
+    let rows = cluster.ask(&format!("{formula} ORDER BY seq, meter"), None).await.unwrap().rows;
     for row in rows {
         let [values @ .., producer, seq] = &row[..] else { unreachable!() };
         let fields = values.iter().map(|value| text(value).replace("NULL", ""));
@@ -136,15 +152,18 @@ fn any_query(random: &mut SmallRng) -> String {
     format!("SELECT {} FROM readings WHERE ({filter}){positions}", columns.join(", "))
 }
 
-async fn any_query_gives_what_it_gives_over_the_rows(seed: u64) -> anyhow::Result<()> {
+async fn any_query_gives_what_it_gives_over_the_rows(
+    formula: &str,
+    seed: u64,
+) -> anyhow::Result<()> {
     let mut clusters = Vec::new();
     for setup in SETUPS {
-        clusters.push(filled(setup).await);
+        clusters.push(filled(setup, formula).await);
     }
     let random = &mut SmallRng::seed_from_u64(seed);
     for _ in 0..60 {
         let sql = any_query(random);
-        let over_rows = format!("WITH readings AS ({FORMULA}) {sql}");
+        let over_rows = format!("WITH readings AS ({formula}) {sql}");
         let expected = clusters[0].ask(&over_rows, None).await.unwrap().rows;
         for cluster in &clusters {
             let found = cluster.put(Question { cache: false, ..Question::new(&sql) }).await;
@@ -155,7 +174,7 @@ async fn any_query_gives_what_it_gives_over_the_rows(seed: u64) -> anyhow::Resul
 }
 
 async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result<()> {
-    let cluster = filled(&SETUPS[0]).await;
+    let cluster = filled(&SETUPS[0], METERS).await;
     let read_bytes = async |sql: &str| {
         let before = cluster.read_bytes();
         cluster.put(Question { cache: false, ..Question::new(sql) }).await.unwrap();

@@ -15,7 +15,7 @@ use tallyfold_model::Result;
 use tallyfold_sql::Planner;
 
 use super::Selection;
-use crate::{error::OrModelError, region::comparison};
+use crate::{error::OrModelError, grain::Grain, region::comparison};
 
 /// `table` is the schema of all the columns.
 pub fn expression(planner: &Planner, table: &Schema, expr: &Expr) -> Result<Expression> {
@@ -44,7 +44,19 @@ fn computed(
         let values = selection.apply(&selection.input(columns, rows)?)?.columns.remove(0);
         cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())
     });
-    Ok(if expr.is_volatile() { expression.volatile() } else { expression })
+    if expr.is_volatile() {
+        return Ok(expression.volatile());
+    }
+    let grain = match expression.columns() {
+        &[column] if matches!(table.field(column).data_type(), DataType::Timestamp(..)) => {
+            Grain::of(expr, table.field(column).name())
+        }
+        _ => None,
+    };
+    Ok(match grain {
+        Some(grain) => expression.constant_within(grain.buckets()),
+        None => expression,
+    })
 }
 
 /// The position of the column that `expr` is, if a literal has that column's type.

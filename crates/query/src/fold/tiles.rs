@@ -78,14 +78,17 @@ impl TileFold<'_> {
             return Ok(());
         }
         if matches!(level, Level::Tick | Level::Row) {
-            return self.add_rows(cells, &keys, &tile.next_slice(most_groups)?);
+            let is_bounded = most_joint_values(tile, &keys).is_some_and(|it| it <= most_groups);
+            let holding = self.arguments.iter().filter(|it| it.kind.holds_values()).count();
+            let most_rows = if is_bounded { rows_within(holding) } else { most_groups };
+            return self.add_rows(cells, &keys, &tile.next_slice(most_rows)?);
         }
-        let needs_no_rows = tile.has_only_coarse_conditions()
-            && self.arguments.iter().all(|argument| argument.needs_no_rows(tile));
+        let has_whole_runs = tile.has_only_coarse_conditions();
+        let needing_rows = self.arguments.iter().filter(|it| !it.needs_no_rows(tile));
         let most_rows = match () {
             () if tile.series() > most_groups => most_groups,
-            () if needs_no_rows => usize::MAX,
-            () => rows_within(self.arguments.iter().filter(|it| it.kind.holds_values()).count()),
+            () if has_whole_runs && needing_rows.clone().next().is_none() => usize::MAX,
+            () => rows_within(needing_rows.filter(|it| it.kind.holds_values()).count()),
         };
         self.add_runs(cells, &keys, &tile.next_slice(most_rows)?)
     }
@@ -117,15 +120,18 @@ impl TileFold<'_> {
         let runs = slice.entries();
         let local = groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?;
         let rows = local.merge(counted(runs.counts().to_vec()));
-        let group_of_row = LazyCell::new(|| slice.spread(local.of_each()));
+        let group_of_run = LazyCell::new(|| local.of_each());
+        let group_of_row = LazyCell::new(|| slice.spread(group_of_run.iter().copied()));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
             if let Some(digest) = argument.digest(runs, |at, wanted| slice.totals(at, wanted))? {
                 digest.add_to(state, &local, &rows)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
-                && let Some((integers, None)) = slice.integers(column)?
+                && slice.visit_integers(column, |at, integers| {
+                    states.add_runs(&group_of_run[at.clone()], &runs.counts()[at], integers);
+                })?
             {
-                states.add_runs(&local.of_each(), runs.counts(), integers);
+                continue;
             } else {
                 state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?;
             }
@@ -172,6 +178,15 @@ impl TileFold<'_> {
             self.tail_columns.iter().map(|&column| slice.column(column, Some(rows))).collect()
         })
     }
+}
+
+/// At most how many groups a tile's rows fall into, if that is cheap to tell. A key counts as having
+/// two values or more, since its codes take memory even if it has only one.
+fn most_joint_values(tile: &Tile, keys: &[Key]) -> Option<usize> {
+    keys.iter().try_fold(1usize, |most, key| match key {
+        Key::Fixed(_) => Some(most),
+        Key::Varying(key) => most.checked_mul(tile.most_values(key)?.max(2)),
+    })
 }
 
 /// The groups of `count` entries or rows.

@@ -31,6 +31,13 @@ pub struct Doubles {
 }
 
 impl Doubles {
+    /// Adds `sum` · 2^`exponent`.
+    #[inline]
+    pub fn add_fixed_point(&mut self, sum: i128, exponent: i32) {
+        self.add_scaled(sum < 0, sum.unsigned_abs() as u64, exponent);
+        self.add_scaled(sum < 0, (sum.unsigned_abs() >> 64) as u64, exponent + 64);
+    }
+
     /// Adds ±`magnitude` · 2^`exponent`.
     #[inline(always)]
     fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
@@ -101,8 +108,7 @@ impl Total for Doubles {
                 specials.include(Specials::of(double));
             }
         }
-        self.add_scaled(window < 0, window.unsigned_abs() as u64, lowest);
-        self.add_scaled(window < 0, (window.unsigned_abs() >> 64) as u64, lowest + 64);
+        self.add_fixed_point(window, lowest);
         specials
     }
 

@@ -6,10 +6,12 @@
 
 mod doubles;
 mod dyadic;
+mod fixed_point;
 mod integers;
 
 pub use doubles::Doubles;
 pub use dyadic::Dyadic;
+pub use fixed_point::FixedPointSums;
 pub use integers::{NarrowIntegers, WideIntegers};
 
 use num_traits::ToPrimitive;

@@ -1,0 +1,80 @@
+//! Finds the rows that pass a test, by way of a bitmap.
+//!
+//! The bitmap is made with vector instructions, and then only the rows that pass cost anything.
+
+use std::ops::RangeInclusive;
+
+use multiversion::multiversion;
+
+const WORD_BITS: usize = u64::BITS as usize;
+
+/// The rows that have passed so far, of runs that are offered in order.
+#[derive(Default)]
+pub(super) struct Passed {
+    /// Their positions among all the rows that were offered.
+    pub rows: Vec<u32>,
+    /// For each run, how many of its rows have passed.
+    pub counts: Vec<u32>,
+    offered: u32,
+}
+
+impl Passed {
+    /// Takes runs with these lengths, and returns the positions of those of their rows that pass.
+    pub fn add(&mut self, bitmap: &[u64], lengths: &[u32]) -> &[u32] {
+        let start = self.rows.len();
+        push_set_bits(bitmap, self.offered, &mut self.rows);
+        let mut later = &self.rows[start..];
+        for &length in lengths {
+            self.offered += length;
+            let candidates = &later[..later.len().min(length as usize)];
+            let count = candidates.partition_point(|&row| row < self.offered);
+            self.counts.push(count as u32);
+            later = &later[count..];
+        }
+        &self.rows[start..]
+    }
+}
+
+#[multiversion(targets = "simd")]
+fn push_set_bits(bitmap: &[u64], first_row: u32, rows: &mut Vec<u32>) {
+    for (&word, start) in bitmap.iter().zip((first_row..).step_by(WORD_BITS)) {
+        let mut rest = word;
+        rows.extend((0..word.count_ones()).map(|_| {
+            let row = start + rest.trailing_zeros();
+            rest &= rest.wrapping_sub(1);
+            row
+        }));
+    }
+}
+
+/// A bit for each value, which is set if the value lies in a range that is not empty.
+#[multiversion(targets = "simd")]
+pub(super) fn bitmap_within(values: &[i64], range: &RangeInclusive<i64>) -> Vec<u64> {
+    let first = *range.start();
+    let width = range.end().abs_diff(first);
+    let mut bitmap = vec![0; values.len().div_ceil(WORD_BITS)];
+    for (word, values) in bitmap.iter_mut().zip(values.chunks(WORD_BITS)) {
+        for (bit, value) in values.iter().enumerate() {
+            *word |= u64::from(value.wrapping_sub(first) as u64 <= width) << bit;
+        }
+    }
+    bitmap
+}
+
+#[multiversion(targets = "simd")]
+pub(super) fn bitmap_of(truths: &[bool]) -> Vec<u64> {
+    let mut bitmap = vec![0; truths.len().div_ceil(WORD_BITS)];
+    for (word, truths) in bitmap.iter_mut().zip(truths.chunks(WORD_BITS)) {
+        for (bit, &is_true) in truths.iter().enumerate() {
+            *word |= u64::from(is_true) << bit;
+        }
+    }
+    bitmap
+}
+
+/// The positions that are true, unless all are.
+pub(super) fn unless_all(truths: &[bool]) -> Option<Vec<u32>> {
+    let mut positions = Vec::new();
+    push_set_bits(&bitmap_of(truths), 0, &mut positions);
+    (positions.len() < truths.len()).then_some(positions)
+}
