@@ -2,14 +2,14 @@
 //!
 //! It needs no tables and no set-up, so it decodes 200 values as fast, for each, as a million.
 
-use std::array;
+use std::{array, hint::black_box};
 
 use multiversion::multiversion;
 
 /// Eight values of up to 32 bits, and room to load a whole word at the last of them.
 pub const WINDOW_BYTES: usize = 40;
-/// One load yields at most this many values.
-const MOST_LANES: usize = 8;
+/// Values are unpacked so many at a time.
+const LANES: usize = 8;
 
 /// The width for distances up to `range`. A value of up to 56 bits lies within eight bytes wherever
 /// it starts, so one load gets it; wider ones take whole words for the same reason.
@@ -107,8 +107,12 @@ impl Bits {
 
 #[inline(always)]
 fn word(bytes: &[u8], bit: usize) -> u64 {
-    let word = bytes[bit / 8..bit / 8 + size_of::<u64>()].try_into().expect("it has eight bytes");
-    u64::from_le_bytes(word) >> (bit % 8)
+    load(bytes, bit / 8) >> (bit % 8)
+}
+
+#[inline(always)]
+fn load(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + size_of::<u64>()].try_into().expect("it has eight bytes"))
 }
 
 pub struct Packed {
@@ -122,8 +126,7 @@ pub struct Packed {
 impl Packed {
     /// `packed` must be [`packed_bytes`] long.
     pub fn new(packed: &[u8], count: usize, base: i64, width: u8) -> Self {
-        let mask = u64::MAX.unbounded_shr(64 - u32::from(width));
-        Self { bits: Bits::new(packed), count, base, width: width.into(), mask }
+        Self { bits: Bits::new(packed), count, base, width: width.into(), mask: mask(width) }
     }
 
     pub fn is_constant(&self) -> bool {
@@ -135,8 +138,12 @@ impl Packed {
         self.base.wrapping_add((self.bits.from(row * self.width) & self.mask) as i64)
     }
 
-    pub fn all(&self) -> Vec<i64> {
-        unpack(&self.bits.0, &[self.stretch()])
+    pub fn all<T: Lane>(&self) -> Vec<T> {
+        let width = self.width as u8;
+        let stretch = Stretch { bit: 0, count: self.count, width, base: self.base };
+        let mut values = Vec::new();
+        unpack(&self.bits.0, &[stretch], &mut values);
+        values
     }
 
     /// All its values in half the memory, if they are seen to fit.
@@ -144,11 +151,7 @@ impl Packed {
         let fits = u32::try_from(self.base).is_ok_and(|base| {
             u32::try_from(self.mask).is_ok_and(|mask| base.checked_add(mask).is_some())
         });
-        fits.then(|| unpack(&self.bits.0, &[self.stretch()]))
-    }
-
-    fn stretch(&self) -> Stretch {
-        Stretch { bit: 0, count: self.count, width: self.width as u8, base: self.base }
+        fits.then(|| self.all())
     }
 }
 
@@ -180,42 +183,59 @@ pub struct Stretch {
     pub base: i64,
 }
 
-/// The values of some stretches. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them.
+/// Makes `values` those of some stretches. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them.
 ///
 /// The width is not a constant here. Neighbouring series differ in it, so a jump to code for each
 /// width would be mispredicted, and a vector shift takes a count for each lane at no cost.
 #[multiversion(targets = "simd")]
-pub fn unpack<T: Lane>(bytes: &[u8], stretches: &[Stretch]) -> Vec<T> {
+pub fn unpack<T: Lane>(bytes: &[u8], stretches: &[Stretch], values: &mut Vec<T>) {
     let count = stretches.iter().map(|stretch| stretch.count).sum();
-    let mut values = vec![T::default(); count + MOST_LANES];
+    values.resize(count + LANES, T::default());
     let mut start = 0;
     for stretch in stretches {
         let out = &mut values[start..];
         match stretch.width {
-            ..=7 => unpack_lanes::<MOST_LANES, T>(bytes, stretch, out),
-            8..=14 => unpack_lanes::<4, T>(bytes, stretch, out),
-            15..=28 => unpack_lanes::<2, T>(bytes, stretch, out),
-            _ => unpack_lanes::<1, T>(bytes, stretch, out),
+            ..=7 => unpack_eights::<8, T>(bytes, stretch, out),
+            8..=14 => unpack_eights::<4, T>(bytes, stretch, out),
+            15..=28 => unpack_eights::<2, T>(bytes, stretch, out),
+            _ => unpack_singly(bytes, stretch, out),
         }
         start += stretch.count;
     }
     values.truncate(count);
-    values
 }
 
-/// Takes `LANES` values from each word that it loads, so it may write a few too many.
+/// Takes `PER_WORD` values from each word that it loads, and may write up to seven too many.
+/// Eight values take whole bytes, so every eight have the same shifts.
 #[inline(always)]
-fn unpack_lanes<const LANES: usize, T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
+fn unpack_eights<const PER_WORD: usize, T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
     let width = usize::from(stretch.width);
-    let mask = u64::MAX.unbounded_shr(64 - u32::from(stretch.width));
-    let shifts: [u64; LANES] = array::from_fn(|lane| (lane * width) as u64);
+    let mask = mask(stretch.width);
     let base = stretch.base;
-    let mut bit = stretch.bit;
-    for lanes in out[..stretch.count.next_multiple_of(LANES)].as_chunks_mut::<LANES>().0 {
-        let word = word(bytes, bit);
-        *lanes = shifts.map(|shift| T::truncate(base.wrapping_add((word >> shift & mask) as i64)));
-        bit += LANES * width;
+    let word_bit = |lane: usize| stretch.bit + lane / PER_WORD * PER_WORD * width;
+    let shift = |lane: usize| (word_bit(lane) % 8 + lane % PER_WORD * width) as u64;
+    // If the compiler knows how the shifts came about, it does them one by one.
+    let shifts: [u64; LANES] = black_box(array::from_fn(shift));
+    let mut offset = 0;
+    for eight in out[..stretch.count.next_multiple_of(LANES)].as_chunks_mut::<LANES>().0 {
+        let words: [u64; LANES] = array::from_fn(|lane| load(bytes, offset + word_bit(lane) / 8));
+        let distance = |lane: usize| (words[lane] >> shifts[lane] & mask) as i64;
+        *eight = array::from_fn(|lane| T::truncate(base.wrapping_add(distance(lane))));
+        offset += width;
     }
+}
+
+#[inline(always)]
+fn unpack_singly<T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
+    let mask = mask(stretch.width);
+    let bits = (stretch.bit..).step_by(stretch.width.into());
+    for (value, bit) in out[..stretch.count].iter_mut().zip(bits) {
+        *value = T::truncate(stretch.base.wrapping_add((word(bytes, bit) & mask) as i64));
+    }
+}
+
+fn mask(width: u8) -> u64 {
+    u64::MAX.unbounded_shr(64 - u32::from(width))
 }
 
 #[cfg(test)]
@@ -236,7 +256,7 @@ mod tests {
             let mut packed = Vec::new();
             pack(&values, -5, width, &mut packed);
             assert_eq!(packed, expected);
-            assert_eq!(Packed::new(&packed, values.len(), -5, width).all(), values);
+            assert_eq!(Packed::new(&packed, values.len(), -5, width).all::<i64>(), values);
         }
     }
 }

@@ -79,7 +79,7 @@ impl<V: Value> Histogram<V> {
         // With the window in a local, the compiler keeps its place and length in registers.
         let mut window = mem::take(&mut self.window);
         let base = self.base;
-        for &value in values {
+        let mut count = |value: Raw<'_, V>| {
             let place = V::to_integer(value).map(|integer| integer.wrapping_sub(base) as usize);
             match place.and_then(|place| window.get_mut(place)) {
                 Some(counter) => *counter += 1,
@@ -88,7 +88,13 @@ impl<V: Value> Histogram<V> {
                     self.put_outside(value, 1);
                 }
             }
+        };
+        // Eight values are loaded before any counter is stored, so that no load waits for a store.
+        let (eights, rest) = values.as_chunks::<8>();
+        for &eight in eights {
+            eight.into_iter().for_each(&mut count);
         }
+        rest.iter().copied().for_each(count);
         self.window = window;
     }
 

@@ -97,13 +97,17 @@ impl PackedRuns {
         Ok(Self { nulls, bytes, bases: least.to_vec(), frames })
     }
 
-    /// The values of some series, each in some rows that are counted from the start of its run.
-    pub fn values(&self, wanted: impl Iterator<Item = (usize, Range<usize>)>) -> Vec<i64> {
+    /// Makes `values` those of some series, each in some rows that are counted from the start of its run.
+    pub fn unpack(
+        &self,
+        wanted: impl Iterator<Item = (usize, Range<usize>)>,
+        values: &mut Vec<i64>,
+    ) {
         let stretches = wanted.map(|(series, rows)| {
             let (offset, width) = self.frames[series];
             let bit = offset as usize * 8 + rows.start * usize::from(width);
             Stretch { bit, count: rows.len(), width, base: self.bases[series] }
         });
-        packing::unpack(&self.bytes, &Vec::from_iter(stretches))
+        packing::unpack(&self.bytes, &Vec::from_iter(stretches), values);
     }
 }

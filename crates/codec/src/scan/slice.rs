@@ -23,8 +23,8 @@ use crate::{
 
 /// An entry, or a value in Arrow's form, costs its reader about as much as this many decoded integers.
 const WORK_PER_ENTRY: usize = 8;
-/// So many integers take half of the CPU's first cache.
-const PIECE_ROWS: usize = 2048;
+/// So many integers leave most of the CPU's first cache to whoever takes them.
+const PIECE_ROWS: usize = 1024;
 
 /// Some rows that meet all of a scan's conditions, series after series.
 pub struct Slice {
@@ -196,7 +196,8 @@ impl Slice {
             (Level::Tick, _) => return tile.column(column)?.gather(Some(self.ticks()?)),
             (Level::Row, None) => (count < tile.head().rows).then(positions),
             (Level::Row, Some(packed)) => {
-                let values = packed.values(self.runs.iter());
+                let mut values = Vec::new();
+                packed.unpack(self.runs.iter(), &mut values);
                 let nulls = packed.nulls.as_ref().map(|nulls| {
                     let are_valid = positions().into_iter().map(|row| nulls.is_valid(row as usize));
                     NullBuffer::new(BooleanBuffer::from_iter(are_valid))
@@ -248,8 +249,10 @@ impl Slice {
         {
             tile.note_work(self.rows);
             let mut runs = self.runs.iter();
+            let mut values = Vec::new();
             for entries in self.runs.pieces(PIECE_ROWS) {
-                visit(entries.clone(), &packed.values(runs.by_ref().take(entries.len())));
+                packed.unpack(runs.by_ref().take(entries.len()), &mut values);
+                visit(entries, &values);
             }
             return Ok(true);
         }
