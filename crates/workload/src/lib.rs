@@ -13,3 +13,4 @@ pub mod gateways;
 pub mod greedy;
 pub mod meters;
 pub mod metrics;
+pub mod postgres;

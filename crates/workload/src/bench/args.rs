@@ -125,7 +125,15 @@ pub struct Args {
 
     /// Instead of the benchmark, break the cluster in one way after another and check each promise
     #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
+    #[arg(group = "breaking")]
     pub faults: bool,
+    /// Instead of the benchmark, ask families of nearly identical queries for so long, under faults, and recompute each answer
+    #[arg(long, help_heading = FAULTS, value_name = "SECONDS", group = "breaking")]
+    #[arg(conflicts_with_all = ["cluster", "gateways", "phases", "groups", "greedy", "web_log", "secure"])]
+    pub differential: Option<u64>,
+    /// Leave the faults out of that
+    #[arg(long, help_heading = FAULTS, requires = "differential", conflicts_with = "only")]
+    pub calm: bool,
     /// Which faults.
     #[command(flatten, next_help_heading = FAULTS)]
     #[serde(skip)]

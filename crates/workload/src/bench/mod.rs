@@ -49,9 +49,20 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("writing {}", path.display())),
         None => Ok(()),
     };
+    let fault_lasts = Duration::from_secs(args.seconds.unwrap_or(3));
     if args.faults {
-        let (spec, lasts) = (args.cluster_spec(9)?, Duration::from_secs(args.seconds.unwrap_or(3)));
-        return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
+        let spec = args.cluster_spec(9)?;
+        return save(faults::run(&args.fault_run, spec, args.seed, fault_lasts).await?);
+    }
+
+    if let Some(seconds) = args.differential {
+        let plan = faults::differential::Plan {
+            seed: args.seed,
+            lasts: Duration::from_secs(seconds),
+            faults: (!args.calm).then_some(&args.fault_run),
+            fault_lasts,
+        };
+        return save(faults::differential::run(plan, args.cluster_spec(9)?).await?);
     }
 
     if let Some(count) = args.greedy {

@@ -6,12 +6,11 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use super::{
     data::{Content, Identity, Table},
+    encode::FORMATS,
     history::{Ask, List, Save},
     load::{Errand, Gateways, Recorder},
 };
-use crate::client::{Failure, Format, OnUnreachable};
-
-const FORMATS: [Format; 4] = [Format::Csv, Format::Ndjson, Format::Arrow, Format::Parquet];
+use crate::client::{Failure, OnUnreachable};
 
 struct Client<G> {
     recorder: Arc<Recorder<G>>,

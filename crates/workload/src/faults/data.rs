@@ -9,8 +9,14 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// The first of the hours into which punctual batches fall, in seconds since 1970.
-pub const START_SECONDS: i64 = 1_800_000_000;
+/// Times are in microseconds since 1970.
+pub const SECOND: i64 = 1_000_000;
+/// A minute, in microseconds.
+pub const MINUTE: i64 = 60 * SECOND;
+/// An hour, in microseconds.
+pub const HOUR: i64 = 60 * MINUTE;
+/// The first of the hours into which punctual batches fall.
+pub const START: i64 = 1_800_000_000 * SECOND;
 /// How many such hours there are. Batches keep returning to each, so no cell ever settles.
 pub const HOURS: i64 = 4;
 /// A double is a whole number of these.
@@ -18,10 +24,11 @@ pub const DOUBLE_UNITS: i128 = 1 << 40;
 
 const METERS_A_PRODUCER: i64 = 400;
 /// Reports through every producer, in a third of all rows.
-const HOT_METER: i64 = -7;
-// Both lists are in byte order, so that indices sort as the words do.
-const DISTRICTS: &[&str] = &["Altona", "Zoo", "east end", "o'hare", "Åre"];
-const TARIFFS: &[&str] = &["", " padded ", "NULL", "a,b", "say \"hi\"", "two\nlines", "夜"];
+pub const HOT_METER: i64 = -7;
+/// The words of a text column are in byte order, so that indices sort as the words do.
+pub const DISTRICTS: &[&str] = &["Altona", "Zoo", "east end", "o'hare", "Åre"];
+/// Words that are awkward to quote.
+pub const TARIFFS: &[&str] = &["", " padded ", "NULL", "a,b", "say \"hi\"", "two\nlines", "夜"];
 
 /// The two tables. They have the same columns, and batches of the same names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,7 +121,7 @@ impl Column {
             Self::Source | Self::Mark => Kind::Int,
             Self::District => Kind::Text(DISTRICTS),
             Self::Tariff => Kind::Text(TARIFFS),
-            Self::Ts => Kind::Seconds,
+            Self::Ts => Kind::Time,
             Self::Kwh => Kind::Thousandths,
             Self::Voltage => Kind::Double,
             Self::Audited => Kind::Boolean,
@@ -137,12 +144,13 @@ pub enum Kind {
     Double,
     /// One of these words.
     Text(&'static [&'static str]),
-    /// A time.
-    Seconds,
+    /// A time, in microseconds.
+    Time,
 }
 
 impl Kind {
-    fn sql(self) -> &'static str {
+    /// Its name in SQL.
+    pub fn sql(self) -> &'static str {
         match self {
             Self::Boolean => "BOOLEAN",
             Self::Int => "INT",
@@ -150,7 +158,7 @@ impl Kind {
             Self::Thousandths => "DECIMAL(12,3)",
             Self::Double => "DOUBLE PRECISION",
             Self::Text(_) => "TEXT",
-            Self::Seconds => "TIMESTAMP",
+            Self::Time => "TIMESTAMP",
         }
     }
 
@@ -176,8 +184,8 @@ impl Kind {
             // The cast rounds once, and the division by a power of two not at all.
             Self::Double => (value as f64 / DOUBLE_UNITS as f64).into(),
             Self::Text(words) => words[value as usize].into(),
-            Self::Seconds => DateTime::from_timestamp(value as i64, 0)
-                .map(|time| time.to_rfc3339_opts(SecondsFormat::Secs, true))
+            Self::Time => DateTime::from_timestamp_micros(value as i64)
+                .map(|time| time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
                 .into(),
         }
     }
@@ -224,7 +232,7 @@ impl Content {
             false => rng.random_range(0..HOURS),
         };
         // A batch spans ten minutes, so some reach into the next hour.
-        let first_second = START_SECONDS + hour * 3600 + rng.random_range(0..3600);
+        let first_time = START + hour * HOUR + rng.random_range(0..3600i64) * SECOND;
         let producer = i64::from(producer);
         let district = if producer % 3 == 0 { 0 } else { producer % DISTRICTS.len() as i64 };
         let row = |_| {
@@ -240,7 +248,8 @@ impl Content {
             let audited = rng.random_range(0..2);
             let [tariff, kwh, voltage, audited] =
                 [tariff, kwh, voltage, audited].map(|value| rng.random_bool(0.9).then_some(value));
-            let (ts, mark) = (first_second + rng.random_range(0..600), rng.random::<i32>().into());
+            let ts = first_time + rng.random_range(0..600i64) * SECOND;
+            let mark = rng.random::<i32>().into();
             let [meter, district, ts, source, serial, mark] =
                 [meter, district, ts, producer, self.serial as i64, mark].map(Some);
             [meter, district, tariff, ts, kwh, voltage, audited, source, serial, mark]

@@ -15,6 +15,9 @@ use serde_json::Value;
 use super::data::{Column, DOUBLE_UNITS, Kind, Row};
 use crate::client::Format;
 
+/// Every format that a gateway takes.
+pub const FORMATS: [Format; 4] = [Format::Csv, Format::Ndjson, Format::Arrow, Format::Parquet];
+
 /// The body of a request that saves these rows.
 pub fn encode(rows: &[Row], format: Format) -> Bytes {
     let body = match format {
@@ -80,9 +83,7 @@ fn record_batch(rows: &[Row]) -> Result<RecordBatch> {
                 units as f64 / DOUBLE_UNITS as f64
             })),
             Kind::Text(words) => Arc::<StringArray>::new(of(rows, column, |at| words[at as usize])),
-            Kind::Seconds => Arc::<TimestampMicrosecondArray>::new(of(rows, column, |seconds| {
-                seconds * 1_000_000
-            })),
+            Kind::Time => Arc::<TimestampMicrosecondArray>::new(of(rows, column, |time| time)),
         };
         columns.push((column.name(), array));
     }

@@ -7,11 +7,13 @@
 mod check;
 mod clients;
 mod data;
+pub mod differential;
 mod encode;
 mod history;
 mod load;
 mod question;
 mod run;
+mod sql;
 
 pub use check::{Promise, Verdict, check};
 pub use history::{Expect, History, List, Save};

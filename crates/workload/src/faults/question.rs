@@ -5,9 +5,8 @@
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use super::data::{Column, Row, START_SECONDS, Table};
+use super::data::{Column, HOUR, Row, SECOND, START, Table};
 
 /// One `SELECT`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +32,29 @@ pub enum Filter {
     From(Column, i64),
     /// `<`
     Below(Column, i64),
+    /// `>`
+    Above(Column, i64),
+    /// `<=`
+    Through(Column, i64),
+    /// `<>`
+    IsNot(Column, i64),
+    /// `IN`, with two constants.
+    Either(Column, i64, i64),
+    /// `IS NULL`
+    IsNull(Column),
+    /// `ts >= now() - …`
+    Since(Ago),
+    /// `ts < now() - …`
+    Before(Ago),
+}
+
+/// A time that the gateway works out from its clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ago {
+    /// `now()` is first cut to a multiple of so many microseconds.
+    pub step: i64,
+    /// The interval that is then taken off.
+    pub seconds: i64,
 }
 
 /// Something to group by.
@@ -40,8 +62,10 @@ pub enum Filter {
 pub enum Key {
     /// A column as it is.
     Plain(Column),
-    /// The time, cut to its hour.
-    Hour,
+    /// The time, cut to a multiple of so many microseconds.
+    Bucket(i64),
+    /// `%`, of a column of integers.
+    Remainder(Column, i64),
 }
 
 /// An aggregate. Fractions are in percent.
@@ -53,6 +77,10 @@ pub enum Statistic {
     Count,
     /// `sum`
     Sum,
+    /// `sum(x * factor)`
+    SumTimes(i8),
+    /// `sum(x) FILTER (WHERE x > bound)`
+    SumAbove(i16),
     /// `avg`
     Avg,
     /// `var_samp`
@@ -80,34 +108,70 @@ pub enum Cut {
     All,
     /// `HAVING` at least this many rows.
     Having(u64),
-    /// So many with the largest first measure, which is a sum; ties go to the smaller key.
-    Top(usize),
+    /// `HAVING` a first measure above this number.
+    HavingAbove(i64),
+    /// `ORDER BY` the first measure, which is an exact number. Ties go to the smaller key.
+    Ranked {
+        /// Whether the largest come first.
+        descending: bool,
+        /// `OFFSET`
+        skip: usize,
+        /// `LIMIT`
+        limit: usize,
+    },
+    /// So many groups, those with the largest keys first.
+    LastKeys(usize),
     /// No grouping at all: so many plain rows, those with the largest keys first.
     PlainRows(usize),
 }
 
 impl Filter {
-    /// Whether a row passes.
-    pub fn holds(self, row: &Row) -> bool {
+    /// The column that it tests.
+    pub fn column(self) -> Column {
         match self {
-            Self::Is(column, bound) => row[column as usize] == Some(bound),
-            Self::From(column, bound) => row[column as usize].is_some_and(|value| value >= bound),
-            Self::Below(column, bound) => row[column as usize].is_some_and(|value| value < bound),
+            Self::Is(column, _)
+            | Self::IsNot(column, _)
+            | Self::Either(column, ..)
+            | Self::From(column, _)
+            | Self::Above(column, _)
+            | Self::Below(column, _)
+            | Self::Through(column, _)
+            | Self::IsNull(column) => column,
+            Self::Since(_) | Self::Before(_) => Column::Ts,
         }
     }
 
-    fn sql(self) -> String {
-        let (column, operator, bound) = match self {
-            Self::Is(column, bound) => (column, "=", bound),
-            Self::From(column, bound) => (column, ">=", bound),
-            Self::Below(column, bound) => (column, "<", bound),
+    /// The time that it works out from `now()`, if it does.
+    pub fn ago(self) -> Option<Ago> {
+        match self {
+            Self::Since(ago) | Self::Before(ago) => Some(ago),
+            _ => None,
+        }
+    }
+
+    /// Whether a row passes. A filter that reads the clock needs [`Question::at`] first.
+    pub fn holds(self, row: &Row) -> bool {
+        let Some(value) = row[self.column() as usize] else {
+            return matches!(self, Self::IsNull(_));
         };
-        let literal = match (column, column.kind().json(Some(bound))) {
-            (Column::Kwh, Value::String(digits)) => digits,
-            (_, Value::String(text)) => format!("'{}'", text.replace('\'', "''")),
-            (_, other) => other.to_string(),
-        };
-        format!("{} {operator} {literal}", column.name())
+        match self {
+            Self::Is(_, constant) => value == constant,
+            Self::IsNot(_, constant) => value != constant,
+            Self::Either(_, one, other) => value == one || value == other,
+            Self::From(_, bound) => value >= bound,
+            Self::Above(_, bound) => value > bound,
+            Self::Below(_, bound) => value < bound,
+            Self::Through(_, bound) => value <= bound,
+            Self::IsNull(_) => false,
+            Self::Since(_) | Self::Before(_) => panic!("the clock was not stopped"),
+        }
+    }
+}
+
+impl Ago {
+    /// The time that it stands for at the instant `now`.
+    pub fn at(self, now: i64) -> i64 {
+        now - now.rem_euclid(self.step) - self.seconds * SECOND
     }
 }
 
@@ -115,22 +179,19 @@ impl Key {
     /// The column that it is made from.
     pub fn column(self) -> Column {
         match self {
-            Self::Plain(column) => column,
-            Self::Hour => Column::Ts,
+            Self::Plain(column) | Self::Remainder(column, _) => column,
+            Self::Bucket(_) => Column::Ts,
         }
     }
 
     /// Its value in a row.
     pub fn of(self, row: &Row) -> Option<i64> {
         let value = row[self.column() as usize]?;
-        Some(if self == Self::Hour { value - value.rem_euclid(3600) } else { value })
-    }
-
-    fn sql(self) -> String {
-        match self {
-            Self::Plain(column) => column.name(),
-            Self::Hour => "date_trunc('hour', ts)".into(),
-        }
+        Some(match self {
+            Self::Plain(_) => value,
+            Self::Remainder(_, divisor) => value % divisor,
+            Self::Bucket(width) => value - value.rem_euclid(width),
+        })
     }
 }
 
@@ -139,56 +200,22 @@ impl Statistic {
     pub fn is_exact(self) -> bool {
         !matches!(self, Self::ApproxDistinct | Self::ApproxQuantile(_) | Self::ApproxTop(_))
     }
-
-    fn sql(self, column: Column) -> String {
-        let (x, fraction) = (column.name(), |percent| f64::from(percent) / 100.0);
-        match self {
-            Self::Rows => "count(*)".into(),
-            Self::Count => format!("count({x})"),
-            Self::Sum => format!("sum({x})"),
-            Self::Avg => format!("avg({x})"),
-            Self::Variance => format!("var_samp({x})"),
-            Self::Min => format!("min({x})"),
-            Self::Max => format!("max({x})"),
-            Self::Distinct => format!("count(DISTINCT {x})"),
-            Self::Percentile(percent) => {
-                format!("percentile_disc({}) WITHIN GROUP (ORDER BY {x})", fraction(percent))
-            }
-            Self::ApproxDistinct => format!("approx_count_distinct({x})"),
-            Self::ApproxQuantile(percent) => format!("approx_quantile({x}, {})", fraction(percent)),
-            Self::ApproxTop(k) => format!("approx_top_k({x}, {k})"),
-        }
-    }
 }
 
 impl Question {
-    /// The text that is sent.
-    pub fn sql(&self) -> String {
-        let keys: Vec<_> = self.keys.iter().map(|key| key.sql()).collect();
-        let measures = self.measures.iter().map(|(statistic, column)| statistic.sql(*column));
-        let outputs = keys.iter().cloned().chain(measures).enumerate();
-        let outputs: Vec<_> = outputs.map(|(at, output)| format!("{output} AS c{at}")).collect();
-        let mut sql = format!("SELECT {} FROM {}", outputs.join(", "), self.table.name());
-        if !self.filters.is_empty() {
-            let filters: Vec<_> = self.filters.iter().map(|filter| filter.sql()).collect();
-            sql += &format!(" WHERE {}", filters.join(" AND "));
-        }
-        if !keys.is_empty() && !self.measures.is_empty() {
-            sql += &format!(" GROUP BY {}", keys.join(", "));
-        }
-        let by_keys =
-            |order| (0..keys.len()).map(|at| format!("c{at} {order}")).collect::<Vec<_>>();
-        sql + &match self.cut {
-            Cut::All => String::new(),
-            Cut::Having(rows) => format!(" HAVING count(*) >= {rows}"),
-            Cut::Top(limit) => {
-                let ties = by_keys("NULLS FIRST").join(", ");
-                format!(" ORDER BY c{} DESC NULLS LAST, {ties} LIMIT {limit}", keys.len())
-            }
-            Cut::PlainRows(limit) => {
-                format!(" ORDER BY {} LIMIT {limit}", by_keys("DESC NULLS LAST").join(", "))
-            }
-        }
+    /// How many columns its answer has.
+    pub fn width(&self) -> usize {
+        self.keys.len() + self.measures.len()
+    }
+
+    /// The same question with `now()` written out as this instant.
+    pub fn at(&self, now: i64) -> Self {
+        let stopped = |&filter| match filter {
+            Filter::Since(ago) => Filter::From(Column::Ts, ago.at(now)),
+            Filter::Before(ago) => Filter::Below(Column::Ts, ago.at(now)),
+            other => other,
+        };
+        Self { filters: self.filters.iter().map(stopped).collect(), ..self.clone() }
     }
 
     /// The questions of one run: every shape, on both tables, with constants drawn by chance.
@@ -208,9 +235,12 @@ impl Question {
                 let (filters, keys, measures) = (filters.into(), keys.into(), measures.into());
                 questions.push(Self { table, filters, keys, measures, cut });
             };
-            let hour = START_SECONDS + 3600 * rng.random_range(-1..2);
-            let hours = [From(Ts, hour), Below(Ts, hour + 3 * 3600)];
-            let ragged = [From(Ts, hour + rng.random_range(1..3600)), Below(Ts, hour + 9000)];
+            let hour = START + HOUR * rng.random_range(-1..2i64);
+            let hours = [From(Ts, hour), Below(Ts, hour + 3 * HOUR)];
+            let ragged = [
+                From(Ts, hour + rng.random_range(1..3600i64) * SECOND),
+                Below(Ts, hour + 9000 * SECOND),
+            ];
             let ad_hoc =
                 [Is(Tariff, rng.random_range(0..7)), From(Kwh, rng.random_range(-50..900))];
             // These tell exactly which batches were counted.
@@ -218,8 +248,8 @@ impl Question {
             ask(&[], &[Plain(Source)], &print, Cut::All);
             ask(&[Is(Source, rng.random_range(0..4))], &[Plain(Serial)], &print, Cut::All);
             // These fit the rollup, the last one only nearly.
-            ask(&[], &[Plain(District), Hour], &exact, Cut::All);
-            ask(&[Is(District, rng.random_range(0..5))], &[Hour], &stats, Cut::All);
+            ask(&[], &[Plain(District), Bucket(HOUR)], &exact, Cut::All);
+            ask(&[Is(District, rng.random_range(0..5))], &[Bucket(HOUR)], &stats, Cut::All);
             ask(&hours, &[Plain(District)], &stats, Cut::All);
             ask(&[], &[], &stats, Cut::All);
             ask(&ragged, &[Plain(District)], &stats, Cut::All);
@@ -228,9 +258,14 @@ impl Question {
             ask(&[], &[Plain(Tariff), Plain(Audited)], &extremes, Cut::All);
             ask(&hours, &[Plain(District)], &holistic, Cut::All);
             ask(&[], &[], &[(Rows, Mark), (Distinct, Meter), (ApproxTop(3), Meter)], Cut::All);
-            ask(&[], &[Plain(Meter)], &[(Sum, Kwh), (Rows, Mark)], Cut::Top(10));
+            ask(
+                &[],
+                &[Plain(Meter)],
+                &[(Sum, Kwh), (Rows, Mark)],
+                Cut::Ranked { descending: true, skip: 0, limit: 10 },
+            );
             ask(&[Below(Meter, 820)], &[Plain(Meter)], &print, Cut::All);
-            ask(&hours, &[Plain(Meter), Hour], &print, Cut::Having(rng.random_range(3..9)));
+            ask(&hours, &[Plain(Meter), Bucket(HOUR)], &print, Cut::Having(rng.random_range(3..9)));
             ask(&[], &[Plain(Serial), Plain(Mark), Plain(Tariff)], &[], Cut::PlainRows(8));
         }
         questions

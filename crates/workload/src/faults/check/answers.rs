@@ -14,7 +14,7 @@ use crate::{
     client::{Answer, OnUnreachable},
     faults::{
         data::Kind,
-        history::{Ask, History, replies},
+        history::{History, replies},
         question::{Cut, Question, Statistic},
     },
 };
@@ -24,10 +24,11 @@ const MISS_RATE: f64 = 0.01;
 /// At 99% a bound is 2.6 standard deviations, so this many bounds are never reached by chance.
 const BEYOND_CHANCE: f64 = 2.5;
 
-type Complaint = (Promise, String);
+/// A promise that an answer breaks, and how.
+pub type Complaint = (Promise, String);
 
 /// Each estimate's error, in bounds. One that is repeated is not another draw, so it counts once.
-type Errors = BTreeMap<String, f64>;
+pub type Errors = BTreeMap<String, f64>;
 
 /// Checks the values of all answers, and what they say about their gaps.
 pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
@@ -50,15 +51,21 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
                     truth.add(&batch.rows);
                 }
             }
-            let outcome = check_coverage(&call.sent, answer, batches)
-                .and_then(|()| check_columns(question, answer))
-                .and_then(|()| check_rows(question, answer, &truth, &mut errors));
+            let outcome =
+                check_coverage(call.sent.as_of, call.sent.on_unreachable, answer, batches)
+                    .and_then(|()| check_columns(question, answer))
+                    .and_then(|()| check_rows(question, answer, &truth, &mut errors));
             if let Err((promise, fault)) = outcome {
                 let (visit, snapshot, sql) = (call.visit, answer.snapshot, question.sql());
                 verdict.broken(promise, format!("{fault} {visit}, snapshot {snapshot}: {sql}"));
             }
         }
     }
+    check_misses(&errors, verdict);
+}
+
+/// Checks that no more estimates missed their bounds than chance explains.
+pub fn check_misses(errors: &Errors, verdict: &mut Verdict) {
     verdict.estimates = errors.len();
     let (misses, due) = (errors.values().filter(|&&error| error > 1.0).count(), errors.len());
     let allowed = due as f64 * MISS_RATE;
@@ -68,15 +75,21 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
     }
 }
 
-fn check_coverage(ask: &Ask, answer: &Answer, batches: &[Batch]) -> Result<(), Complaint> {
+/// Checks which snapshot an answer names, and what it says about its gaps.
+pub fn check_coverage(
+    as_of: Option<u64>,
+    on_unreachable: OnUnreachable,
+    answer: &Answer,
+    batches: &[Batch],
+) -> Result<(), Complaint> {
     let complain = |fault: String| Err((Promise::Coverage, fault));
-    if ask.as_of.is_some_and(|snapshot| snapshot != answer.snapshot) {
-        return complain(format!("asked as of {:?}, but answered", ask.as_of));
+    if as_of.is_some_and(|snapshot| snapshot != answer.snapshot) {
+        return complain(format!("asked as of {as_of:?}, but answered"));
     }
     if answer.complete != answer.missing.is_empty() {
         return complain("`complete` and `missing` disagree".into());
     }
-    if !answer.complete && ask.on_unreachable != OnUnreachable::Partial {
+    if !answer.complete && on_unreachable != OnUnreachable::Partial {
         return complain("partial without leave".into());
     }
     for gap in answer.missing.chunks(1) {
@@ -91,9 +104,10 @@ fn check_coverage(ask: &Ask, answer: &Answer, batches: &[Batch]) -> Result<(), C
     Ok(())
 }
 
-fn check_columns(question: &Question, answer: &Answer) -> Result<(), Complaint> {
-    let width = question.keys.len() + question.measures.len();
-    if answer.columns.len() != width || answer.rows.iter().any(|row| row.len() != width) {
+/// Checks what an answer says of its columns.
+pub fn check_columns(question: &Question, answer: &Answer) -> Result<(), Complaint> {
+    let width = question.width();
+    if answer.columns.len() != width {
         return Err((Promise::Exact, format!("not {width} columns")));
     }
     let measures = answer.columns[question.keys.len()..].iter().zip(&question.measures);
@@ -106,19 +120,23 @@ fn check_columns(question: &Question, answer: &Answer) -> Result<(), Complaint> 
     Ok(())
 }
 
-fn check_rows(
+/// Checks an answer's rows, and notes how far off each estimate is.
+pub fn check_rows(
     question: &Question,
     answer: &Answer,
     truth: &Truth,
     errors: &mut Errors,
 ) -> Result<(), Complaint> {
+    if answer.rows.iter().any(|row| row.len() != question.width()) {
+        return Err((Promise::Exact, format!("not {} columns", question.width())));
+    }
     let keys_of = |row: &[Value]| {
         let cells = question.keys.iter().zip(row);
         Value::from_iter(cells.map(|(key, cell)| plain(key.column().kind(), cell))).to_string()
     };
     let mut got: Vec<_> = answer.rows.iter().map(|row| (keys_of(row), row)).collect();
     let mut due: Vec<_> = truth.rows().into_iter().map(|(key, it)| (keys_of(&key), it)).collect();
-    if matches!(question.cut, Cut::All | Cut::Having(_)) {
+    if matches!(question.cut, Cut::All | Cut::Having(_) | Cut::HavingAbove(_)) {
         got.sort_by(|one, other| one.0.cmp(&other.0));
         due.sort_by(|one, other| one.0.cmp(&other.0));
     }
@@ -150,9 +168,11 @@ fn check_rows(
 
 /// A time may be spelt in many ways; this is the spelling of [`Kind::json`].
 fn plain(kind: Kind, cell: &Value) -> Value {
-    let time = cell.as_str().filter(|_| kind == Kind::Seconds).map(DateTime::parse_from_rfc3339);
+    let time = cell.as_str().filter(|_| kind == Kind::Time).map(DateTime::parse_from_rfc3339);
     match time {
-        Some(Ok(time)) if time.timestamp_subsec_nanos() == 0 => kind.json(Some(time.timestamp())),
+        Some(Ok(time)) if time.timestamp_subsec_nanos() % 1000 == 0 => {
+            kind.json(Some(time.timestamp_micros()))
+        }
         _ => cell.clone(),
     }
 }

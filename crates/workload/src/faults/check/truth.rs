@@ -72,11 +72,17 @@ impl<'a> Truth<'a> {
         let chosen: Vec<_> = match self.question.cut {
             Cut::All => groups.collect(),
             Cut::Having(least) => groups.filter(|(_, group)| group.rows >= least).collect(),
-            Cut::Top(limit) => {
-                let mut groups: Vec<_> = groups.collect();
-                groups.sort_by_key(|(_, group)| Reverse(group.tallies[0].sum()));
-                groups.into_iter().take(limit).collect()
+            Cut::HavingAbove(bound) => {
+                groups.filter(|(_, group)| self.score(group) > Some(bound as f64)).collect()
             }
+            Cut::Ranked { descending, skip, limit } => {
+                let sign = if descending { -1.0 } else { 1.0 };
+                let place = |group| self.score(group).map_or(f64::INFINITY, |it| sign * it);
+                let mut groups: Vec<_> = groups.map(|it| (place(it.1), it)).collect();
+                groups.sort_by(|one, other| one.0.total_cmp(&other.0));
+                groups.into_iter().skip(skip).take(limit).map(|(_, it)| it).collect()
+            }
+            Cut::LastKeys(limit) => groups.rev().take(limit).collect(),
             Cut::PlainRows(limit) => {
                 let rows = groups.rev().flat_map(|group| repeat_n(group, group.1.rows as usize));
                 rows.take(limit).collect()
@@ -88,13 +94,28 @@ impl<'a> Truth<'a> {
         };
         chosen.into_iter().map(|(key, group)| (written(key), group)).collect()
     }
+
+    /// A group's first measure, as a number. No count or decimal here has more digits than a double.
+    fn score(&self, group: &Group) -> Option<f64> {
+        let (statistic, column) = self.question.measures[0];
+        match group.tallies[0].value(statistic, column.kind()) {
+            Value::String(digits) => digits.parse().ok(),
+            number => number.as_f64(),
+        }
+    }
 }
 
 impl Tally {
     fn add(&mut self, statistic: Statistic, value: i64) {
+        let value = match statistic {
+            Statistic::SumTimes(factor) => value * i64::from(factor),
+            Statistic::SumAbove(bound) if value <= bound.into() => return,
+            _ => value,
+        };
         self.count += 1;
         self.sum += i128::from(value);
         match statistic {
+            Statistic::SumTimes(_) | Statistic::SumAbove(_) => {}
             Statistic::Rows | Statistic::Count | Statistic::Sum | Statistic::Avg => {}
             Statistic::Variance => self.squares += i128::from(value).pow(2),
             _ => *self.values.entry(value).or_default() += 1,
@@ -114,7 +135,9 @@ impl Tally {
         };
         match statistic {
             Statistic::Rows | Statistic::Count => self.count.into(),
-            Statistic::Sum => kind.json(self.sum()),
+            Statistic::Sum | Statistic::SumTimes(_) | Statistic::SumAbove(_) => {
+                kind.json(self.sum())
+            }
             Statistic::Avg => rounded_once(self.sum.into(), (n * units).into()),
             Statistic::Variance => rounded_once(
                 &self.squares * n - BigInt::from(self.sum).pow(2),

@@ -1,6 +1,6 @@
 //! Holds the closing listings against what was sent and what was acknowledged.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Promise, Verdict};
 use crate::{
@@ -15,10 +15,11 @@ use crate::{
 pub type Saved = BTreeMap<Table, Vec<Batch>>;
 
 /// A batch that the cluster holds.
+#[derive(Clone)]
 pub struct Batch {
     pub snapshot: u64,
     pub partition: u64,
-    pub rows: Vec<Row>,
+    pub rows: Arc<[Row]>,
 }
 
 impl Batch {
@@ -55,7 +56,11 @@ pub fn check(history: &History, verdict: &mut Verdict) -> Option<Saved> {
                 verdict.broken(Promise::Durable, format!("{identity} is listed twice"));
             }
             let rows = content.rows(history.seed, identity.producer);
-            batches.push(Batch { snapshot: entry.snapshot, partition: entry.partition, rows });
+            batches.push(Batch {
+                snapshot: entry.snapshot,
+                partition: entry.partition,
+                rows: rows.into(),
+            });
         }
         batches.sort_by_key(|batch| batch.snapshot);
     }

@@ -4,12 +4,12 @@
 //! so a repeat is alike but not the same; the history of a failed run is kept for that reason.
 
 mod disk;
-mod nemesis;
+pub(super) mod nemesis;
 mod overload;
-mod plan;
+pub(super) mod plan;
 mod relay;
 mod report;
-mod stage;
+pub(super) mod stage;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -21,10 +21,10 @@ use self::{
     nemesis::Nemesis,
     plan::{FULL_RUN, Step},
     report::Report,
-    stage::Stage,
+    stage::{CRAMPED, Stage},
 };
 use super::{History, Load, Pace, Promise};
-use crate::cluster::Spec;
+use crate::{client::Client, cluster::Spec};
 
 const PACE: Pace = Pace {
     producers: 12,
@@ -39,8 +39,8 @@ const PACE: Pace = Pace {
 #[group(id = "fault_run")]
 pub struct Args {
     /// Only these faults, in this order, such as kill-leader,wipe-worker [default: all]
-    #[arg(long, value_delimiter = ',', requires = "faults")]
-    only: Vec<Step>,
+    #[arg(long, value_delimiter = ',', requires = "breaking")]
+    pub(super) only: Vec<Step>,
     /// Save what the clients sent and got to this file, also if every promise is kept
     #[arg(long, value_name = "FILE", requires = "faults")]
     history: Option<PathBuf>,
@@ -51,7 +51,12 @@ pub struct Args {
 
 /// Runs the faults on a new cluster, each for at least `lasts`, and prints what they cost. Returns
 /// that report as JSON, or an error if a promise was broken.
-pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<serde_json::Value> {
+pub async fn run(
+    args: &Args,
+    mut spec: Spec,
+    seed: u64,
+    lasts: Duration,
+) -> Result<serde_json::Value> {
     if let Some(path) = &args.recheck {
         return conclude(&Report::of(&History::load(path)?, None));
     }
@@ -62,6 +67,7 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
     repeat.extend(spec.options.iter().map(|option| format!(" {option}")));
     eprintln!("to repeat this run: tallyfold bench --faults {repeat}");
 
+    spec.options.extend(CRAMPED.map(Into::into));
     let mut stage = Stage::start(spec, steps.len()).await?;
     stage.healthy().await?;
     let load = Load::start(stage.gateways.clone(), seed, PACE).await?;
@@ -86,7 +92,7 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
     conclude(&report)
 }
 
-async fn take_all(nemesis: &mut Nemesis<'_>, steps: &[Step]) -> Result<()> {
+async fn take_all(nemesis: &mut Nemesis<'_, Load<Vec<Client>>>, steps: &[Step]) -> Result<()> {
     for (at, &step) in steps.iter().enumerate() {
         sleep(nemesis.lasts / 2).await;
         if at == steps.len() / 2 {

@@ -22,10 +22,38 @@ use crate::{
     faults::{Expect, Load},
 };
 
+/// The clients under whose load the faults strike.
+pub trait Witness {
+    /// Notes that a fault is about to strike.
+    fn fault_begins(&self, _name: String, _victims: Vec<usize>, _expect: Expect) {}
+
+    /// Returns when the fault may be undone, which is after `time` at the earliest.
+    async fn fault_lasts(&self, time: Duration) {
+        sleep(time).await;
+    }
+
+    /// Notes that the cluster has recovered from the fault.
+    fn fault_healed(&self) {}
+}
+
+impl Witness for Load<Vec<Client>> {
+    fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
+        Load::fault_begins(self, name, victims, expect);
+    }
+
+    async fn fault_lasts(&self, time: Duration) {
+        Load::fault_lasts(self, time).await;
+    }
+
+    fn fault_healed(&self) {
+        Load::fault_healed(self);
+    }
+}
+
 /// The maker of trouble.
-pub struct Nemesis<'a> {
+pub struct Nemesis<'a, W> {
     pub stage: &'a Stage,
-    pub load: &'a Load<Vec<Client>>,
+    pub load: &'a W,
     pub rng: Xoshiro256PlusPlus,
     /// How long a fault lasts, at the least.
     pub lasts: Duration,
@@ -33,7 +61,7 @@ pub struct Nemesis<'a> {
     pub overload: Option<Overload>,
 }
 
-impl Nemesis<'_> {
+impl<W: Witness> Nemesis<'_, W> {
     /// Returns why not, if the step cannot be taken on this cluster or this machine.
     pub async fn take(&mut self, step: Step) -> Result<Option<&'static str>> {
         let victims = self.choose(step.1).await?;

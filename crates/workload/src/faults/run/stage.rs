@@ -31,6 +31,9 @@ const REPLACE_AFTER_MS: u64 = 12_000;
 /// How long the cluster may take over anything that it must do by itself.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// So little memory that the questions with the most groups are spilled and shuffled.
+pub const CRAMPED: [&str; 2] = ["--set=gather_bytes=200000", "--set=slice_bytes=50000"];
+
 /// A local cluster whose nodes reach each other through relays. Nodes go by their numbers.
 pub struct Stage {
     pub cluster: LocalCluster,
@@ -48,9 +51,6 @@ impl Stage {
         spec.base_port = Some(base_port);
         spec.options.push(format!("--relay-base-port={relay_port}"));
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
-        // So little that the questions with the most groups are spilled and shuffled.
-        spec.options
-            .extend(["--set=gather_bytes=200000", "--set=slice_bytes=50000"].map(Into::into));
         let cluster = block_in_place(|| LocalCluster::start(spec))?;
         let nodes = cluster.nodes()?;
         let gateways = nodes.iter().filter(|node| node.is("gateway")).map(Node::client).collect();

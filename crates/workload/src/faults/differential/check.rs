@@ -1,0 +1,256 @@
+//! All that is checked of one answer: its snapshot, its gaps, its rows, and its uncached twin.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+
+use serde_json::Value;
+use tokio::task::block_in_place;
+
+use super::{
+    World,
+    asker::Protocol,
+    code, is_passing,
+    judge::{Flight, Upheld, judge},
+    tables::{Identity, Incarnation, Listing},
+};
+use crate::{
+    client::{self, Answer, Client, OnUnreachable},
+    faults::{
+        Promise,
+        check::{Batch, Complaint, check_columns, check_coverage},
+        question::Question,
+    },
+};
+
+/// How many of a table's listings are kept for `as_of` to choose from.
+const LISTINGS_KEPT: usize = 200;
+
+/// The batches that a session's answers have covered.
+pub type Session = BTreeSet<Identity>;
+
+/// A request, and what was known when it left.
+pub struct Asked {
+    pub query: Question,
+    pub request: client::Question,
+    pub protocol: Protocol,
+    pub gateway: usize,
+    pub table: Arc<Incarnation>,
+    /// The newest snapshot that any client had been shown.
+    pub acknowledged: u64,
+    pub flight: Flight,
+}
+
+impl fmt::Display for Asked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { request, protocol, gateway, flight, .. } = self;
+        writeln!(f, "  query:   {}", request.sql)?;
+        writeln!(f, "  asked:   by {protocol:?} at gateway {gateway}, during {flight:?} µs")?;
+        writeln!(f, "  options: {:?}, as_of {:?}", request.on_unreachable, request.as_of)?;
+        write!(f, "  table:   {}", self.table.definition)
+    }
+}
+
+impl World {
+    /// Checks an answer, and notes the outcome. A wrong one is always asked again without the cache,
+    /// which tells whether a cache is at fault.
+    pub(super) async fn check(
+        &self,
+        asked: &Asked,
+        answer: &Answer,
+        session: &mut Session,
+        wants_twin: bool,
+    ) {
+        if answer.complete && asked.request.as_of.is_none() {
+            self.acknowledge(answer.snapshot);
+        }
+        let outcome = self.check_in_turn(asked, answer, session, wants_twin).await;
+        if let Err((promise, fault)) = outcome {
+            let views = self.catalog.lock().views.clone().into_iter().flatten();
+            let views: String =
+                views.map(|it| format!("\n  view:    {}", it.query.sql())).collect();
+            let Answer { snapshot, missing, .. } = answer;
+            let place = format!("  answer:  at snapshot {snapshot}, less {missing:?}");
+            self.broken((promise, format!("{fault}\n{asked}\n{place}{views}")));
+        }
+    }
+
+    async fn check_in_turn(
+        &self,
+        asked: &Asked,
+        answer: &Answer,
+        session: &mut Session,
+        wants_twin: bool,
+    ) -> Result<(), Complaint> {
+        let client::Question { as_of, on_unreachable, .. } = asked.request;
+        if as_of.is_none() && answer.snapshot < asked.acknowledged {
+            let fault = format!("snapshot {} had been shown before", asked.acknowledged);
+            return Err((Promise::Fresh, fault));
+        }
+        if asked.protocol == Protocol::Http {
+            check_columns(&asked.query, answer)?;
+        }
+        let Some(listing) = self.listing(asked, answer.snapshot).await? else {
+            self.count("not judged: its snapshot could no longer be listed");
+            return Ok(());
+        };
+        let batches: Vec<Batch> = listing.values().cloned().collect();
+        check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer, &batches)?;
+        if as_of.is_none() {
+            check_session(session, answer, &listing)?;
+        }
+
+        match block_in_place(|| judge(&asked.query, &asked.flight, answer, &batches)) {
+            Ok(Some(Upheld { query, errors })) => {
+                self.findings.lock().errors.extend(errors);
+                self.count_answer(asked, answer);
+                if wants_twin && answer.complete {
+                    self.check_twin(asked, &query, answer, &batches).await?;
+                }
+                Ok(())
+            }
+            Ok(None) => {
+                self.count("not judged: now() could have been too many instants");
+                Ok(())
+            }
+            Err((promise, fault)) => {
+                let query = asked.query.at(*asked.flight.start());
+                let hint = match self.twin(asked, &query, answer, &batches).await {
+                    Ok(Some(_)) => "without the cache it is right".into(),
+                    Ok(None) => "without the cache there is no answer".into(),
+                    Err((_, fault)) => fault,
+                };
+                Err((promise, format!("{fault} and {hint}")))
+            }
+        }
+    }
+
+    fn count_answer(&self, asked: &Asked, answer: &Answer) {
+        let reads_clock = asked.query.filters.iter().any(|filter| filter.ago().is_some());
+        let marks = [
+            (asked.protocol != Protocol::Http, "right, by PostgreSQL's wire"),
+            (asked.request.as_of.is_some(), "right, as of an earlier snapshot"),
+            (asked.request.sql.starts_with("SELECT *"), "right, from a view by its name"),
+            (asked.table.retention.is_some(), "right, under retention"),
+            (reads_clock, "right, with now()"),
+            (answer.rows.is_empty(), "right, and empty"),
+        ];
+        marks.into_iter().filter(|(holds, _)| *holds).for_each(|(_, what)| self.count(what));
+        let verdict = &mut self.findings.lock().verdict;
+        verdict.answers += 1;
+        verdict.partial_answers += usize::from(!answer.complete);
+    }
+
+    /// Asks the same at the same snapshot without the cache, and judges that answer too.
+    async fn twin(
+        &self,
+        asked: &Asked,
+        query: &Question,
+        answer: &Answer,
+        batches: &[Batch],
+    ) -> Result<Option<Answer>, Complaint> {
+        let request = client::Question {
+            as_of: Some(answer.snapshot),
+            cache: Some(false),
+            on_unreachable: Some(OnUnreachable::Refuse),
+            timeout_ms: Some(4000),
+            ..client::Question::new(query.sql())
+        };
+        let outcome = self.clients[asked.gateway].ask(&request).await;
+        match outcome {
+            _ if !self.is_current(&asked.table) => Ok(None),
+            Err(failure) if is_passing(&failure) || code(&failure) == "expired" => Ok(None),
+            Err(failure) => Err((Promise::Available, format!("without the cache: {failure}"))),
+            Ok(twin) => match block_in_place(|| judge(query, &asked.flight, &twin, batches)) {
+                Ok(_) => Ok(Some(twin)),
+                Err((promise, fault)) => Err((promise, format!("without the cache {fault}"))),
+            },
+        }
+    }
+
+    /// Over HTTP, the two answers must have the same columns, and the same text in the exact ones.
+    async fn check_twin(
+        &self,
+        asked: &Asked,
+        query: &Question,
+        answer: &Answer,
+        batches: &[Batch],
+    ) -> Result<(), Complaint> {
+        let Some(twin) = self.twin(asked, query, answer, batches).await? else { return Ok(()) };
+        let is_comparable = asked.protocol == Protocol::Http;
+        if is_comparable && (answer.columns != twin.columns || exact(answer) != exact(&twin)) {
+            return Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")));
+        }
+        self.count("right, and the same without the cache");
+        Ok(())
+    }
+
+    /// The batches of a snapshot, unless some have expired since or the table is gone.
+    async fn listing(&self, asked: &Asked, snapshot: u64) -> Result<Option<Listing>, Complaint> {
+        let table = &asked.table;
+        if let Some(listing) = table.listings.lock().get(&snapshot) {
+            return Ok(Some(listing.clone()));
+        }
+        let list = async |client: Client| {
+            let client = client.with_timeout(Duration::from_secs(3));
+            client.batches(table.table.name(), 0, snapshot).await
+        };
+        let listed = match self.insist(asked.gateway, list).await {
+            _ if !self.is_current(table) => return Ok(None),
+            Err(failure) if code(&failure) == "expired" && table.retention.is_some() => {
+                return Ok(None);
+            }
+            Err(failure) => return Err((Promise::Available, format!("listing: {failure}"))),
+            Ok(listed) => listed,
+        };
+        let mut listing = BTreeMap::new();
+        for client::Listed { producer, seq, snapshot, partition, .. } in listed {
+            let identity = (producer, seq);
+            let rows = self.catalog.lock().sent.get(&identity).cloned();
+            let rows = rows.ok_or((Promise::Durable, "a batch that was never sent".into()))?;
+            listing.insert(identity, Batch { snapshot, partition, rows });
+        }
+        // The listing is the cluster's own word, so it is held against the receipts.
+        for saved in table.saved.lock().iter().filter(|saved| saved.snapshot <= snapshot) {
+            if !listing.contains_key(&saved.identity) && !table.has_expired(&saved.rows) {
+                return Err((Promise::Durable, format!("{:?} is not listed", saved.identity)));
+            }
+        }
+        let listing = Arc::new(listing);
+        let mut listings = table.listings.lock();
+        listings.insert(snapshot, listing.clone());
+        if listings.len() > LISTINGS_KEPT {
+            listings.pop_first();
+        }
+        Ok(Some(listing))
+    }
+}
+
+fn check_session(
+    session: &mut Session,
+    answer: &Answer,
+    listing: &Listing,
+) -> Result<(), Complaint> {
+    for (identity, batch) in listing.iter() {
+        if !batch.is_in(&answer.missing) {
+            session.insert(identity.clone());
+        } else if session.contains(identity) {
+            return Err((Promise::Monotonic, format!("the session has seen {identity:?} before")));
+        }
+    }
+    Ok(())
+}
+
+/// The exact values of each row, as text, in an order that does not depend on the answer's.
+fn exact(answer: &Answer) -> Vec<String> {
+    let of_row = |row: &Vec<Value>| {
+        let values = row.iter().zip(&answer.columns).filter(|(_, column)| column.exact);
+        Value::from_iter(values.map(|(value, _)| value.clone())).to_string()
+    };
+    let mut rows: Vec<_> = answer.rows.iter().map(of_row).collect();
+    rows.sort();
+    rows
+}

@@ -1,0 +1,212 @@
+//! A client of a gateway's PostgreSQL port, which gives answers in the form that HTTP gives them.
+//!
+//! It reads values as text, and takes the snapshot and the gaps from the answer's notice.
+
+use std::{collections::HashMap, io, net::SocketAddr};
+
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::{
+    IsNull,
+    message::{
+        backend::{ErrorFields, Message},
+        frontend,
+    },
+};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::client::{Answer, Failure, Refusal, Stats};
+
+/// One connection, which is one session. It is unusable after [`Failure::Unanswered`], or once the
+/// future of a request has been dropped.
+pub struct Connection {
+    socket: TcpStream,
+    received: BytesMut,
+    /// The name of each statement that has been prepared, by its text.
+    prepared: HashMap<String, String>,
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Unanswered(error.to_string())
+    }
+}
+
+impl Connection {
+    /// Logs in to an open cluster.
+    pub async fn open(address: SocketAddr) -> Result<Self, Failure> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let mut connection = Self { socket, received: BytesMut::new(), prepared: HashMap::new() };
+        let mut request = BytesMut::new();
+        frontend::startup_message([("user", "workload")], &mut request)?;
+        connection.exchange(&request).await?;
+        Ok(connection)
+    }
+
+    /// Runs statements by the simple protocol. The answer has no `columns`, `session` or `stats`.
+    pub async fn ask(&mut self, sql: &str) -> Result<Answer, Failure> {
+        let mut request = BytesMut::new();
+        frontend::query(sql, &mut request)?;
+        self.exchange(&request).await
+    }
+
+    /// Runs a statement by the extended protocol. Each text is prepared only once.
+    pub async fn execute(&mut self, sql: &str, parameters: &[String]) -> Result<Answer, Failure> {
+        let mut request = BytesMut::new();
+        if !self.prepared.contains_key(sql) {
+            let name = format!("s{}", self.prepared.len());
+            frontend::parse(&name, sql, [], &mut request)?;
+            frontend::sync(&mut request);
+            self.exchange(&request.split()).await?;
+            self.prepared.insert(sql.into(), name);
+        }
+        let write = |text: &String, to: &mut BytesMut| {
+            to.extend_from_slice(text.as_bytes());
+            Ok(IsNull::No)
+        };
+        let bound =
+            frontend::bind("", &self.prepared[sql], [], parameters, write, [], &mut request);
+        bound.map_err(|_| io::Error::other("the parameters are too long"))?;
+        frontend::describe(b'P', "", &mut request)?;
+        frontend::execute("", 0, &mut request)?;
+        frontend::sync(&mut request);
+        self.exchange(&request).await
+    }
+
+    /// Sends a request, and reads until the gateway is ready for the next.
+    async fn exchange(&mut self, request: &[u8]) -> Result<Answer, Failure> {
+        self.socket.write_all(request).await?;
+        let mut answer = Answer {
+            columns: Vec::new(),
+            rows: Vec::new(),
+            snapshot: 0,
+            complete: true,
+            missing: Vec::new(),
+            session: String::new(),
+            stats: Stats::default(),
+        };
+        let mut types = Vec::new();
+        let mut failure = None;
+        loop {
+            match self.receive().await? {
+                Message::RowDescription(body) => {
+                    types = body.fields().map(|field| Ok(field.type_oid())).collect()?;
+                }
+                Message::DataRow(body) => {
+                    let cells: Vec<_> = body.ranges().collect()?;
+                    let row = cells.into_iter().zip(&types).map(|(cell, &oid)| match cell {
+                        Some(range) => value(oid, &String::from_utf8_lossy(&body.buffer()[range])),
+                        None => Value::Null,
+                    });
+                    answer.rows.push(row.collect());
+                }
+                Message::NoticeResponse(body) => {
+                    failure = failure.or(Report::read(body.fields())?.describe(&mut answer).err());
+                }
+                Message::ErrorResponse(body) => failure = Some(Report::read(body.fields())?.into()),
+                Message::ReadyForQuery(_) => return failure.map_or(Ok(answer), Err),
+                _ => {}
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> io::Result<Message> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.received)? {
+                return Ok(message);
+            }
+            if self.socket.read_buf(&mut self.received).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}
+
+/// An error or a notice.
+#[derive(Default)]
+struct Report {
+    state: String,
+    message: String,
+    detail: Option<String>,
+}
+
+impl Report {
+    fn read(mut fields: ErrorFields) -> io::Result<Self> {
+        let mut report = Self::default();
+        while let Some(field) = fields.next()? {
+            let text = String::from_utf8_lossy(field.value_bytes()).into_owned();
+            match field.type_() {
+                b'C' => report.state = text,
+                b'M' => report.message = text,
+                b'D' => report.detail = Some(text),
+                _ => {}
+            }
+        }
+        Ok(report)
+    }
+
+    /// Gives an answer the snapshot and the gaps that its notice names.
+    fn describe(self, answer: &mut Answer) -> Result<(), Failure> {
+        let Some((_, rest)) = self.message.split_once("snapshot ") else { return Ok(()) };
+        let malformed = || Failure::Malformed(format!("the notice {:?}", self.message));
+        let digits = rest.split([',', ' ']).next().unwrap_or_default();
+        answer.snapshot = digits.parse().map_err(|_| malformed())?;
+        answer.complete = !self.message.starts_with("PARTIAL");
+        if let Some(missing) = &self.detail {
+            answer.missing = serde_json::from_str(missing).map_err(|_| malformed())?;
+        }
+        Ok(())
+    }
+}
+
+impl From<Report> for Failure {
+    fn from(Report { state, message, .. }: Report) -> Self {
+        let (status, code) = match state.as_str() {
+            "42P01" => (404, "unknown_table"),
+            "40001" => (409, "would_go_backwards"),
+            "72000" => (410, "expired"),
+            "53000" => (429, "overloaded"),
+            "XX000" => (500, "internal"),
+            "57014" => (503, "timeout"),
+            "58000" | "58030" | "57P01" | "XX001" => (503, "unavailable"),
+            other => (400, other),
+        };
+        let retryable = matches!(status, 429 | 503);
+        Self::Refused(Refusal { status, code: code.into(), message, retryable })
+    }
+}
+
+/// A value as JSON has it. One that does not parse as its type stays text.
+fn value(oid: u32, text: &str) -> Value {
+    const BOOL: u32 = 16;
+    const INT8: u32 = 20;
+    const INT4: u32 = 23;
+    const FLOAT8: u32 = 701;
+    const TIMESTAMP: u32 = 1114;
+    const TIMESTAMPTZ: u32 = 1184;
+    let parsed = match oid {
+        BOOL => Some((text == "t").into()),
+        INT4 | INT8 => text.parse::<i64>().ok().map(Value::from),
+        FLOAT8 => text.parse::<f64>().ok().filter(|it| it.is_finite()).map(Value::from),
+        TIMESTAMP | TIMESTAMPTZ => {
+            Some(format!("{}Z", text.trim_end_matches("+00").replace(' ', "T")).into())
+        }
+        _ => frequent_integers(text),
+    };
+    parsed.unwrap_or_else(|| text.into())
+}
+
+/// The result of `approx_top_k` over integers, which is written like `{"(7,120)","(3,80)"}`.
+fn frequent_integers(text: &str) -> Option<Value> {
+    let records = text.strip_prefix('{')?.strip_suffix('}')?.split('"').skip(1).step_by(2);
+    let record = |text: &str| {
+        let (value, count) = text.strip_prefix('(')?.strip_suffix(')')?.split_once(',')?;
+        Some(json!({"value": value.parse::<i64>().ok()?, "count": count.parse::<u64>().ok()?}))
+    };
+    records.map(record).collect()
+}
