@@ -1,4 +1,5 @@
-//! A short form of the fault run, and its history checked once more from the file.
+//! Short forms of the fault run, whose history is checked once more from its file, and of the
+//! differential fuzzer.
 
 use std::process::Command;
 
@@ -19,4 +20,17 @@ fn the_promises_hold_while_processes_die_and_links_are_cut() {
     let faults = "pause-worker,deafen-leader,kill-partition,wipe-leader,kill-cluster";
     let report = bench(&format!("--seed 1 --seconds 1 --only {faults} --dir d --history h.json"));
     assert_eq!(bench("--recheck h.json"), report);
+}
+
+#[test]
+fn nearly_identical_queries_each_get_their_own_answer() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--differential 30 --seed 1 --only kill-partition,pause-worker --dir d";
+    let mut command = Command::new(BINARY);
+    let output = command.arg("bench").args(flags.split(' ')).current_dir(&folder).output().unwrap();
+    let printed = text(&output.stderr) + &text(&output.stdout);
+    assert!(output.status.success() && !printed.contains("skipped"), "{printed}");
+    for exercised in ["the same without the cache", "by PostgreSQL's wire", "with now()"] {
+        assert!(printed.contains(exercised), "{printed}");
+    }
 }

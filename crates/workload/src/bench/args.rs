@@ -27,7 +27,7 @@ pub struct Args {
     /// What to measure, in order
     #[arg(long, value_delimiter = ',', default_value = "first,idle,ingest,rollup,everything")]
     pub phases: Vec<Phase>,
-    /// How long each phase under load is measured [default: 40], or each fault lasts [default: 3]
+    /// How long each phase under load is measured [default: 40], or each fault lasts [default: 3, or 5 with --differential]
     #[arg(long, value_parser = value_parser!(u64).range(1..=86_400))]
     pub seconds: Option<u64>,
     /// How long its load runs before that

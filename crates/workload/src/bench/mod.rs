@@ -49,10 +49,10 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("writing {}", path.display())),
         None => Ok(()),
     };
-    let fault_lasts = Duration::from_secs(args.seconds.unwrap_or(3));
     if args.faults {
+        let lasts = Duration::from_secs(args.seconds.unwrap_or(3));
         let spec = args.cluster_spec(9)?;
-        return save(faults::run(&args.fault_run, spec, args.seed, fault_lasts).await?);
+        return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
     }
 
     if let Some(seconds) = args.differential {
@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
             seed: args.seed,
             lasts: Duration::from_secs(seconds),
             faults: (!args.calm).then_some(&args.fault_run),
-            fault_lasts,
+            fault_lasts: Duration::from_secs(args.seconds.unwrap_or(5)),
         };
         return save(faults::differential::run(plan, args.cluster_spec(9)?).await?);
     }

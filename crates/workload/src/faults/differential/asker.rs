@@ -38,6 +38,7 @@ pub struct Asker {
     world: Arc<World>,
     chance: Chance,
     protocol: Protocol,
+    modes: &'static [OnUnreachable],
     gateway: usize,
     connection: Option<Connection>,
     /// The token of an HTTP session. A connection is a session by itself.
@@ -47,10 +48,14 @@ pub struct Asker {
 
 impl Asker {
     pub fn new(world: Arc<World>, number: usize, chance: Chance) -> Self {
+        use OnUnreachable::{Partial, Refuse, Wait};
         use Protocol::{Http, Prepared, Simple};
+        // An asker that may wait is soon stuck behind a dark partition, so some never do.
+        let modes =
+            [&[Partial][..], &[Wait, Wait, Refuse, Partial], &[Refuse, Partial]][number % 3];
         let protocol = [Http, Prepared, Http, Simple][number % 4];
         let session = BTreeSet::new();
-        Self { world, chance, protocol, gateway: 0, connection: None, token: None, session }
+        Self { world, chance, protocol, modes, gateway: 0, connection: None, token: None, session }
     }
 
     /// Asks until the run ends.
@@ -62,8 +67,7 @@ impl Asker {
             let view = pick(&mut self.chance, &self.world.catalog.lock().views);
             let view = view.filter(|_| self.chance.random_ratio(1, 12));
             let query = view.as_ref().map_or_else(|| self.query(), |view| view.query.clone());
-            use OnUnreachable::{Partial, Refuse, Wait};
-            let on_unreachable = pick(&mut self.chance, &[Wait, Refuse, Partial, Partial]);
+            let on_unreachable = pick(&mut self.chance, self.modes);
             let looks_back = view.is_none() && self.chance.random_ratio(1, 10);
             self.ask(query, view, on_unreachable, looks_back).await;
         }

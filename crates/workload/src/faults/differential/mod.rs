@@ -43,7 +43,7 @@ use super::{
     check::{Complaint, Errors, check_misses},
     run::{
         nemesis::{Nemesis, Witness},
-        plan::{FULL_RUN, Harm, Step},
+        plan::{FULL_RUN, Harm, Step, Victim},
         stage::{CRAMPED, Stage},
     },
 };
@@ -135,6 +135,10 @@ async fn disturb(plan: &Plan<'_>, stage: &Stage, world: &World, mut chance: Chan
     if steps.is_empty() {
         steps.extend(FULL_RUN.iter().filter(|step| !left_out.contains(&step.0)));
         steps.shuffle(&mut chance);
+        // Only a partition that is out of reach tells the modes of `on_unreachable` apart.
+        let dark =
+            |chance: &mut _| Step(pick(chance, &[Harm::Kill, Harm::Pause]), Victim::Partition);
+        steps = steps.chunks(2).flat_map(|pair| [&[dark(&mut chance)], pair].concat()).collect();
     }
     let lasts = plan.fault_lasts;
     let mut nemesis = Nemesis { stage, load: world, rng: chance, lasts, overload: None };
