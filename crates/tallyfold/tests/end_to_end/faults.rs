@@ -30,7 +30,7 @@ fn nearly_identical_queries_each_get_their_own_answer() {
     let output = command.arg("bench").args(flags.split(' ')).current_dir(&folder).output().unwrap();
     let printed = text(&output.stderr) + &text(&output.stdout);
     assert!(output.status.success() && !printed.contains("skipped"), "{printed}");
-    for exercised in ["the same without the cache", "by PostgreSQL's wire", "with now()"] {
+    for exercised in ["without the cache", "PostgreSQL's wire", "with now()", "under retention"] {
         assert!(printed.contains(exercised), "{printed}");
     }
 }

@@ -76,7 +76,8 @@ fn draw(chance: &mut Chance, table: &Incarnation, producer: i64, serial: i64) ->
     let count = match chance.random_range(0..40) {
         _ if table.is_new() => LONG_BATCH_ROWS,
         0 => LONG_BATCH_ROWS,
-        1..5 => 1,
+        1..4 if table.retention.is_some() => LONG_BATCH_ROWS,
+        4..8 => 1,
         _ => chance.random_range(2..80),
     };
     // Most batches are a reading of each of the producer's meters in turn, as a collector sends them.

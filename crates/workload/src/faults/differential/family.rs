@@ -69,7 +69,7 @@ fn founder(chance: &mut Chance) -> Question {
     };
     let is_wide = keys.contains(&Key::Plain(Meter));
     let mut filters = window(chance);
-    filters.extend((0..pick(chance, &[0, 0, 1, 1, 1, 2])).map(|_| filter(chance)));
+    filters.extend((0..pick(chance, &[0, 0, 0, 0, 1, 1, 1, 2])).map(|_| filter(chance)));
     made_valid(Question {
         table: pick(chance, &Table::ALL),
         filters,
@@ -162,14 +162,14 @@ fn without_repeats<T: PartialEq>(items: Vec<T>) -> Vec<T> {
 
 fn window(chance: &mut Chance) -> Vec<Filter> {
     let start = constant(Ts, chance);
-    let length = pick(chance, &[MINUTE, HOUR, 2 * HOUR, 24 * HOUR]);
+    let length = pick(chance, &[15 * MINUTE, HOUR, 2 * HOUR, 24 * HOUR]);
     let since = ago(chance);
     match chance.random_range(0..9) {
         0 | 1 => vec![],
         2 | 3 => vec![Filter::From(Ts, start)],
         4 | 5 => vec![Filter::From(Ts, start), Filter::Below(Ts, start + length)],
         6 | 7 => vec![Filter::Since(since)],
-        _ => vec![Filter::Since(since), Filter::Before(Ago { seconds: 0, ..since })],
+        _ => vec![Filter::Since(since), Filter::Before(Ago { step: 1, seconds: 0 })],
     }
 }
 

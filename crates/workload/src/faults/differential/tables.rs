@@ -74,7 +74,7 @@ impl Catalog {
 }
 
 impl Incarnation {
-    fn draw(table: Table, chance: &mut Chance) -> Self {
+    fn draw(table: Table, expires: bool, chance: &mut Chance) -> Self {
         // A plan that was made for the last table of this name reads the wrong columns of this one.
         let mut columns = Column::ALL.map(|it| format!("{} {}", it.name(), it.kind().sql()));
         columns.shuffle(chance);
@@ -84,7 +84,7 @@ impl Incarnation {
             }
             Table::Scattered => "placement = 'scattered'".into(),
         }];
-        let seconds = chance.random_ratio(1, 3).then(|| chance.random_range(4..12));
+        let seconds = expires.then(|| chance.random_range(4..12));
         options.extend(seconds.map(|seconds| format!("retention = '{seconds} seconds'")));
         if seconds.is_some() || chance.random_ratio(9, 10) {
             options.push("time_column = 'ts'".into());
@@ -144,7 +144,13 @@ impl World {
         }
         self.catalog.lock().tables.remove(&table);
         let name = table.name();
-        let new = Incarnation::draw(table, chance);
+        // At most one of the two tables has a retention, and at first one does.
+        let others = self.catalog.lock().tables.clone();
+        let expires = match others.values().next() {
+            Some(other) => other.retention.is_none() && chance.random_ratio(3, 4),
+            None => true,
+        };
+        let new = Incarnation::draw(table, expires, chance);
         self.define(format!("DROP TABLE IF EXISTS {name}"), chance).await?;
         self.define(format!("CREATE TABLE IF NOT EXISTS {name} {}", new.definition), chance)
             .await?;
