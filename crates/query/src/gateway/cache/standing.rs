@@ -148,7 +148,11 @@ impl Standing {
         stats: &Stats,
     ) -> Result<Outcome<Arc<Sheet>>> {
         let will_do = |sheet: &Arc<Sheet>| {
-            sheet.snapshot == snapshot || or_later && sheet.snapshot > snapshot
+            super::is_planted("lag")
+                && sheet.snapshot < snapshot
+                && sheet.snapshot.0 + 1 == snapshot.0
+                || sheet.snapshot == snapshot
+                || or_later && sheet.snapshot > snapshot
         };
         let ready = || self.status.lock().sheet.clone().filter(will_do).map(Outcome::Ready);
         if let Some(ready) = ready() {
