@@ -115,9 +115,7 @@ impl Run<'_> {
         loop {
             let Repeat { last, queue, patience, .. } = repeat.lock().clone();
             let has_been_answered = last.is_some();
-            if let Some(mut last) =
-                last.filter(|last| last.table == plan.table || super::cache::is_planted("expiry"))
-            {
+            if let Some(mut last) = last.filter(|last| last.table == plan.table) {
                 if self.snapshot < last.snapshot && may_move_to(last.snapshot)? {
                     self.snapshot = last.snapshot;
                 }

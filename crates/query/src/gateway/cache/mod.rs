@@ -106,8 +106,7 @@ impl Cache {
             }
         };
         let read = move || {
-            let (snapshot, edges) =
-                (sheet.snapshot.max(wanted.snapshot), route.reading.fit.edges.clone());
+            let (snapshot, edges) = (sheet.snapshot, route.reading.fit.edges.clone());
             let served = |rows| Outcome::Ready(Served { snapshot, rows, edges });
             Ok(route.reading.read(&sheet, &groups)?.map_or(Outcome::Unfit, served))
         };
@@ -152,7 +151,7 @@ impl Cache {
         question: &Plan,
         stats: &Stats,
     ) -> Result<Option<Arc<Route>>> {
-        let known = self.kept.lock().routes.get(&key(question)).cloned();
+        let known = self.kept.lock().routes.get(&question.encoded).cloned();
         let is_good = |it: &Arc<Route>| {
             it.chosen.elapsed() < ROUTE_KEPT_FOR
                 && it.standing.plan.table == question.table
@@ -166,7 +165,7 @@ impl Cache {
         let best = self.best(gateway, question, &normal);
         let mut kept = self.kept.lock();
         // A crowd that is let in at one tick comes here on several threads at once.
-        if let Some(route) = kept.routes.get(&key(question)).cloned().filter(is_good) {
+        if let Some(route) = kept.routes.get(&question.encoded).cloned().filter(is_good) {
             return Ok(Some(route));
         }
         let route = match best {
@@ -182,7 +181,7 @@ impl Cache {
                 Arc::new(Route { standing, reading, is_own: true, chosen: Instant::now() })
             }
         };
-        kept.routes.insert(key(question), route.clone());
+        kept.routes.insert(question.encoded.clone(), route.clone());
         Ok(Some(route))
     }
 
@@ -276,25 +275,4 @@ impl Kept {
             }
         }
     }
-}
-
-/// Whether the bug of this name is planted.
-pub fn is_planted(name: &str) -> bool {
-    std::env::var("TALLYFOLD_PLANT").is_ok_and(|it| it == name)
-}
-
-fn key(question: &Plan) -> Bytes {
-    let mut fragment = question.fragment.clone();
-    if is_planted("limit") {
-        fragment.sieve = Default::default();
-        return format!("{:?} {fragment}", question.table.id).into();
-    }
-    if is_planted("operator") {
-        return format!("{fragment:?}").replace("GtEq", "Gt").replace("LtEq", "Lt").into();
-    }
-    if is_planted("constant") {
-        fragment.filter.retain(|it| !it.to_string().contains("district"));
-        return format!("{fragment:?}").into();
-    }
-    question.encoded.clone()
 }

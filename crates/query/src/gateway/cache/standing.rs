@@ -148,11 +148,7 @@ impl Standing {
         stats: &Stats,
     ) -> Result<Outcome<Arc<Sheet>>> {
         let will_do = |sheet: &Arc<Sheet>| {
-            super::is_planted("lag")
-                && sheet.snapshot < snapshot
-                && sheet.snapshot.0 + 1 == snapshot.0
-                || sheet.snapshot == snapshot
-                || or_later && sheet.snapshot > snapshot
+            sheet.snapshot == snapshot || or_later && sheet.snapshot > snapshot
         };
         let ready = || self.status.lock().sheet.clone().filter(will_do).map(Outcome::Ready);
         if let Some(ready) = ready() {
