@@ -127,7 +127,7 @@ pub struct Args {
     #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
     #[arg(group = "breaking")]
     pub faults: bool,
-    /// Instead of the benchmark, ask families of nearly identical queries for so long, under faults, and recompute each answer
+    /// Instead of the benchmark, ask families of nearly identical queries for so long, with faults between, and recompute each answer
     #[arg(long, help_heading = FAULTS, value_name = "SECONDS", group = "breaking")]
     #[arg(conflicts_with_all = ["cluster", "gateways", "phases", "groups", "greedy", "web_log", "secure"])]
     pub differential: Option<u64>,

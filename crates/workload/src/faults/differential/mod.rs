@@ -29,7 +29,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance, seq::SliceRandom};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::json;
 use tokio::{
     task::JoinSet,
@@ -58,7 +58,7 @@ const FAMILIES: usize = 6;
 /// All askers keep to one family for this long, so that they meet in the cache and in its queues.
 const TURN: Duration = Duration::from_millis(1500);
 /// A run without a fault for this long has warm caches for the next one to strike.
-const BETWEEN_FAULTS: Duration = Duration::from_secs(4);
+const BETWEEN_FAULTS: Duration = Duration::from_secs(8);
 /// How long a request that must succeed in the end is tried.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -66,9 +66,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct Plan<'a> {
     /// Decides the queries, the rows, the settings and the faults.
     pub seed: u64,
-    /// How long the clients work, at the least.
+    /// How long the clients work while there is no fault.
     pub lasts: Duration,
-    /// Which faults strike, if any do. Those that are named all strike, however long that takes.
+    /// Which faults strike, if any do. If none are named, they are drawn.
     pub faults: Option<&'a Args>,
     /// How long each fault lasts.
     pub fault_lasts: Duration,
@@ -124,27 +124,16 @@ fn settings(chance: &mut Chance) -> Vec<String> {
 
 /// Strikes with one fault after another, until the time is up or an answer is wrong.
 async fn disturb(plan: &Plan<'_>, stage: &Stage, world: &World, mut chance: Chance) -> Result<()> {
-    let end = Instant::now() + plan.lasts;
-    let Some(Args { only: named, .. }) = plan.faults else {
-        world.rest(plan.lasts).await;
-        return Ok(());
+    let steps = match plan.faults {
+        None => Vec::new(),
+        Some(Args { only, .. }) if !only.is_empty() => only.clone(),
+        Some(_) => draw_faults(plan.lasts.div_duration_f64(BETWEEN_FAULTS) as usize, &mut chance),
     };
-    // The judge reads the same clock as the gateways. The other three take long, and test no cache.
-    let left_out = [Harm::Timeshift, Harm::Overload, Harm::Swap, Harm::Abandon];
-    let mut steps: Vec<Step> = named.clone();
-    if steps.is_empty() {
-        steps.extend(FULL_RUN.iter().filter(|step| !left_out.contains(&step.0)));
-        steps.shuffle(&mut chance);
-        // Only a partition that is out of reach tells the modes of `on_unreachable` apart.
-        let dark =
-            |chance: &mut _| Step(pick(chance, &[Harm::Kill, Harm::Pause]), Victim::Partition);
-        steps = steps.chunks(2).flat_map(|pair| [&[dark(&mut chance)], pair].concat()).collect();
-    }
+    let calm = plan.lasts / (steps.len() as u32 + 1);
     let lasts = plan.fault_lasts;
     let mut nemesis = Nemesis { stage, load: world, rng: chance, lasts, overload: None };
-    for (nth, &step) in steps.iter().cycle().enumerate() {
-        let goes_on = world.rest(BETWEEN_FAULTS).await;
-        if !goes_on || nth >= named.len() && Instant::now() >= end {
+    for step in steps {
+        if !world.rest(calm).await {
             break;
         }
         eprintln!("{step}");
@@ -153,7 +142,17 @@ async fn disturb(plan: &Plan<'_>, stage: &Stage, world: &World, mut chance: Chan
             None => world.count("faults"),
         }
     }
+    world.rest(calm).await;
     Ok(())
+}
+
+fn draw_faults(count: usize, chance: &mut Chance) -> Vec<Step> {
+    // The judge reads the same clock as the gateways. The other three take long, and test no cache.
+    let left_out = [Harm::Timeshift, Harm::Overload, Harm::Swap, Harm::Abandon];
+    let all = Vec::from_iter(FULL_RUN.iter().copied().filter(|step| !left_out.contains(&step.0)));
+    // Only a partition that is out of reach tells the modes of `on_unreachable` apart.
+    let dark = [Harm::Kill, Harm::Pause].map(|harm| Step(harm, Victim::Partition));
+    (0..count).map(|nth| pick(chance, if nth % 3 == 0 { &dark } else { &all })).collect()
 }
 
 /// What the clients share.

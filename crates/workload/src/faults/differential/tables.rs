@@ -186,7 +186,7 @@ impl World {
                 self.replace_table(table, chance).await?;
             }
         }
-        if chance.random_ratio(1, 3) {
+        if chance.random_ratio(1, 2) {
             let mut families = self.families.lock();
             let at = chance.random_range(0..families.len());
             families[at] = Family::draw(chance);
