@@ -25,7 +25,7 @@ fn the_promises_hold_while_processes_die_and_links_are_cut() {
 #[test]
 fn nearly_identical_queries_each_get_their_own_answer() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "--differential 30 --seed 1 --only kill-partition,pause-worker --dir d";
+    let flags = "--differential 40 --seed 1 --only kill-partition,pause-worker --dir d";
     let mut command = Command::new(BINARY);
     let output = command.arg("bench").args(flags.split(' ')).current_dir(&folder).output().unwrap();
     let printed = text(&output.stderr) + &text(&output.stdout);

@@ -51,10 +51,10 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
                     truth.add(&batch.rows);
                 }
             }
-            let outcome =
-                check_coverage(call.sent.as_of, call.sent.on_unreachable, answer, batches)
-                    .and_then(|()| check_columns(question, answer))
-                    .and_then(|()| check_rows(question, answer, &truth, &mut errors));
+            let outcome = check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)
+                .and_then(|()| check_gaps(answer, batches, |_| false))
+                .and_then(|()| check_columns(question, answer))
+                .and_then(|()| check_rows(question, answer, &truth, &mut errors));
             if let Err((promise, fault)) = outcome {
                 let (visit, snapshot, sql) = (call.visit, answer.snapshot, question.sql());
                 verdict.broken(promise, format!("{fault} {visit}, snapshot {snapshot}: {sql}"));
@@ -75,12 +75,11 @@ pub fn check_misses(errors: &Errors, verdict: &mut Verdict) {
     }
 }
 
-/// Checks which snapshot an answer names, and what it says about its gaps.
+/// Checks which snapshot an answer names, and that it is partial only by request.
 pub fn check_coverage(
     as_of: Option<u64>,
     on_unreachable: OnUnreachable,
     answer: &Answer,
-    batches: &[Batch],
 ) -> Result<(), Complaint> {
     let complain = |fault: String| Err((Promise::Coverage, fault));
     if as_of.is_some_and(|snapshot| snapshot != answer.snapshot) {
@@ -92,12 +91,34 @@ pub fn check_coverage(
     if !answer.complete && on_unreachable != OnUnreachable::Partial {
         return complain("partial without leave".into());
     }
+    Ok(())
+}
+
+/// Checks how many batches and rows an answer says it lacks. It need not count a batch that
+/// `may_have_expired` since its snapshot.
+pub fn check_gaps(
+    answer: &Answer,
+    batches: &[Batch],
+    may_have_expired: impl Fn(&Batch) -> bool,
+) -> Result<(), Complaint> {
     for gap in answer.missing.chunks(1) {
         let lacking = batches.iter().filter(|it| it.snapshot <= answer.snapshot && it.is_in(gap));
-        let rows: usize = lacking.clone().map(|batch| batch.rows.len()).sum();
-        for (name, count) in [("batches", lacking.count()), ("rows", rows)] {
-            if gap[0].extent.get(name) != Some(&count.into()) {
-                return complain(format!("{count} {name} are missing, not as in {:?}", gap[0]));
+        let most: Vec<u64> = lacking.clone().map(|batch| batch.rows.len() as u64).collect();
+        let kept = lacking.filter(|batch| !may_have_expired(batch));
+        let least: Vec<u64> = kept.map(|batch| batch.rows.len() as u64).collect();
+        let counts = [
+            ("batches", least.len() as u64..=most.len() as u64),
+            ("rows", least.iter().sum()..=most.iter().sum()),
+        ];
+        for (name, count) in counts {
+            if !gap[0]
+                .extent
+                .get(name)
+                .and_then(Value::as_u64)
+                .is_some_and(|it| count.contains(&it))
+            {
+                let fault = format!("{count:?} {name} are missing, not as in {:?}", gap[0]);
+                return Err((Promise::Coverage, fault));
             }
         }
     }

@@ -16,7 +16,9 @@ use std::fmt;
 
 use serde::Serialize;
 
-pub use answers::{Complaint, Errors, check_columns, check_coverage, check_misses, check_rows};
+pub use answers::{
+    Complaint, Errors, check_columns, check_coverage, check_gaps, check_misses, check_rows,
+};
 pub use service::was_served;
 pub use truth::Truth;
 pub use writes::Batch;

@@ -103,6 +103,16 @@ fn draw(chance: &mut Chance, table: &Incarnation, producer: i64, serial: i64) ->
     rows
 }
 
+/// Rows like those that the tables hold.
+pub fn sample(chance: &mut Chance) -> Vec<Row> {
+    let row = |nth| {
+        let mut row = regular_row(chance, nth % PRODUCERS, nth % 11);
+        row[Column::Ts as usize] = times(chance, SECOND)[0];
+        row
+    };
+    (0..600).map(row).collect()
+}
+
 fn regular_row(chance: &mut Chance, producer: i64, nth: i64) -> Row {
     let voltage = chance.random_range(-(1 << 52)..1 << 52) >> chance.random_range(0..40);
     Column::ALL.map(|column| match column {

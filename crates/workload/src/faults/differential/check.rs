@@ -21,7 +21,7 @@ use crate::{
     client::{self, Answer, Client, OnUnreachable},
     faults::{
         Promise,
-        check::{Batch, Complaint, check_columns, check_coverage},
+        check::{Batch, Complaint, check_columns, check_coverage, check_gaps},
         question::Question,
     },
 };
@@ -98,7 +98,8 @@ impl World {
             return Ok(());
         };
         let batches: Vec<Batch> = listing.values().cloned().collect();
-        check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer, &batches)?;
+        check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer)?;
+        check_gaps(answer, &batches, |it| as_of.is_some() && asked.table.has_expired(&it.rows))?;
         if as_of.is_none() {
             check_session(session, answer, &listing)?;
         }

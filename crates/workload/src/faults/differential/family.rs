@@ -2,6 +2,8 @@
 //! an aggregate, a key, a `HAVING`, a `LIMIT`, or the table. A cache that overlooks that detail gives
 //! one member the answer of another.
 
+use std::iter::repeat_with;
+
 use rand::{RngExt, seq::IndexedMutRandom};
 
 use super::{Chance, PRODUCERS, batches, floor, now, pick};
@@ -23,7 +25,14 @@ pub struct Family {
 
 impl Family {
     pub fn draw(chance: &mut Chance) -> Self {
-        let mut members = vec![founder(chance)];
+        // An empty answer looks like any other, so the filters must let some likely rows pass.
+        let sample = batches::sample(chance);
+        let has_rows = |query: &Question| {
+            let filters = query.at(now()).filters;
+            let passing = sample.iter().filter(|row| filters.iter().all(|it| it.holds(row)));
+            passing.count() * 100 >= sample.len()
+        };
+        let mut members = Vec::from_iter(repeat_with(|| founder(chance)).find(has_rows));
         while members.len() < MEMBERS {
             let parent = pick(chance, &members);
             members.push(vary(&parent, chance));
