@@ -53,7 +53,7 @@ use crate::{
 };
 
 const PRODUCERS: i64 = 6;
-const ASKERS: usize = 8;
+const ASKERS: usize = 24;
 const FAMILIES: usize = 6;
 /// All askers keep to one family for this long, so that they meet in the cache and in its queues.
 const TURN: Duration = Duration::from_millis(1500);
