@@ -81,7 +81,8 @@ pub async fn run(plan: Plan<'_>, mut spec: Spec) -> Result<serde_json::Value> {
     let settings = settings(&mut chance);
     eprintln!("seed {}, with the settings {settings:?}", plan.seed);
     spec.options.splice(..0, settings);
-    let mut stage = Stage::start(spec, plan.faults.map_or(0, |it| it.only.len())).await?;
+    let spare_nodes = plan.faults.map_or(0, |it| it.only.len());
+    let mut stage = Stage::start(spec, spare_nodes, Duration::ZERO).await?;
     stage.healthy().await?;
     let world = Arc::new(World::new(&stage, &mut chance)?);
 
