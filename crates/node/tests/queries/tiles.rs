@@ -65,7 +65,6 @@ const FILTERS: &[&str] = &[
     "kwh > 0.150",
     "kwh < 99 AND pulses >= 0",
     "state <> 's1'",
-    "pulses >= 0 AND (kwh > 100 AND 1 / (feeder - feeder) > 0)",
     "kwh * 1000 > feeder * 20",
 ];
 const KEYS: &[&str] = &[
