@@ -318,3 +318,8 @@ The tests ran their chores as fast as everything else. Repair now waits only for
 **One late sync could unseat a healthy leader.** A leader hands over when eight more appends have waited for its own disk than for a follower's. But eight appends are in flight at once, and one sync holds up
 them all, so under load a single hiccup counted eight times. With all disks equally slow and their speed varying, a simulated minute had two elections. The test of the hand-over had one client that waited for each answer, so its
 appends never overlapped, and nothing counted elections. Appends that overlap now count as one, and [a test](../crates/ledger/tests/cluster/failover.rs) counts elections under load.
+
+## By timing the saving of a web log
+
+**A log took 18 µs a row to save, where 54f7501 took 11.** Its rows seldom repeat a series, so a delta context grew to 24,000 slots, and was packed again with pco at every batch on four nodes.
+A collector's 2,000 meters are too few for pco to be tried, so the benchmark never showed it. A context now uses only the quick codings, and the log takes 8 µs.

@@ -155,13 +155,13 @@ impl DeltaContext {
             return Ok(Self::default());
         }
 
-        let mut notes = Writer::for_scans();
+        let mut notes = Writer::short_lived();
         notes.ints(&kept.gather(&absences));
         for Predictions { of_slot, constant } in predictions {
             notes.signed(constant);
             notes.ints(&kept.gather(&of_slot));
         }
-        let mut packed_names = Writer::for_scans();
+        let mut packed_names = Writer::short_lived();
         if walk.slot_count() == walk.known && kept.are_first(walk.known) {
             packed_names.raw(&self.names);
         } else {
