@@ -28,7 +28,7 @@ FRUGAL = {
 # One block from each shard, compressed hard, is the fewest bytes.
 COMPACT = {
     "network_compression_method": "zstd",
-    "network_zstd_compression_level": 19,
+    "network_zstd_compression_level": 9,
     "group_by_two_level_threshold": 0,
     "group_by_two_level_threshold_bytes": 0,
 }

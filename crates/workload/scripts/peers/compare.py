@@ -5,6 +5,8 @@ is otherwise the release build. A run fails if the engines' exact values differ.
 """
 
 import argparse
+import signal
+import sys
 import tempfile
 from pathlib import Path
 
@@ -37,6 +39,8 @@ def main():
     parser.add_argument("--base-port", type=int, default=9000, help="the first of 100 ports")
     options = parser.parse_args()
 
+    # An exit, unlike the signal's own effect, stops both clusters on its way out.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as folder,
         tallyfold.running(Path(folder) / "tallyfold", NODES[options.scale], options.base_port) as ours,

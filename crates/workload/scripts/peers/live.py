@@ -1,15 +1,18 @@
 """Two other workloads on both engines, while 20,000 rows a second go to each.
 
-A query's cost is what the cluster uses while it is asked at a steady rate, less what the cluster uses
+A query's CPU is what the cluster uses while it is asked at a steady rate, less what the cluster uses
 for the rows alone just before and after. So the cost of saving, for which ClickHouse here keeps one
-copy and syncs nothing, is in neither engine's figure.
+copy and syncs nothing, is in neither engine's figure. Tallyfold's sockets also carry copies of the rows, so
+its bytes are the nodes' own count of their queries' payload, without TCP/IP headers.
 """
 
 import itertools
 import multiprocessing
 import random
+import threading
 import time
 import zlib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
@@ -18,11 +21,15 @@ import pyarrow
 
 import report
 from queries import COUNT, Measure, Query, Table
-from tallyfold import ARROW, batch_path
+from tallyfold import ARROW, arrow_stream, batch_path
+from usage import Usage
 
 ROWS_A_SECOND = 20_000
 SENDERS = 64
+ASKERS = 4
 MEASURED_SECONDS = 5
+# As its users do, the client gathers about half a second of a shard's rows into one insert.
+ROWS_AN_INSERT = 1200
 
 
 def stats(value, series):
@@ -168,18 +175,29 @@ class Feed:
         self.workload = workload
         self.ours = ours
         self.shards = theirs.shards
+        self.gathered = defaultdict(list)
+        self.gathering = threading.Lock()
 
     def send(self, number, end, seconds):
         workload = self.workload
         seq, producer = divmod(number, workload.producers)
         rows = pyarrow.table(workload.rows(numpy.random.default_rng(number), producer, end, seconds))
-        sink = pyarrow.BufferOutputStream()
-        with pyarrow.ipc.new_stream(sink, rows.schema) as stream:
-            stream.write_table(rows)
-        body = sink.getvalue().to_pybytes()
-        self.save(batch_path(workload.table.name, f"p{producer}", seq), body)
+        self.save(batch_path(workload.table.name, f"p{producer}", seq), arrow_stream(rows))
         shard = self.shards[zlib.crc32(workload.group(producer).encode()) % len(self.shards)]
-        shard.sql(f"INSERT INTO peer.{workload.table.name} FORMAT ArrowStream", body, async_insert=1)
+        with self.gathering:
+            self.gathered[shard].append(rows)
+        self.insert(shard, ROWS_AN_INSERT)
+
+    def insert(self, shard, least_rows):
+        with self.gathering:
+            if sum(map(len, self.gathered[shard])) < least_rows:
+                return
+            rows = pyarrow.concat_tables(self.gathered.pop(shard))
+        shard.sql(f"INSERT INTO peer.{self.workload.table.name} FORMAT ArrowStream", arrow_stream(rows))
+
+    def flush(self):
+        for shard in self.shards:
+            self.insert(shard, 1)
 
     def save(self, path, body):
         while True:
@@ -199,34 +217,51 @@ class Feed:
         numbers = range(rounds * workload.producers)
         with ThreadPoolExecutor(SENDERS) as pool:
             list(pool.map(lambda it: self.send(it, start + (it // workload.producers + 1) * seconds, seconds), numbers))
+        self.flush()
         return len(numbers)
 
     def present(self, first, stop):
         gap = self.workload.batch_rows / ROWS_A_SECOND
         seconds = gap * self.workload.producers
-        steadily(lambda nth: self.send(first + nth, time.time(), seconds), gap, lambda _: stop.is_set())
+        steadily(lambda nth: self.send(first + nth, time.time(), seconds), gap, SENDERS, stop.is_set)
+        self.flush()
 
 
-def steadily(request, gap, is_over):
-    """Starts a request every `gap` seconds, whether or not the last has ended, and waits for all."""
+def steadily(request, gap, clients, is_over):
+    """Makes a request every `gap` seconds, or as soon after as a client is free. Returns how many."""
     began = time.monotonic()
-    started = []
-    with ThreadPoolExecutor(SENDERS) as pool:
-        while not is_over(len(started)):
-            time.sleep(max(0, began + len(started) * gap - time.monotonic()))
-            started.append(pool.submit(request, len(started)))
-    for future in started:
-        future.result()
+    turns = itertools.count()
+
+    def client(_):
+        made = 0
+        while not is_over():
+            nth = next(turns)
+            time.sleep(max(0, began + nth * gap - time.monotonic()))
+            request(nth)
+            made += 1
+        return made
+
+    with ThreadPoolExecutor(clients) as pool:
+        return sum(pool.map(client, range(clients)))
 
 
-def cost(meter, ask, rate):
-    count = rate * MEASURED_SECONDS
+def cost(meter, payload_bytes, ask, rate):
+    """The mean usage of a query. `payload_bytes` counts what queries have moved so far."""
+
+    def ask_for(seconds):
+        end = time.monotonic() + seconds
+        return steadily(ask, 1 / rate, ASKERS, lambda: time.monotonic() > end)
+
     # This opens connections, starts sandboxes, and fills the cache if one may be used.
-    steadily(ask, 1 / rate, lambda nth: nth >= rate)
+    ask_for(1)
     before = meter.background(2)
-    used, seconds = meter.during(lambda: steadily(ask, 1 / rate, lambda nth: nth >= count))
+    counts = []
+    moved_before = payload_bytes()
+    used, seconds = meter.during(lambda: counts.append(ask_for(MEASURED_SECONDS)))
+    moved = payload_bytes() - moved_before
     after = meter.background(2)
-    return (used - before * (seconds / 2) - after * (seconds / 2)) * (1 / count)
+    cpu_seconds = used.cpu_seconds - (before.cpu_seconds + after.cpu_seconds) / 2 * seconds
+    return Usage(cpu_seconds, moved) * (1 / counts[0])
 
 
 def under_ingest(ours, theirs, options):
@@ -249,16 +284,16 @@ def under_ingest(ours, theirs, options):
     feeder.start()
     columns = ("Tallyfold", "with its cache", "ClickHouse")
     cells = [f"{name}, ms" for name in columns] + ["ours over theirs"] + [f"{name}, KB" for name in columns]
-    report.header(f"CPU and bytes of a query, at {options.rate} a second", "", "million rows", *cells)
+    report.header(f"CPU and bytes of a query, at up to {options.rate} a second", "", "million rows", *cells)
     serials = itertools.cycle(range(1, 1000))
     for name in workload.queries():
         if options.only and not any(word in name for word in options.only):
             continue
         rows = ours.ask(f"SELECT count(*) FROM {table.name}")[0][0]
         costs = (
-            cost(ours.meter, lambda _: ours.ask(workload.queries()[name].ours_anew(next(serials))), options.rate),
-            cost(ours.meter, lambda _: ours.ask(workload.queries()[name].ours(), cache=True), options.rate),
-            cost(theirs.meter, lambda _: theirs.ask(workload.queries()[name].theirs()), options.rate),
+            cost(ours.meter, ours.query_bytes, lambda _: ours.ask(workload.queries()[name].ours_anew(next(serials))), options.rate),
+            cost(ours.meter, ours.query_bytes, lambda _: ours.ask(workload.queries()[name].ours(), cache=True), options.rate),
+            cost(theirs.meter, lambda: theirs.meter.read().bytes, lambda _: theirs.ask(workload.queries()[name].theirs()), options.rate),
         )
         share = f"{costs[0].cpu_seconds / costs[2].cpu_seconds:.2f}"
         report.row(name, report.figure(rows / 1e6), *map(report.milliseconds, costs), share, *map(report.kilobytes, costs))

@@ -16,11 +16,12 @@ import pyarrow
 import report
 from clickhouse import COMPACT, FRUGAL
 from queries import COUNT, Measure, Query, Table
-from tallyfold import batch_path
+from tallyfold import arrow_stream, batch_path
 
 # The delayed ACKs of one answer are not counted with the next.
 PAUSE_SECONDS = 0.25
 BATCHES_AN_INSERT = 2000
+FETCHES_AT_ONCE = 8
 LOAD_SECONDS = 10
 
 KWH = "toFloat64(kwh)"
@@ -30,12 +31,13 @@ MOMENTS = (COUNT, SUM, Measure("mean", "avg(kwh)", "avg", "kwh"), Measure("varia
 ABOUT_METERS = Measure("meters", "approx_count_distinct(meter_id)", "uniqCombined", "meter_id", "(15)", False, adds=True)
 QUANTILES = Measure("p99", "approx_quantile(kwh, 0.5) AS p50, approx_quantile(kwh, 0.99)", "quantilesDD", KWH, "(0.015, 0.5, 0.99)", False)
 FINE_QUANTILES = replace(QUANTILES, parameters="(0.005, 0.5, 0.99)")
+EXACT_QUANTILES = replace(QUANTILES, function="quantilesExact", argument="toUInt32(kwh * 1000)", parameters="(0.5, 0.99)")
 METERS = Measure("meters", "count(DISTINCT meter_id)", "uniqExact", "meter_id", adds=True)
 # An exact aggregate may stand for an estimate where it is cheaper.
 SUBSTITUTES = (
     {},
     {ABOUT_METERS: replace(METERS, is_exact=False), METERS: replace(METERS, function="groupBitmap")},
-    {ABOUT_METERS: replace(METERS, is_exact=False), FINE_QUANTILES: replace(QUANTILES, function="quantilesExact", parameters="(0.5, 0.99)")},
+    {ABOUT_METERS: replace(METERS, is_exact=False), FINE_QUANTILES: EXACT_QUANTILES},
 )
 
 READINGS = Table(
@@ -83,16 +85,17 @@ class Readings:
         return self.query(("hour",), READINGS.rollup_measures, 24, filter=f"district = '{district}'", subset=district)
 
     def queries(self):
-        fine_stats = (*MOMENTS, ABOUT_METERS, FINE_QUANTILES)
+        ad_hoc = "tariff = 'solar' AND kwh > CAST('0.2' AS DECIMAL(12,3))"
         return {
             "Q1": self.q1("d10"),
             "Q1h": self.q1("d00"),
             "Q2": self.query(("district",), READINGS.rollup_measures, 1),
             "Q3": self.query(("district", "hour"), READINGS.rollup_measures, 24),
             "Q4": self.query(("district", "hour"), MOMENTS, 24),
-            "Q5": self.query(("district",), fine_stats, 6, filter="tariff = 'solar' AND kwh > CAST('0.2' AS DECIMAL(12,3))", is_aligned=False),
+            "Q5": self.query(("district",), (*MOMENTS, ABOUT_METERS, FINE_QUANTILES), 6, filter=ad_hoc, is_aligned=False),
             "Q6": self.query(("meter_id",), (SUM,), 24, top=100),
-            "Q7": self.query(("feeder",), fine_stats, 24),
+            # With a sketch for each of 50,000 feeders, ClickHouse takes minutes.
+            "Q7": self.query(("feeder",), (*MOMENTS, ABOUT_METERS, EXACT_QUANTILES), 24),
             "Q8": self.query(("district",), (METERS,), 24),
         }
 
@@ -111,13 +114,15 @@ class Readings:
 
 def copy(gateway, batches, shard):
     READINGS.create_on(shard)
+
+    def fetch(batch):
+        body = gateway.request("GET", batch_path(READINGS.name, batch["producer"], batch["seq"]))
+        return pyarrow.ipc.open_stream(body).read_all()
+
     for first in range(0, len(batches), BATCHES_AN_INSERT):
-        paths = (batch_path(READINGS.name, it["producer"], it["seq"]) for it in batches[first:][:BATCHES_AN_INSERT])
-        rows = pyarrow.concat_tables(pyarrow.ipc.open_stream(gateway.request("GET", path)).read_all() for path in paths)
-        body = pyarrow.BufferOutputStream()
-        with pyarrow.ipc.new_stream(body, rows.schema) as stream:
-            stream.write_table(rows.combine_chunks())
-        shard.sql("INSERT INTO peer.readings FORMAT ArrowStream", body.getvalue().to_pybytes())
+        with ThreadPoolExecutor(FETCHES_AT_ONCE) as pool:
+            rows = pyarrow.concat_tables(pool.map(fetch, batches[first:][:BATCHES_AN_INSERT]))
+        shard.sql("INSERT INTO peer.readings FORMAT ArrowStream", arrow_stream(rows))
     for table in ("readings", "readings_rollup"):
         shard.sql(f"OPTIMIZE TABLE peer.{table} FINAL")
 

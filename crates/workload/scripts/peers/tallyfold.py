@@ -3,8 +3,11 @@
 import itertools
 import json
 import os
+import re
 import subprocess
 from contextlib import contextmanager
+
+import pyarrow
 
 from usage import Http, Meter
 
@@ -18,6 +21,7 @@ class Cluster:
         nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
         self.gateways = [Http(port(node["http"])) for node in nodes if "gateway" in node["roles"]]
         self.meter = Meter([node["pid"] for node in nodes], [port(node["peer"]) for node in nodes])
+        self.nodes = [Http(port(node["http"])) for node in nodes]
         self.turns = itertools.count()
 
     def gateway(self):
@@ -27,6 +31,11 @@ class Cluster:
     def ask(self, sql, cache=False):
         request = json.dumps({"sql": sql, "cache": cache, "timeout_ms": 300_000})
         return json.loads(self.gateway().request("POST", "/v1/query", request))["rows"]
+
+    def query_bytes(self):
+        """The payload that the nodes have sent each other for queries."""
+        metrics = "".join(node.request("GET", "/metrics").decode() for node in self.nodes)
+        return sum(map(float, re.findall(r'^tallyfold_peer_sent_bytes_total\{.*purpose="query".*\} (\S+)', metrics, re.M)))
 
     def partitions(self):
         status = json.loads(self.gateway().request("GET", "/v1/cluster"))
@@ -49,6 +58,13 @@ def port(address):
 
 def batch_path(table, producer, seq):
     return f"/v1/tables/{table}/batches/{producer}/{seq}"
+
+
+def arrow_stream(rows):
+    sink = pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(sink, rows.schema) as stream:
+        stream.write_table(rows.combine_chunks())
+    return sink.getvalue().to_pybytes()
 
 
 @contextmanager
