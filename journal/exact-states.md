@@ -4,8 +4,8 @@
 
 An exact statistic must equal a recomputation on one machine, whatever the number of nodes, the shape of the merge tree and the
 order in which partials arrive. Floating-point addition is not associative, so the textbook states fail that. In the research
-before the design, merging (mean, M2) as doubles gave 1,995 different variances in 2,000 orders, and ClickHouse's `varPop` of
-10⁹ + {0, 1, 2} gave 25,769.8 where the answer is 0.667.
+before the design, merging (mean, M2) as doubles gave 1,995 different variances in 2,000 orders. ClickHouse's `varPop` of
+300,000 rows of 10⁹ + {0, 1, 2} gives 0 where the answer is 2/3, as `crates/workload/scripts/clickhouse variance` shows.
 
 ## What we keep
 

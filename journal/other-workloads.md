@@ -2,7 +2,7 @@
 
 **The problem.** Every shortcut had been measured on one benchmark: one decimal measure, whole hours, and dashboards that a single standing question serves.
 So three other workloads were written, as clients that send Arrow batches and recompute a sample of the answers in DuckDB. None of those was wrong, before or after.
-The driver is not in this repository.
+That driver was not kept. [`scripts/clickhouse`](peers.md) runs the web and fleet workloads today, with some of these questions.
 
 | | rows | producers | table |
 | --- | --- | --- | --- |

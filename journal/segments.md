@@ -74,6 +74,8 @@ So on the same table we are level with DuckDB or a little ahead, in a quarter of
 given narrower types or a rougher count, and well behind on plain sums. The profile is now flat: pco 15%, numbering the
 meters and setting their bits about 20%, copying text about 10%.
 
+That store has since been [replaced](tiles.md), so these runs cannot be repeated. `tallyfold bench --scale deep` times Q5 and five other scans beside DuckDB.
+
 `tariff = 'solar'` is decided once for each tuple of a roster, and only rows that pass are put together. At first that was a hint, and
 the query filtered again what it got. Now the store [applies the whole filter](filters.md).
 

@@ -82,7 +82,9 @@ class Cluster:
         folder = self.folder / str(node.port)
         folder.mkdir(parents=True)
         config = folder / "config.xml"
-        config.write_text(f"<clickhouse><timezone>UTC</timezone><remote_servers>{clusters}</remote_servers></clickhouse>")
+        config.write_text(
+            f"<clickhouse><timezone>UTC</timezone><remote_servers>{clusters}</remote_servers></clickhouse>"
+        )
         options = [f"--path={folder}/data", f"--config-file={config}", "--listen_host=127.0.0.1"]
         options += [f"--tcp_port={node.port}", f"--http_port={node.http.port}"]
         process = subprocess.Popen([sys.executable, "-B", __file__, *options], stdin=subprocess.DEVNULL)

@@ -39,7 +39,9 @@ def stats(value, series):
         Measure("mean", f"avg({value})", "avg", value),
         Measure("variance", f"var_samp({value})", "varSamp", value),
         Measure("series", f"approx_count_distinct({series})", "uniqCombined", series, "(15)", is_exact=False),
-        Measure("p99", f"approx_quantile({value}, 0.99)", "quantileDD", value, "(0.015, 0.99)", is_exact=False),
+        Measure(
+            "p99", f"approx_quantile({value}, 0.99)", "quantileDD", value, "(0.015, 0.99)", is_exact=False
+        ),
     )
 
 
@@ -105,12 +107,18 @@ class Web:
         size = Measure("total", "sum(size)", "sum", "size")
         host = f"host = 'web-{random.randrange(self.producers):03}.example.com'"
         return {
-            "stats by service and minute": Query(table, ("service", "minute"), table.rollup_measures, ago(900, 60)),
-            "stats by service, from a millisecond": Query(table, ("service",), table.rollup_measures, ago(900), is_aligned=False),
+            "stats by service and minute": Query(
+                table, ("service", "minute"), table.rollup_measures, ago(900, 60)
+            ),
+            "stats by service, from a millisecond": Query(
+                table, ("service",), table.rollup_measures, ago(900), is_aligned=False
+            ),
             "count and mean by endpoint": Query(table, ("endpoint",), mean, ago(900, 60)),
             "one host by minute": Query(table, ("minute",), mean, ago(900, 60), host, is_aligned=False),
             "the top ten users": Query(table, ("user_id",), (size,), ago(900, 60), top=10),
-            "an exact p99 by service": Query(table, ("service",), (COUNT, exact_percentile("latency_ms", 0.99)), ago(900, 60)),
+            "an exact p99 by service": Query(
+                table, ("service",), (COUNT, exact_percentile("latency_ms", 0.99)), ago(900, 60)
+            ),
         }
 
 
@@ -158,10 +166,16 @@ class Fleet:
         hours = ago(5 * 3600, 3600)
         return {
             "stats by site and hour": Query(table, ("site", "hour"), table.rollup_measures, hours),
-            "stats by site, from a millisecond": Query(table, ("site",), table.rollup_measures, ago(3600), is_aligned=False),
-            "one device by hour": Query(table, ("hour",), table.rollup_measures[:2], hours, device, is_aligned=False),
+            "stats by site, from a millisecond": Query(
+                table, ("site",), table.rollup_measures, ago(3600), is_aligned=False
+            ),
+            "one device by hour": Query(
+                table, ("hour",), table.rollup_measures[:2], hours, device, is_aligned=False
+            ),
             "the ten hottest devices": Query(table, ("device",), (hottest,), hours, top=10),
-            "an exact median by site": Query(table, ("site",), (COUNT, exact_percentile("temperature", 0.5)), hours),
+            "an exact median by site": Query(
+                table, ("site",), (COUNT, exact_percentile("temperature", 0.5)), hours
+            ),
         }
 
 
@@ -216,7 +230,12 @@ class Feed:
         start = time.time() - workload.history_seconds
         numbers = range(rounds * workload.producers)
         with ThreadPoolExecutor(SENDERS) as pool:
-            list(pool.map(lambda it: self.send(it, start + (it // workload.producers + 1) * seconds, seconds), numbers))
+            list(
+                pool.map(
+                    lambda it: self.send(it, start + (it // workload.producers + 1) * seconds, seconds),
+                    numbers,
+                )
+            )
         self.flush()
         return len(numbers)
 
@@ -268,7 +287,9 @@ def under_ingest(ours, theirs, options):
     """CPU and bytes of each query of a workload, while its rows arrive."""
     workload = WORKLOADS[options.comparison]
     table = workload.table
-    ours.ask(f"CREATE TABLE {table.name} ({workload.columns}) WITH (time_column = 'ts', cluster_by = '{workload.cluster_by}')")
+    ours.ask(
+        f"CREATE TABLE {table.name} ({workload.columns}) WITH (time_column = 'ts', cluster_by = '{workload.cluster_by}')"
+    )
     ours.ask(table.our_rollup())
     theirs.start_shards(len(ours.partitions()))
     for shard in theirs.shards:
@@ -276,11 +297,15 @@ def under_ingest(ours, theirs, options):
     theirs.start_initiator({"everywhere": theirs.shards})
     table.distribute(theirs.initiator, ["everywhere"])
     first = Feed(workload, ours, theirs).history(options.rows)
-    print(f"{first * workload.batch_rows:,} rows of history; ClickHouse {theirs.version()} with {len(theirs.shards)} shards")
+    print(
+        f"{first * workload.batch_rows:,} rows of history; ClickHouse {theirs.version()} with {len(theirs.shards)} shards"
+    )
 
     # The rows come from another process, so that making them does not hold up the queries.
     stop = multiprocessing.Event()
-    feeder = multiprocessing.Process(target=Feed(workload, ours, theirs).present, args=(first, stop), daemon=True)
+    feeder = multiprocessing.Process(
+        target=Feed(workload, ours, theirs).present, args=(first, stop), daemon=True
+    )
     feeder.start()
     columns = ("Tallyfold", "with its cache", "ClickHouse")
     cells = [f"{name}, ms" for name in columns] + ["ours over theirs"] + [f"{name}, KB" for name in columns]
@@ -291,12 +316,33 @@ def under_ingest(ours, theirs, options):
             continue
         rows = ours.ask(f"SELECT count(*) FROM {table.name}")[0][0]
         costs = (
-            cost(ours.meter, ours.query_bytes, lambda _: ours.ask(workload.queries()[name].ours_anew(next(serials))), options.rate),
-            cost(ours.meter, ours.query_bytes, lambda _: ours.ask(workload.queries()[name].ours(), cache=True), options.rate),
-            cost(theirs.meter, lambda: theirs.meter.read().bytes, lambda _: theirs.ask(workload.queries()[name].theirs()), options.rate),
+            cost(
+                ours.meter,
+                ours.query_bytes,
+                lambda _: ours.ask(workload.queries()[name].ours_anew(next(serials))),
+                options.rate,
+            ),
+            cost(
+                ours.meter,
+                ours.query_bytes,
+                lambda _: ours.ask(workload.queries()[name].ours(), cache=True),
+                options.rate,
+            ),
+            cost(
+                theirs.meter,
+                lambda: theirs.meter.read().bytes,
+                lambda _: theirs.ask(workload.queries()[name].theirs()),
+                options.rate,
+            ),
         )
         share = f"{costs[0].cpu_seconds / costs[2].cpu_seconds:.2f}"
-        report.row(name, report.figure(rows / 1e6), *map(report.milliseconds, costs), share, *map(report.kilobytes, costs))
+        report.row(
+            name,
+            report.figure(rows / 1e6),
+            *map(report.milliseconds, costs),
+            share,
+            *map(report.kilobytes, costs),
+        )
     stop.set()
     feeder.join()
     if feeder.exitcode != 0:

@@ -26,12 +26,28 @@ LOAD_SECONDS = 10
 
 KWH = "toFloat64(kwh)"
 SUM = Measure("total", "sum(kwh)", "sum", "kwh")
-MOMENTS = (COUNT, SUM, Measure("mean", "avg(kwh)", "avg", "kwh"), Measure("variance", "var_samp(kwh)", "varSamp", KWH))
+MOMENTS = (
+    COUNT,
+    SUM,
+    Measure("mean", "avg(kwh)", "avg", "kwh"),
+    Measure("variance", "var_samp(kwh)", "varSamp", KWH),
+)
 # These are the smallest of ClickHouse's states that kept our bounds on this data: see journal/peers.md.
-ABOUT_METERS = Measure("meters", "approx_count_distinct(meter_id)", "uniqCombined", "meter_id", "(15)", False, adds=True)
-QUANTILES = Measure("p99", "approx_quantile(kwh, 0.5) AS p50, approx_quantile(kwh, 0.99)", "quantilesDD", KWH, "(0.015, 0.5, 0.99)", False)
+ABOUT_METERS = Measure(
+    "meters", "approx_count_distinct(meter_id)", "uniqCombined", "meter_id", "(15)", False, adds=True
+)
+QUANTILES = Measure(
+    "p99",
+    "approx_quantile(kwh, 0.5) AS p50, approx_quantile(kwh, 0.99)",
+    "quantilesDD",
+    KWH,
+    "(0.015, 0.5, 0.99)",
+    False,
+)
 FINE_QUANTILES = replace(QUANTILES, parameters="(0.005, 0.5, 0.99)")
-EXACT_QUANTILES = replace(QUANTILES, function="quantilesExact", argument="toUInt32(kwh * 1000)", parameters="(0.5, 0.99)")
+EXACT_QUANTILES = replace(
+    QUANTILES, function="quantilesExact", argument="toUInt32(kwh * 1000)", parameters="(0.5, 0.99)"
+)
 METERS = Measure("meters", "count(DISTINCT meter_id)", "uniqExact", "meter_id", adds=True)
 # An exact aggregate may stand for an estimate where it is cheaper.
 SUBSTITUTES = (
@@ -58,7 +74,16 @@ class Readings:
         self.theirs = theirs
         self.hour = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
         self.is_packed = options.variant == "plain"
-        self.options = ["--scale", options.scale, "--variant", options.variant, "--seed", "1", "--seconds", "3"]
+        self.options = [
+            "--scale",
+            options.scale,
+            "--variant",
+            options.variant,
+            "--seed",
+            "1",
+            "--seconds",
+            "3",
+        ]
         self.report = ours.bench(*self.options, "--phases", phases)
 
         partitions = {}
@@ -76,13 +101,17 @@ class Readings:
         theirs.start_initiator(subsets)
         READINGS.distribute(theirs.initiator, subsets)
         rows = self.report["history"]["rows"]
-        print(f"{rows:,} readings, {options.variant}; ClickHouse {theirs.version()} with {len(partitions)} shards")
+        print(
+            f"{rows:,} readings, {options.variant}; ClickHouse {theirs.version()} with {len(partitions)} shards"
+        )
 
     def query(self, keys, measures, hours, **rest):
         return Query(READINGS, keys, measures, f"{self.hour - timedelta(hours=hours - 1):%F %T}", **rest)
 
     def q1(self, district):
-        return self.query(("hour",), READINGS.rollup_measures, 24, filter=f"district = '{district}'", subset=district)
+        return self.query(
+            ("hour",), READINGS.rollup_measures, 24, filter=f"district = '{district}'", subset=district
+        )
 
     def queries(self):
         ad_hoc = "tariff = 'solar' AND kwh > CAST('0.2' AS DECIMAL(12,3))"
@@ -92,7 +121,9 @@ class Readings:
             "Q2": self.query(("district",), READINGS.rollup_measures, 1),
             "Q3": self.query(("district", "hour"), READINGS.rollup_measures, 24),
             "Q4": self.query(("district", "hour"), MOMENTS, 24),
-            "Q5": self.query(("district",), (*MOMENTS, ABOUT_METERS, FINE_QUANTILES), 6, filter=ad_hoc, is_aligned=False),
+            "Q5": self.query(
+                ("district",), (*MOMENTS, ABOUT_METERS, FINE_QUANTILES), 6, filter=ad_hoc, is_aligned=False
+            ),
             "Q6": self.query(("meter_id",), (SUM,), 24, top=100),
             # With a sketch for each of 50,000 feeders, ClickHouse takes minutes.
             "Q7": self.query(("feeder",), (*MOMENTS, ABOUT_METERS, EXACT_QUANTILES), 24),
@@ -162,18 +193,26 @@ def first_askings(ours, theirs, options):
         return their_cost(fastest, options.repeats), min(compact, key=lambda it: it.bytes)
 
     columns = ("Tallyfold", "ClickHouse", "by hand")
-    cells = [f"{name}, ms" for name in columns] + ["ours over their best"] + [f"{name}, KB" for name in columns]
+    cells = (
+        [f"{name}, ms" for name in columns] + ["ours over their best"] + [f"{name}, KB" for name in columns]
+    )
     report.header("CPU and bytes of a query that no cache helps", "", *cells)
     for name, query in readings.queries().items():
         if options.only and name not in options.only:
             continue
         # Each gateway first opens its connections.
         answer, *_ = [ours.ask(query.ours()) for _ in ours.gateways]
-        our = cost(ours.meter, our_background, lambda: ours.ask(query.ours_anew(next(serials))), options.repeats)
-        forms = [replace(query, measures=tuple(them.get(it, it) for it in query.measures)) for them in SUBSTITUTES]
+        our = cost(
+            ours.meter, our_background, lambda: ours.ask(query.ours_anew(next(serials))), options.repeats
+        )
+        forms = [
+            replace(query, measures=tuple(them.get(it, it) for it in query.measures)) for them in SUBSTITUTES
+        ]
         forms.append(replace(query, is_aligned=False))
         plain_cpu, plain_bytes = best(query, answer, [*dict.fromkeys(form.theirs() for form in forms)])
-        hand_cpu, hand_bytes = best(query, answer, [*dict.fromkeys(sql for form in forms for sql in readings.by_hand(form))])
+        hand_cpu, hand_bytes = best(
+            query, answer, [*dict.fromkeys(sql for form in forms for sql in readings.by_hand(form))]
+        )
         share = our.cpu_seconds / min(it.cpu_seconds for it in (plain_cpu, hand_cpu) if it)
         cpu = map(report.milliseconds, (our, plain_cpu, hand_cpu))
         report.row(name, *cpu, f"{share:.2f}", *map(report.kilobytes, (our, plain_bytes, hand_bytes)))
@@ -183,7 +222,9 @@ def dashboards(ours, theirs, options):
     """The most queries a second of the dashboard mix, at rest."""
     readings = Readings(ours, theirs, options, "peak-queries")
     uncached = ours.bench(*readings.options, "--phases", "peak-queries", "--no-cache", "--table", "uncached")
-    report.header("The dashboard mix at its peak, with no limit on latency", "", "queries/s", "clients", "KB a query")
+    report.header(
+        "The dashboard mix at its peak, with no limit on latency", "", "queries/s", "clients", "KB a query"
+    )
     for name, run in (("Tallyfold", readings.report), ("Tallyfold with `--no-cache`", uncached)):
         step = max(run["phases"], key=lambda it: it["queries_per_s"])
         kilobytes = step["usage"]["bytes_per_s"] / step["queries_per_s"] / 1e3

@@ -70,7 +70,9 @@ class Table:
         self.create_on(initiator)
         for subset in subsets:
             for local in (self.name, f"{self.name}_rollup"):
-                initiator.sql(f"CREATE TABLE peer.{local}_{subset} AS peer.{local} ENGINE Distributed({subset}, peer, {local})")
+                initiator.sql(
+                    f"CREATE TABLE peer.{local}_{subset} AS peer.{local} ENGINE Distributed({subset}, peer, {local})"
+                )
 
 
 @dataclass(frozen=True)
@@ -102,16 +104,26 @@ class Query:
     def ours(self, earlier=""):
         keys = listed(map(self.table.our_key, self.keys))
         measures = listed(f"{measure.ours} AS {measure.name}" for measure in self.measures)
-        where = f"ts >= TIMESTAMP '{self.since}'{earlier}" + (f" AND {self.filter}" if self.filter != "true" else "")
+        where = f"ts >= TIMESTAMP '{self.since}'{earlier}" + (
+            f" AND {self.filter}" if self.filter != "true" else ""
+        )
         return f"SELECT {keys}, {measures} FROM {self.table.name} WHERE {where} GROUP BY {keys} {self.tail(keys)}"
 
     def tail(self, keys=None):
         keys = keys or listed(self.keys)
-        return f"ORDER BY {self.measures[0].name} DESC, {keys} LIMIT {self.top}" if self.top else f"ORDER BY {keys}"
+        return (
+            f"ORDER BY {self.measures[0].name} DESC, {keys} LIMIT {self.top}"
+            if self.top
+            else f"ORDER BY {keys}"
+        )
 
     def fits_rollup(self):
         table = self.table
-        return self.is_aligned and {*self.keys} <= {*table.rollup_keys} and {*self.measures} <= {*table.rollup_measures}
+        return (
+            self.is_aligned
+            and {*self.keys} <= {*table.rollup_keys}
+            and {*self.measures} <= {*table.rollup_measures}
+        )
 
     def theirs(self):
         """The SQL that ClickHouse's users write, with no thought for where the rows lie."""
@@ -131,7 +143,9 @@ class Query:
             source = table.name
             keys = listed(map(table.their_key, self.keys))
             time = "ts"
-        where = " AND ".join(test for test in (f"{time} >= '{self.since}'", self.filter, more) if test != "true")
+        where = " AND ".join(
+            test for test in (f"{time} >= '{self.since}'", self.filter, more) if test != "true"
+        )
         columns = listed(map(column, self.measures))
         return f"SELECT {keys}, {columns} FROM peer.{source}_{self.subset} WHERE {where} GROUP BY {listed(self.keys)}"
 
@@ -150,7 +164,11 @@ class Query:
         def partial(measure):
             if measure.adds:
                 return f"{self.finished(measure)}_part"
-            state = measure.theirs("MergeState", measure.state()) if self.fits_rollup() else measure.theirs("State")
+            state = (
+                measure.theirs("MergeState", measure.state())
+                if self.fits_rollup()
+                else measure.theirs("State")
+            )
             return f"{state} AS {measure.name}_part"
 
         def merged(measure):

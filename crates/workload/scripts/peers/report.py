@@ -12,7 +12,9 @@ def row(*cells):
 
 
 def figure(number):
-    return f"{number:,.0f}" if abs(number) >= 99.5 else f"{number:.2g}" if abs(number) < 1 else f"{number:.1f}"
+    return (
+        f"{number:,.0f}" if abs(number) >= 99.5 else f"{number:.2g}" if abs(number) < 1 else f"{number:.1f}"
+    )
 
 
 def milliseconds(usage):

@@ -35,14 +35,21 @@ class Cluster:
     def query_bytes(self):
         """The payload that the nodes have sent each other for queries."""
         metrics = "".join(node.request("GET", "/metrics").decode() for node in self.nodes)
-        return sum(map(float, re.findall(r'^tallyfold_peer_sent_bytes_total\{.*purpose="query".*\} (\S+)', metrics, re.M)))
+        return sum(
+            map(
+                float,
+                re.findall(r'^tallyfold_peer_sent_bytes_total\{.*purpose="query".*\} (\S+)', metrics, re.M),
+            )
+        )
 
     def partitions(self):
         status = json.loads(self.gateway().request("GET", "/v1/cluster"))
         return sorted(partition["id"] for partition in status["partitions"])
 
     def batches(self, table):
-        return list(map(json.loads, self.gateway().request("GET", f"/v1/tables/{table}/batches").splitlines()))
+        return list(
+            map(json.loads, self.gateway().request("GET", f"/v1/tables/{table}/batches").splitlines())
+        )
 
     def bench(self, *options):
         """Runs the benchmark on this cluster, where its table stays. Returns its report."""

@@ -54,7 +54,11 @@ class Meter:
     def settle(self):
         """Waits until the CPU is no longer falling, and returns the background then."""
         rates = [self.background(2)]
-        while len(rates) < 2 or rates[-1].cpu_seconds > 0.5 or rates[-1].cpu_seconds < 0.8 * rates[-2].cpu_seconds:
+        while (
+            len(rates) < 2
+            or rates[-1].cpu_seconds > 0.5
+            or rates[-1].cpu_seconds < 0.8 * rates[-2].cpu_seconds
+        ):
             rates.append(self.background(2))
         return rates[-1]
 
