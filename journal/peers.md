@@ -24,7 +24,7 @@ Those earlier figures still set some aims. In KB as written, by hand, and scatte
 
 These are from `perf`, on the queries that miss the mark by most.
 
-- **Under ingest, rows in the log cost about seven times as much as rows in a segment**: over 200 ns against about 30, for a count and a mean by endpoint. A busy shard is flushed only at 2,048 batches or 16 MiB,
+- **Under ingest, rows in the log cost five times as much as rows in a segment, or more**: over 200 ns against about 40, for a count and a mean by endpoint. A busy shard is flushed only at 2,048 batches or 16 MiB,
   which is minutes of these workloads. The largest single cost, 12 to 16%, is that each text column of each batch makes a zstd context of its own. The rest is flat, and is paid for each batch.
 - **Scattered Q3** is the coding of sketches of distinct counts (18%), and turning a key dictionary's numbers back into sets (9%).
 - **Scattered Q5 and Q7** spend a tenth or more in compressing their partials with pco, and Q7 14% in copying memory and in page faults.

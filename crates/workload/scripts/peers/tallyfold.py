@@ -38,7 +38,9 @@ class Cluster:
         return sum(
             map(
                 float,
-                re.findall(r'^tallyfold_peer_sent_bytes_total\{.*purpose="query".*\} (\S+)', metrics, re.M),
+                re.findall(
+                    r'^tallyfold_peer_sent_bytes_total\{.*purpose="query".*\} (\S+)', metrics, re.MULTILINE
+                ),
             )
         )
 
