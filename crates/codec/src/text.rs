@@ -8,7 +8,7 @@ use arrow::{
 };
 use hashbrown::HashMap;
 use tallyfold_model::Result;
-use zstd::bulk::Decompressor;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{Reader, Writer, corrupt, is_uniform, lazy::Ints};
 
@@ -22,7 +22,9 @@ const SHORT_WORD_BYTES: usize = 16;
 const CACHE_BITS: u32 = 8;
 
 thread_local! {
-    /// Making one takes longer than decompressing the dictionary of a tile.
+    /// Making a context takes longer than coding the dictionary of a batch.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -56,7 +58,7 @@ impl Writer {
         self.raw(bytes);
         let enough = if self.for_scans { ZSTD_FROM_BYTES_FOR_SCANS } else { ZSTD_FROM_BYTES };
         if bytes.len() >= enough
-            && let Ok(compressed) = zstd::bulk::compress(bytes, ZSTD_LEVEL)
+            && let Ok(compressed) = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes))
         {
             self.keep_shorter(start, |writer| writer.bytes(&compressed));
         }
