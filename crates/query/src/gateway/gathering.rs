@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::array::RecordBatch;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Snapshot, Span};
 use tokio_util::sync::CancellationToken;
 
 use super::{Shared, Stats, directory::Directory};
@@ -22,9 +22,6 @@ use crate::{
     rounds::Focus,
     tree::{Gathered, cut_off},
 };
-
-/// With more new batches than this, a partition is asked without a look at each.
-const MOST_BATCHES_LOOKED_AT: usize = 64;
 
 pub struct Gathering {
     plan: Arc<Plan>,
@@ -146,16 +143,6 @@ impl Scope {
             1 => Privacy::Alone,
             _ => Privacy::Proven(self.directories.iter().map(proof).collect()),
         }
-    }
-}
-
-impl Shared {
-    /// Whether some batches of a partition may have a row for a plan. The floor must be checked after.
-    pub fn may_have_news(&self, plan: &Plan, partition: PartitionId, span: Span) -> Result<bool> {
-        let shard = Shard { table: plan.table.id, partition };
-        let new = self.ledger.entries(shard, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(new.len() >= MOST_BATCHES_LOOKED_AT
-            || new.iter().any(|it| plan.region.meets(&it.extent)))
     }
 }
 
@@ -324,7 +311,8 @@ impl Gathering {
             {
                 asked.push(piece);
             } else if !piece.span.is_empty() {
-                if gateway.may_have_news(&self.plan, piece.partition, piece.span)? {
+                let Plan { table, region, .. } = &*self.plan;
+                if gateway.may_have_rows(table, region, piece.partition, piece.span)? {
                     asked.push(piece);
                 } else if let Some(partial) = &mut self.partial {
                     partial.pass_over(&piece.coverage())?;

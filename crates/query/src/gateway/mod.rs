@@ -14,6 +14,7 @@ mod rounds;
 mod run;
 mod session;
 mod shuffle;
+mod validity;
 mod widening;
 
 use std::{

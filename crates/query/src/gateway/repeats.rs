@@ -10,10 +10,10 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Result, Snapshot, Span, Table, TableId};
+use tallyfold_model::{Result, Snapshot, Table, TableId};
 use tokio::{sync::OwnedMutexGuard, time::timeout};
 
-use super::{OnUnreachable, Shared, Stats, rounds::Rent, run::Run};
+use super::{OnUnreachable, Stats, rounds::Rent, run::Run, validity::Footprint};
 use crate::{plan::Plan, recent::Recent};
 
 /// A turn that takes this long may be waiting for a call that was lost, so those behind it form a
@@ -119,7 +119,11 @@ impl Run<'_> {
                 if self.snapshot < last.snapshot && may_move_to(last.snapshot)? {
                     self.snapshot = last.snapshot;
                 }
-                if gateway.is_same_between(plan, last.snapshot, self.snapshot)? {
+                if gateway.is_unchanged(
+                    &Footprint::of(&plan.table, &plan.fragment),
+                    last.snapshot,
+                    self.snapshot,
+                )? {
                     last.snapshot = self.snapshot;
                     repeat.lock().note(last.clone());
                     return Ok(Shortcut::Known(last.rows));
@@ -163,21 +167,5 @@ impl Repeat {
         if self.last.as_ref().is_none_or(|had| had.snapshot <= last.snapshot) {
             self.last = Some(last);
         }
-    }
-}
-
-impl Shared {
-    /// Whether the ledger shows that no batch between two snapshots has a row for the plan.
-    fn is_same_between(&self, plan: &Plan, one: Snapshot, other: Snapshot) -> Result<bool> {
-        for shard in self.shards(&plan.table, one.max(other))? {
-            let span = Span { after: one.min(other), through: shard.changed };
-            if span.after < span.through
-                && plan.region.meets(&shard.extent)
-                && self.may_have_news(plan, shard.partition, span)?
-            {
-                return Ok(false);
-            }
-        }
-        self.check_floor(&plan.table).map(|()| true)
     }
 }
