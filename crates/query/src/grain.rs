@@ -24,8 +24,12 @@ pub struct Grain {
 }
 
 impl Grain {
-    pub const SECOND: Self = Self { width: SECOND, origin: 0 };
-    pub const MINUTE: Self = Self { width: MINUTE, origin: 0 };
+    pub const SECOND: Self = Self::seconds(1);
+    pub const MINUTE: Self = Self::seconds(60);
+
+    pub const fn seconds(seconds: i64) -> Self {
+        Self { width: seconds * SECOND, origin: 0 }
+    }
 
     fn new(width: i64, origin: i64) -> Option<Self> {
         (width > 0).then(|| Self { width, origin: origin.rem_euclid(width) })
@@ -116,6 +120,12 @@ impl Grain {
     /// The start of the bucket that holds `time`.
     pub fn round_down(self, time: i64) -> Option<i64> {
         time.checked_sub(time.checked_sub(self.origin)?.rem_euclid(self.width))
+    }
+
+    /// The bucket that holds `time`.
+    pub fn bucket_of(self, time: i64) -> Option<TimeSpan> {
+        let first = self.round_down(time)?;
+        Some(TimeSpan { first, last: first.checked_add(self.width - 1)? })
     }
 
     /// The first start of a bucket at or after `time`.

@@ -29,6 +29,7 @@ mod rounds;
 mod sieve;
 mod slice;
 mod tree;
+mod tuning;
 mod worker;
 
 pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
@@ -57,7 +58,7 @@ pub struct QueryConfig {
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's key dictionaries take.
     pub dictionaries_budget_bytes: usize,
-    /// The most memory that standing questions take, on a gateway and on a worker. 0 keeps none.
+    /// The most memory that cached partials take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId, TimeSpan};
 use tallyfold_net::{Method, Purpose, Request};
 
 use crate::log::{QueryId, Serial};
@@ -29,6 +29,9 @@ pub struct Task {
     pub table: TableId,
     pub fragment: Wording,
     pub privacy: Privacy,
+    /// Each is some times outside the fragment's window. For each, every partition sends a note
+    /// with the changes that the rows of those times would make to its groups.
+    pub extensions: Vec<Vec<TimeSpan>>,
 }
 
 impl Task {
@@ -40,7 +43,7 @@ impl Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Wording {
     Spelled(Bytes),
-    /// A standing question, which a worker that has forgotten it can [`Recall`].
+    /// The number of a cached partial, whose fragment a worker that has forgotten it can [`Recall`].
     Numbered(u32),
     /// Spelled, for one of several rounds.
     Focused(Bytes, Focus),
@@ -111,6 +114,8 @@ pub struct Merge(pub Task, pub Vec<Piece>);
 pub struct Folded {
     pub coverage: Coverage,
     pub states: Bytes,
+    /// What partitions send besides their groups. Mergers pass it on unread.
+    pub notes: Vec<(PartitionId, Vec<Bytes>)>,
     /// The pieces that a merger could not reach.
     pub left_out: Vec<PartitionId>,
     /// Those that hold values which a directory has yet to see. Until it has, nothing is proven.
@@ -188,7 +193,7 @@ pub struct Strays {
     pub from: u32,
 }
 
-/// From a worker to a gateway: the fragment of a standing question.
+/// From a worker to a gateway: the fragment of a cached partial.
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 

@@ -17,8 +17,8 @@ use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
-    fold::{CellTypes, Grouping, RowLimit, Selection, batch_of, condition, expression},
-    region::Region,
+    fold::{CellTypes, Cells, Grouping, RowLimit, Selection, batch_of, condition, expression},
+    region::{Region, window},
     rounds::Method,
     sieve::Sieve,
 };
@@ -31,7 +31,7 @@ pub struct Plan {
     pub encoded: Bytes,
     /// No row outside it passes the filter.
     pub region: Region,
-    /// Its filter, which the store applies.
+    /// Its filter, which the store applies, apart from the window that `region` has.
     pub conditions: Vec<Condition>,
     /// From the rows that have passed it to the input of `target`.
     pub selection: Arc<Selection>,
@@ -68,6 +68,16 @@ impl GroupPlan {
     pub fn sifted(&self, groups: &[RecordBatch]) -> Result<RecordBatch> {
         let all = concat_batches(&self.finished, groups).or_model()?;
         self.sieve.as_ref().map_or_else(|| Ok(all.clone()), |sieve| sieve.apply(&all))
+    }
+
+    /// The groups of `whole` that must be looked at again when `more` rows join them. Under a sieve
+    /// that is all of them, since a group can become needed without a row of its own.
+    pub fn groups_to_revise(&self, whole: &Cells, more: &Cells) -> Result<Vec<usize>> {
+        if self.sieve.is_some() {
+            return Ok(Vec::from_iter(0..whole.keys().len()));
+        }
+        let keys = more.keys().columns(&Vec::from_iter(0..more.keys().len()))?;
+        Ok(whole.keys().search(&keys)?.into_iter().flatten().collect())
     }
 }
 
@@ -110,7 +120,9 @@ impl Plan {
                 (select(columns)?, Target::Rows(wanted))
             }
         };
-        let conditions = fragment.filter.iter().map(|part| condition(planner, &schema, part));
+        let (_, tests) =
+            window(&fragment.filter, table.spec.time_column_name().unwrap_or_default());
+        let conditions = tests.iter().map(|test| condition(planner, &schema, test));
         let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =
             (Region::of(&fragment.filter, &table.spec), fragment.encode(&table)?);

@@ -31,6 +31,11 @@ impl Region {
         Self { times, keys: keys.map_or(KeySet::Any, KeySet::Only) }
     }
 
+    /// The same keys at other times.
+    pub fn during(&self, times: TimeSpan) -> Self {
+        Self { times: Some(times), keys: self.keys.clone() }
+    }
+
     /// A guess at the share of the rows within `extent` that lie in here, were they spread evenly.
     pub fn share_of(&self, extent: &Extent) -> f64 {
         let length = |times: TimeSpan| times.last as f64 - times.first as f64 + 1.0;
@@ -78,17 +83,6 @@ pub fn within(column: &str, times: TimeSpan) -> Vec<Expr> {
     let mut tests = vec![ident(column).gt_eq(at(times.first))];
     tests.extend((times.last < i64::MAX).then(|| ident(column).lt_eq(at(times.last))));
     tests
-}
-
-/// The filter without the end of its window, if no row lies beyond that. `BETWEEN … AND now()` then
-/// does not cut the live bucket, and is the same question from one moment to the next.
-pub fn open_ended(conjuncts: &[Expr], table: &TableSpec, latest_row: Option<i64>) -> Vec<Expr> {
-    let passing = |test: &Expr| times_passing(test, table.time_column_name()?);
-    // The start of the window must stay to keep NULL times out.
-    let has_start = conjuncts.iter().filter_map(passing).any(|times| times.first > i64::MIN);
-    let is_idle =
-        |times: TimeSpan| has_start && times.first == i64::MIN && Some(times.last) >= latest_row;
-    conjuncts.iter().filter(|test| !passing(test).is_some_and(is_idle)).cloned().collect()
 }
 
 /// The times that pass `time <op> literal`, where the time may be rounded down to a bucket.

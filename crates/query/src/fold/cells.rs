@@ -223,8 +223,12 @@ impl Cells {
 
     /// Merges in another table of the same types, and says where each of its groups went.
     pub fn merge(&mut self, other: &Self) -> Result<Vec<usize>> {
-        let groups: Vec<usize> = (0..other.keys.len()).collect();
-        self.merge_under(&other.keys.columns(&groups)?, &other.states, &groups)
+        self.merge_some(other, &Vec::from_iter(0..other.keys.len()))
+    }
+
+    /// The same for only some of the other's groups.
+    pub fn merge_some(&mut self, other: &Self, groups: &[usize]) -> Result<Vec<usize>> {
+        self.merge_under(&other.keys.columns(groups)?, &other.states, groups)
     }
 
     /// As [`Self::merge`], but a group that is still small keeps the rows of both.

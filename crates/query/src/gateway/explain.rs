@@ -1,22 +1,28 @@
-//! `EXPLAIN`: what is pruned, taken from a rollup, finished locally, cached and merged.
+//! `EXPLAIN`: for each fragment, which partitions are asked and how, and then its tree of steps.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ptr, sync::Arc};
 
 use arrow::array::{RecordBatch, StringArray};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::aside;
-use tallyfold_model::{Catalog, Result, Snapshot};
-use tallyfold_sql::{Explanation, OutputColumn, PlannedQuery};
+use tallyfold_model::{Catalog, Result};
+use tallyfold_sql::{Explanation, Fragment, OutputColumn, PlannedQuery};
 use tokio::time::timeout_at;
 
-use super::{Answer, Question, Shared, Stats, gathering::Scope, run::Run, session::Session};
+use super::{
+    Answer, Question, Shared, Stats,
+    execute::{Actual, Stop},
+    gathering::Scope,
+    planner::{self, FragmentPlan, Step},
+    run::Run,
+    session::Session,
+};
 use crate::{
-    error::OrModelError, fold::identifying_column, plan::Plan, rounds::Method, tree::levels,
-    worker::RollupPlan,
+    error::OrModelError, fold::identifying_column, plan::Plan, tree::levels, worker::RollupPlan,
 };
 
 impl Run<'_> {
-    /// One column of text: the plan, and with `analyze` what running it cost.
+    /// One column of text: the plans, or with `analyze` those that ran and what they cost.
     pub async fn explain(
         self,
         query: &PlannedQuery,
@@ -24,42 +30,94 @@ impl Run<'_> {
         question: &Question,
         session: Session,
     ) -> Result<Answer> {
-        let describing = async { plan(self.gateway, &self.catalog, self.snapshot, explanation) };
-        let mut lines = aside(true, describing).await?;
-        let mut answer =
-            Answer::without_rows(self.snapshot, session.to_string(), self.stats.clone());
-        if explanation.analyze {
+        let rest = Vec::from_iter(explanation.steps.iter().rev().map(String::as_str));
+        let rest = (!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", ")));
+        let (mut answer, lines) = if explanation.analyze {
+            self.stats.costs().profile = Some(Vec::new());
             let deadline = self.deadline;
-            answer = self.answer(query, question, session).await?;
+            let mut answer = self.answer(query, question, session).await?;
             let count =
                 answer.rows.by_ref().try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
             let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
-            lines.extend(costs(&answer.stats, rows));
-        }
+            let mut lines = answer.stats.costs().profile.take().unwrap_or_default();
+            lines.extend(rest.into_iter().chain(costs(&answer.stats, rows)));
+            (answer, lines)
+        } else {
+            let mut lines = aside(true, async { self.plans(explanation) }).await?;
+            lines.extend(rest);
+            (Answer::without_rows(self.snapshot, session.to_string(), self.stats), lines)
+        };
         answer.columns = vec![OutputColumn::of_explain()];
         let lines = Arc::new(StringArray::from(lines)) as _;
         let lines = RecordBatch::try_from_iter([(&answer.columns[0].name, lines)]);
         answer.rows = stream::iter([lines.or_model()]).boxed();
         Ok(answer)
     }
-}
 
-/// The plan of a query, a line at a time.
-fn plan(
-    gateway: &Shared,
-    catalog: &Catalog,
-    snapshot: Snapshot,
-    explanation: &Explanation,
-) -> Result<Vec<String>> {
-    let mut lines = Vec::new();
-    for (table, fragment, encoded) in &explanation.fragments {
-        lines.push(format!("fold {}: {fragment}", catalog.tables[table].spec.name));
-        let steps = steps(gateway, catalog, snapshot, encoded.as_deref())?;
-        lines.extend(steps.into_iter().map(|(name, text)| format!("  {name}: {text}")));
+    /// Records a plan that has just run, for `EXPLAIN ANALYZE`.
+    pub fn add_to_profile(
+        &self,
+        fragment: &Fragment,
+        planned: &FragmentPlan,
+        actuals: &[Actual],
+    ) -> Result<()> {
+        let suffix = |step: &Step| {
+            let Some(actual) = actuals.iter().find(|it| ptr::eq(it.step, step)) else {
+                return " (not run)".into();
+            };
+            let outcome = match &actual.rows {
+                Ok(Some(rows)) => format!("{rows} rows"),
+                Ok(None) => "rows streamed afterwards".into(),
+                Err(Stop::GaveUp) => "gave up".into(),
+                Err(Stop::TooLarge(_)) => "too large".into(),
+                Err(Stop::Unreachable(lost)) => format!("{} partitions out of reach", lost.len()),
+                Err(Stop::Failed(error)) => error.code.name().into(),
+            };
+            let ms = actual.elapsed.as_secs_f64() * 1e3;
+            format!(" ({outcome}, {} bytes, {ms:.2} ms)", actual.bytes)
+        };
+        let name = &planned.plan.table.spec.name;
+        let mut lines = vec![format!("fold {name}: {fragment}")];
+        lines.extend(self.describe(planned, &suffix)?);
+        self.stats.costs().profile.get_or_insert_default().extend(lines);
+        Ok(())
     }
-    let rest: Vec<_> = explanation.steps.iter().rev().map(String::as_str).collect();
-    lines.extend((!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", "))));
-    Ok(lines)
+
+    fn plans(&self, explanation: &Explanation) -> Result<Vec<String>> {
+        let compiler = &self.gateway.planner;
+        let mut lines = Vec::new();
+        for (table, text, encoded) in &explanation.fragments {
+            lines.push(format!("fold {}: {text}", self.catalog.tables[table].spec.name));
+            let Some(encoded) = encoded else {
+                lines.push("  planned once its subqueries have been answered".into());
+                continue;
+            };
+            let fragment = compiler.decode(encoded, &self.catalog)?;
+            let planned = planner::plan(compiler, &fragment, &self.statistics(&fragment)?)?;
+            lines.extend(self.describe(&planned, &|_| String::new())?);
+        }
+        Ok(lines)
+    }
+
+    fn describe(
+        &self,
+        planned: &FragmentPlan,
+        suffix: &dyn Fn(&Step) -> String,
+    ) -> Result<Vec<String>> {
+        let plan = &planned.plan;
+        let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
+        let asked = scope.asked.len();
+        let depth = levels(asked, self.gateway.tree.config.fan_in);
+        let mut lines = vec![
+            format!("pruned: {} of {} partitions", scope.all.len() - asked, scope.all.len()),
+            format!("rollup: {}", rollup(self.gateway, &self.catalog, plan)),
+            format!("finished locally: {}", locality(plan, &scope)),
+            format!("dropped early: {}", dropped(plan)),
+            format!("merged: {asked} partials, through a tree of depth {depth}"),
+        ];
+        lines.extend(planned.describe(suffix));
+        Ok(lines.into_iter().map(|line| format!("  {line}")).collect())
+    }
 }
 
 /// What running it cost.
@@ -84,50 +142,11 @@ fn costs(stats: &Stats, rows: usize) -> Vec<String> {
     lines
 }
 
-fn steps(
-    gateway: &Shared,
-    catalog: &Catalog,
-    snapshot: Snapshot,
-    encoded: Option<&[u8]>,
-) -> Result<Vec<(&'static str, String)>> {
-    let fragment = encoded.map(|bytes| gateway.planner.decode(bytes, catalog)).transpose()?;
-    let Some(Ok((plan, _))) = fragment.map(|it| gateway.compile(catalog, snapshot, &it)) else {
-        return Ok(vec![("planned", "once its subqueries have been answered".into())]);
-    };
-    let scope = Scope::of(gateway, &plan, snapshot, |_| true)?;
-    let (asked, all) = (scope.asked.len(), scope.all.len());
-    let cached = match gateway.cache.describe(gateway, &plan) {
-        Some((standing, at)) => {
-            format!("at snapshot {at}, as {}; only what is newer is asked for", standing.fragment)
-        }
-        None => "no".into(),
-    };
-    let depth = levels(asked, gateway.tree.config.fan_in);
-    Ok(vec![
-        ("pruned", format!("{} of {all} partitions", all - asked)),
-        ("rollup", rollup(gateway, catalog, &plan)),
-        ("finished locally", locality(&plan, &scope)),
-        ("dropped early", dropped(&plan).into()),
-        ("rounds", rounds(gateway, &plan, &scope).into()),
-        ("cached", cached),
-        ("merged", format!("{asked} partials, through a tree of depth {depth}")),
-    ])
-}
-
 fn dropped(plan: &Plan) -> &'static str {
     match plan.groups().and_then(|groups| groups.sieve.as_ref()) {
         None => "nothing",
         Some(sieve) if sieve.is_by_keys => "all but each partition's first keys",
         Some(_) => "the groups that HAVING or LIMIT does not need, wherever they are finished",
-    }
-}
-
-fn rounds(gateway: &Shared, plan: &Plan, scope: &Scope) -> &'static str {
-    match super::rounds::method(gateway, plan, scope) {
-        None if plan.has_sets() => "one, or a shuffle by value if a set is too large for a node",
-        None => "one",
-        Some(Method::Thresholds(_)) => "thresholds, if many groups lie in several partitions",
-        Some(Method::Narrowing(_)) => "samples and then brackets, if the histograms are large",
     }
 }
 

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
-use tallyfold_sql::PlannedQuery;
+use tallyfold_sql::{Fragment, PlannedQuery};
 
 use super::{Missing, Shared, run::Run, session::Session, shuffle::Rows};
-use crate::plan::Plan;
+use crate::region::Region;
 
 impl Run<'_> {
     /// Partitions may seem out of reach only because their workers heard of an expiry sooner.
@@ -65,16 +65,22 @@ impl Shared {
         }
     }
 
-    /// Fails if a batch that the plan may want has expired since the snapshot.
-    pub(super) fn check_retained(&self, plan: &Plan, at: Snapshot) -> Result<()> {
-        if Transaction::is_pending(plan.table.id) {
+    /// Fails if a batch that the fragment may want has expired since the snapshot.
+    pub(super) fn check_retained(
+        &self,
+        fragment: &Fragment,
+        table: &Table,
+        at: Snapshot,
+    ) -> Result<()> {
+        if Transaction::is_pending(table.id) {
             return Ok(());
         }
-        let lost = self.ledger.lost(plan.table.id, Span::through(at))?;
-        if !lost.iter().any(|extent| plan.region.meets(extent)) {
+        let lost = self.ledger.lost(table.id, Span::through(at))?;
+        let region = Region::of(&fragment.filter, &table.spec);
+        if !lost.iter().any(|extent| region.meets(extent)) {
             return Ok(());
         }
-        let name = &plan.table.spec.name;
+        let name = &table.spec.name;
         let message = format!(
             "retention has removed batches that {name:?} held at snapshot {at}; ask about later \
              times, or at a later snapshot"

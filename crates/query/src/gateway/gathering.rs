@@ -1,19 +1,27 @@
 //! Brings one fragment's partial up to a snapshot, asking only for what it lacks.
 //!
-//! A first asking and the hundredth are the same steps; the first merely lacks everything.
+//! The first time and the hundredth are the same steps; the first merely lacks everything.
 //!
 //! 1. Pass over partitions whose new batches lie outside the question.
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
 //! 3. If any held values that a directory had not seen, take a census, and go back to 2.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Snapshot, Span};
+use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
 use tokio_util::sync::CancellationToken;
 
-use super::{Shared, Stats, directory::Directory};
+use super::{
+    Shared, Stats,
+    directory::Directory,
+    execute::{Attempt, Stop},
+};
 use crate::{
     fold::identifying_column,
     messages::{Listing, Piece, Privacy, Proof, Task, Wording},
@@ -23,9 +31,23 @@ use crate::{
     tree::{Gathered, cut_off},
 };
 
+const HAS_FAILED: &str = "a gathering that failed is not used again";
+
+/// The terms on which the workers are asked.
+pub struct Fanout<'a> {
+    pub gateway: &'a Shared,
+    pub snapshot: Snapshot,
+    /// The partitions that are not asked.
+    pub left_out: &'a BTreeSet<PartitionId>,
+    pub stats: &'a Stats,
+    /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
+    pub cutoff: CancellationToken,
+}
+
+/// A partial, with a record of what each partition has put into it.
 pub struct Gathering {
     plan: Arc<Plan>,
-    /// Its number, if it is a standing question.
+    /// The number of the cache's entry, if it belongs to one.
     number: Option<u32>,
     /// What it asks for, if it is one of several rounds.
     focus: Option<Focus>,
@@ -34,12 +56,14 @@ pub struct Gathering {
     /// Only ever absent while it is away being worked on.
     partial: Option<Partial>,
     held: BTreeMap<PartitionId, Held>,
+    /// What each partition sent besides its groups, during the last [`Self::cover`].
+    notes: BTreeMap<PartitionId, Vec<Bytes>>,
+    /// The batches that the ledger had at the snapshot of the last [`Self::cover`] that succeeded.
+    expected: Coverage,
     /// Whether all that was taken from the partial before is void.
     is_anew: bool,
     /// The newest snapshot that it has been taken towards.
     pub furthest: Snapshot,
-    /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
-    pub cutoff: CancellationToken,
 }
 
 /// What the partial has of one partition.
@@ -50,11 +74,11 @@ pub struct Held {
     is_unregistered: bool,
 }
 
-pub enum Reached {
-    /// The rows that have changed since the last time, or with `is_anew` all of them.
-    Whole { rows: Vec<RecordBatch>, is_anew: bool },
-    /// Nothing is lost, and it may be tried again.
-    Short(Vec<(PartitionId, Error)>),
+/// Finished groups, each of which replaces any earlier one with its key.
+pub struct Changes {
+    pub rows: Vec<RecordBatch>,
+    /// Whether the groups that are not among them are void too.
+    pub are_all: bool,
 }
 
 /// The shards that a question must ask, and the terms on which.
@@ -69,11 +93,12 @@ impl Scope {
         gateway: &Shared,
         plan: &Plan,
         at: Snapshot,
-        wanted: impl Fn(PartitionId) -> bool,
+        left_out: &BTreeSet<PartitionId>,
     ) -> Result<Self> {
         let all = gateway.shards(&plan.table, at)?;
-        let asked =
-            all.iter().filter(|shard| plan.region.meets(&shard.extent) && wanted(shard.partition));
+        let asked = all.iter().filter(|shard| {
+            plan.region.meets(&shard.extent) && !left_out.contains(&shard.partition)
+        });
         let asked: Vec<_> = asked.cloned().collect();
         let directories =
             if asked.len() > 1 { gateway.directories.for_plan(plan, &all) } else { Vec::new() };
@@ -147,23 +172,27 @@ impl Scope {
 }
 
 impl Gathering {
-    pub fn new(gateway: &Shared, plan: Arc<Plan>, number: Option<u32>) -> Result<Self> {
-        let (partial, held) = (Some(gateway.tree.empty_partial(&plan)?), BTreeMap::new());
+    pub fn new(gateway: &Shared, plan: Arc<Plan>) -> Result<Self> {
         Ok(Self {
+            partial: Some(gateway.tree.empty_partial(&plan)?),
             plan,
-            number,
+            number: None,
             focus: None,
             privacy: Privacy::Alone,
-            partial,
-            held,
+            held: BTreeMap::new(),
+            notes: BTreeMap::new(),
+            expected: Coverage::default(),
             is_anew: true,
             furthest: Snapshot::EMPTY,
-            cutoff: CancellationToken::new(),
         })
     }
 
+    pub fn cached(gateway: &Shared, plan: Arc<Plan>, number: u32) -> Result<Self> {
+        Ok(Self { number: Some(number), ..Self::new(gateway, plan)? })
+    }
+
     pub fn focused(gateway: &Shared, plan: Arc<Plan>, focus: Focus) -> Result<Self> {
-        Ok(Self { focus: Some(focus), ..Self::new(gateway, plan, None)? })
+        Ok(Self { focus: Some(focus), ..Self::new(gateway, plan)? })
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -174,32 +203,20 @@ impl Gathering {
         self.held.keys().copied()
     }
 
-    /// If it is cancelled, or fails other than by `Overloaded`, the gathering must be thrown away.
-    pub async fn reach(
-        &mut self,
-        gateway: &Shared,
-        snapshot: Snapshot,
-        wanted: impl Fn(PartitionId) -> bool,
-        stats: &Stats,
-    ) -> Result<Reached> {
-        match self.cover(gateway, snapshot, wanted, stats).await? {
-            Ok(expected) => self.finish(gateway, expected).await,
-            Err(unreached) => Ok(Reached::Short(unreached)),
-        }
-    }
-
-    /// All of [`Self::reach`] but the finishing: what the ledger expects, or what is out of reach.
+    /// Asks for all that the partial lacks, and for what each of the `extensions` would add to it.
+    /// After `Unreachable` or `Overloaded` it may be called again. After any other failure, or if
+    /// it is cancelled, the gathering must be thrown away.
     pub async fn cover(
         &mut self,
-        gateway: &Shared,
-        snapshot: Snapshot,
-        wanted: impl Fn(PartitionId) -> bool,
-        stats: &Stats,
-    ) -> Result<Result<Coverage, Vec<(PartitionId, Error)>>> {
+        fanout: &Fanout<'_>,
+        extensions: &[Vec<TimeSpan>],
+    ) -> Attempt<()> {
+        let Fanout { gateway, snapshot, left_out, .. } = *fanout;
         assert!(self.furthest <= snapshot, "a partial cannot give batches back");
         self.furthest = snapshot;
+        self.notes.clear();
         loop {
-            let scope = Scope::of(gateway, &self.plan, snapshot, &wanted)?;
+            let scope = Scope::of(gateway, &self.plan, snapshot, left_out)?;
             let is_asked = |held: &PartitionId| {
                 scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
             };
@@ -207,7 +224,7 @@ impl Gathering {
                 self.begin_again(gateway)?;
                 self.privacy = scope.privacy();
             }
-            let unreached = match self.round(gateway, &scope, stats).await {
+            let unreached = match self.round(fanout, &scope, extensions).await {
                 // A worker or a census has found some directory not worth its keep.
                 Err(error) if error.code == Code::Conflict && !scope.directories.is_empty() => {
                     continue;
@@ -215,37 +232,60 @@ impl Gathering {
                 unreached => unreached?,
             };
             if !unreached.is_empty() {
-                return Ok(Err(unreached));
+                return Err(Stop::Unreachable(unreached));
             }
             if !self.held.values().any(|held| held.is_unregistered) {
                 let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
-                return Ok(Ok(Coverage::try_from(whole.collect::<Vec<_>>())?));
+                self.expected = Coverage::try_from(whole.collect::<Vec<_>>()).map_err(Error::from)?;
+                return Ok(());
             }
         }
     }
 
-    fn begin_again(&mut self, gateway: &Shared) -> Result<()> {
-        (self.partial, self.is_anew) = (Some(gateway.tree.empty_partial(&self.plan)?), true);
-        self.held.clear();
-        Ok(())
+    /// The groups that have changed since the last call.
+    pub fn take_changes(&mut self) -> Result<Changes> {
+        let rows = self.partial.as_mut().expect(HAS_FAILED).take_changes(&self.expected)?;
+        let are_all = std::mem::take(&mut self.is_anew) || !self.plan.fragment.sieve.is_open();
+        Ok(Changes { rows, are_all })
     }
 
-    pub fn take_partial(&mut self) -> Partial {
-        self.partial.take().expect("a gathering that failed is not used again")
+    /// What the nth extension of the last [`Self::cover`] would change, after [`Self::take_changes`].
+    pub fn extended(&self, nth: usize) -> Result<Changes> {
+        let rows = self.partial().extended(&self.notes(nth)?, &self.expected)?;
+        Ok(Changes { rows, are_all: !self.plan.fragment.sieve.is_open() })
+    }
+
+    /// The nth note of each partition that was asked in the last [`Self::cover`].
+    pub fn notes(&self, nth: usize) -> Result<Vec<Bytes>> {
+        let notes = self.notes.values().map(|notes| notes.get(nth).cloned());
+        notes.collect::<Option<_>>().ok_or_else(|| Error::corrupt("a partition's note is missing"))
+    }
+
+    pub fn partial(&self) -> &Partial {
+        self.partial.as_ref().expect(HAS_FAILED)
+    }
+
+    fn begin_again(&mut self, gateway: &Shared) -> Result<()> {
+        self.partial = Some(gateway.tree.empty_partial(&self.plan)?);
+        self.is_anew = true;
+        self.held.clear();
+        self.notes.clear();
+        Ok(())
     }
 
     async fn round(
         &mut self,
-        gateway: &Shared,
+        fanout: &Fanout<'_>,
         scope: &Scope,
-        stats: &Stats,
+        extensions: &[Vec<TimeSpan>],
     ) -> Result<Vec<(PartitionId, Error)>> {
+        let Fanout { gateway, stats, ref cutoff, .. } = *fanout;
         let Shared { tree, ledger, .. } = gateway;
         let is_due = |directory: &Directory, partition| {
             directory.lacks(partition)
                 || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
         };
-        let census = self.cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));
+        let census = cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));
         let all = || Ok(scope.asked.iter().map(|shard| (shard.partition, cut_off())).collect());
         let unreached = census.await.unwrap_or_else(all)?;
         if !unreached.is_empty() {
@@ -258,7 +298,7 @@ impl Gathering {
             self.begin_again(gateway)?;
             pieces = scope.pieces(&self.held);
         }
-        let pieces = self.pass_over_idle(gateway, pieces)?;
+        let pieces = self.pass_over_idle(gateway, pieces, !extensions.is_empty())?;
         gateway.check_floor(&self.plan.table)?;
         if pieces.is_empty() {
             return Ok(Vec::new());
@@ -268,22 +308,30 @@ impl Gathering {
             (None, Some(number)) if !self.held.is_empty() => Wording::Numbered(number),
             (None, _) => Wording::Spelled(self.plan.encoded.clone()),
         };
-        let (origin, table, privacy) = (gateway.origin, self.plan.table.id, self.privacy.clone());
-        let task = Task { origin, serial: stats.query().serial, table, fragment, privacy };
-        let gathered =
-            tree.gather(&self.plan, &task, &ledger.layout(), &pieces, &self.cutoff).await;
+        let task = Task {
+            origin: gateway.origin,
+            serial: stats.query().serial,
+            table: self.plan.table.id,
+            fragment,
+            privacy: self.privacy.clone(),
+            extensions: extensions.to_vec(),
+        };
+        let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces, cutoff).await;
         let gathered = gathered.inspect_err(|error| scope.heed(gateway, &self.plan, error));
-        let Gathered { partial: news, unreached, unregistered, rows_scanned, edges } = gathered?;
+        let Gathered { partial: news, notes, unreached, unregistered, rows_scanned, edges } =
+            gathered?;
         stats.costs().note_round(edges, rows_scanned, news.open_groups());
 
-        let partial = self.take_partial();
+        let partial = self.partial.take().expect(HAS_FAILED);
         let partial = tree.host.compute(move || partial.merge(news)).await?;
         tree.memory.grant().resize(partial.heap_bytes())?;
         self.partial = Some(partial);
+        let mut notes = BTreeMap::from_iter(notes);
         for piece in
             pieces.iter().filter(|piece| unreached.iter().all(|(lost, _)| *lost != piece.partition))
         {
             self.hold(piece, unregistered.contains(&piece.partition));
+            self.notes.insert(piece.partition, notes.remove(&piece.partition).unwrap_or_default());
         }
         Ok(unreached)
     }
@@ -303,10 +351,16 @@ impl Gathering {
     }
 
     /// Keeps the pieces that a worker must be asked for.
-    fn pass_over_idle(&mut self, gateway: &Shared, pieces: Vec<Piece>) -> Result<Vec<Piece>> {
+    fn pass_over_idle(
+        &mut self,
+        gateway: &Shared,
+        pieces: Vec<Piece>,
+        wants_notes: bool,
+    ) -> Result<Vec<Piece>> {
         let mut asked = Vec::new();
         for piece in pieces {
             if piece.span.after == Snapshot::EMPTY
+                || wants_notes && !self.notes.contains_key(&piece.partition)
                 || piece.listings.iter().any(|it| it.strays != it.strays_before)
             {
                 asked.push(piece);
@@ -327,14 +381,5 @@ impl Gathering {
         let strays = piece.listings.iter().map(|listing| listing.strays).collect();
         self.held
             .insert(piece.partition, Held { through: piece.span.through, strays, is_unregistered });
-    }
-
-    async fn finish(&mut self, gateway: &Shared, expected: Coverage) -> Result<Reached> {
-        let mut partial = self.take_partial();
-        let finish = move || partial.take_changes(&expected).map(|rows| (partial, rows));
-        let (partial, rows) = gateway.tree.host.compute(finish).await?;
-        self.partial = Some(partial);
-        let is_anew = std::mem::take(&mut self.is_anew) || !self.plan.fragment.sieve.is_open();
-        Ok(Reached::Whole { rows, is_anew })
     }
 }

@@ -11,7 +11,6 @@ use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights,
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
-use super::pace::Pace;
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -143,7 +142,7 @@ pub struct Missing {
 
 /// What a question has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<Mutex<Costs>>, QueryId, Pace);
+pub struct Stats(Arc<Mutex<Costs>>, QueryId);
 
 #[derive(Debug, Default)]
 pub(crate) struct Costs {
@@ -153,6 +152,8 @@ pub(crate) struct Costs {
     pub slices: usize,
     pub rows_covered: u64,
     pub row_bytes: u64,
+    /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
+    pub profile: Option<Vec<String>>,
 }
 
 impl Costs {
@@ -164,13 +165,8 @@ impl Costs {
 }
 
 impl Stats {
-    pub(super) fn of(query: QueryId, pace: Pace) -> Self {
-        Self(Arc::default(), query, pace)
-    }
-
-    /// That of the question's text.
-    pub(super) fn pace(&self) -> &Pace {
-        &self.2
+    pub(super) fn of(query: QueryId) -> Self {
+        Self(Arc::default(), query)
     }
 
     /// What the nodes' logs call the question.
@@ -178,8 +174,8 @@ impl Stats {
         self.1
     }
 
-    /// The bytes of requests and partials that went from one node to another. Where questions share
-    /// a wave, the one that set it off pays for all.
+    /// The bytes of requests and partials that went from one node to another. Where queries share
+    /// a refresh, the one that waited longest pays for all.
     pub fn bytes_moved(&self) -> u64 {
         self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
     }

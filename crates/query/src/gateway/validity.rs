@@ -10,10 +10,7 @@ use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, Table};
 use tallyfold_sql::Fragment;
 
 use super::Shared;
-use crate::region::Region;
-
-/// With more new batches than this, a partition is taken to have changed without a look at each.
-const MOST_BATCHES_LOOKED_AT: usize = 64;
+use crate::{region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
 
 /// The rows that a result can depend on.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,5 +60,43 @@ impl Shared {
         let batches = self.ledger.entries(shard, span, MOST_BATCHES_LOOKED_AT)?;
         Ok(batches.len() >= MOST_BATCHES_LOOKED_AT
             || batches.iter().any(|batch| region.meets(&batch.extent)))
+    }
+}
+
+/// The snapshot at which a query reads, and how far that may move.
+#[derive(Clone)]
+pub struct ReadPoint {
+    pub snapshot: Snapshot,
+    /// Whether the query has yet to read any rows, so that a later snapshot would do as well.
+    pub may_advance: bool,
+    /// The query's plan holds only while these have no rows.
+    pub assumed_empty: Vec<Footprint>,
+}
+
+impl ReadPoint {
+    /// The snapshot that the query's answer names if it uses a result that was computed at another,
+    /// or `None` if it cannot use that result.
+    pub fn served_by(
+        &self,
+        gateway: &Shared,
+        result: &Footprint,
+        computed: Snapshot,
+    ) -> Result<Option<Snapshot>> {
+        if computed == self.snapshot || self.may_advance_to(gateway, computed)? {
+            return Ok(Some(computed));
+        }
+        Ok(gateway.is_unchanged(result, computed, self.snapshot)?.then_some(self.snapshot))
+    }
+
+    fn may_advance_to(&self, gateway: &Shared, later: Snapshot) -> Result<bool> {
+        if !self.may_advance || later < self.snapshot {
+            return Ok(false);
+        }
+        for empty in &self.assumed_empty {
+            if !gateway.is_unchanged(empty, self.snapshot, later)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

@@ -46,12 +46,23 @@ pub fn encode_groups(open: &Outgoing, finished: &[Bytes]) -> Result<Bytes> {
     Ok(out.into_bytes().into())
 }
 
-/// The wire form of no groups, and one partition's note for the gateway, or else an empty one. It
-/// travels in the place of finished groups, which mergers pass on unread.
-pub fn encode_note(note: Option<Bytes>) -> Bytes {
+/// Merges in what [`encode_groups`] wrote.
+fn absorb_groups(
+    open: &mut OpenGroups,
+    finished: &mut Vec<Bytes>,
+    input: &mut Reader,
+) -> Result<()> {
+    open.absorb(input)?;
+    while input.remaining() > 0 {
+        finished.push(Bytes::copy_from_slice(input.bytes()?));
+    }
+    Ok(())
+}
+
+/// The wire form of no groups.
+pub fn encode_no_groups() -> Bytes {
     let mut out = Writer::new();
     out.varint(0);
-    out.bytes(&note.unwrap_or_default());
     out.into_bytes().into()
 }
 
@@ -108,12 +119,7 @@ impl Partial {
         self.pass_over(coverage)?;
         let mut input = Reader::with_limit(bytes, self.limit_bytes);
         match &mut self.body {
-            Body::Groups { open, finished, .. } => {
-                open.absorb(&mut input)?;
-                while input.remaining() > 0 {
-                    finished.push(Bytes::copy_from_slice(input.bytes()?));
-                }
-            }
+            Body::Groups { open, finished, .. } => absorb_groups(open, finished, &mut input)?,
             Body::Rows(first) => {
                 let rows = input.rows(&first.schema(), None)?;
                 first.add(rows.columns().to_vec(), rows.num_rows())?;
@@ -157,13 +163,27 @@ impl Partial {
         }
     }
 
-    /// What [`encode_note`] was given, provided that no partition's is missing.
-    pub fn into_notes(self, expected: &Coverage) -> Result<Vec<Bytes>> {
-        self.check_covers(expected)?;
-        match self.body {
-            Body::Groups { finished, .. } => Ok(finished),
-            Body::Rows(_) => Ok(Vec::new()),
+    /// What [`Self::take_changes`] would give next if some deltas were merged in, which are of rows
+    /// in the same batches but outside the plan's window. The partial itself stays as it is.
+    pub fn extended(&self, deltas: &[Bytes], expected: &Coverage) -> Result<Vec<RecordBatch>> {
+        let Body::Groups { plan, open, finished } = &self.body else {
+            unreachable!("only groups are cached")
+        };
+        let mut added = OpenGroups::new(plan)?;
+        let mut finished = finished.clone();
+        for delta in deltas {
+            absorb_groups(
+                &mut added,
+                &mut finished,
+                &mut Reader::with_limit(delta, self.limit_bytes),
+            )?;
         }
+        let mut copy = open.copy_of(&plan.groups_to_revise(open.cells(), added.cells())?)?;
+        copy.merge(added)?;
+        let body = Body::Groups { plan: plan.clone(), open: Box::new(copy), finished };
+        let mut copy =
+            Self { coverage: self.coverage.clone(), body, limit_bytes: self.limit_bytes };
+        copy.take_changes(expected)
     }
 
     fn check_covers(&self, expected: &Coverage) -> Result<()> {

@@ -119,6 +119,20 @@ impl OpenGroups {
         Ok(())
     }
 
+    /// A table of only some of the groups.
+    pub fn copy_of(&self, groups: &[usize]) -> Result<Self> {
+        let mut copy = Self::new(&self.plan)?;
+        let copied = copy.cells.merge_some(&self.cells, groups)?;
+        copy.note(copied, self.tallies_of(groups));
+        Ok(copy)
+    }
+
+    fn tallies_of(&self, groups: &[usize]) -> Vec<Vec<Tally>> {
+        let pick =
+            |tallies: &Vec<Tally>| groups.iter().filter_map(|&g| tallies.get(g).cloned()).collect();
+        self.tallies.iter().map(pick).collect()
+    }
+
     fn note(&mut self, groups: Vec<usize>, tallies: Vec<Vec<Tally>>) {
         for (ours, theirs) in self.tallies.iter_mut().zip(tallies) {
             if !(ours.is_empty() && theirs.is_empty()) {
@@ -137,12 +151,10 @@ impl OpenGroups {
         let groups = self.cells.keys().sorted();
         let states =
             self.cells.states().iter().map(|it| it.summaries().lightened(&groups, None, salt));
-        let pick =
-            |tallies: &Vec<Tally>| groups.iter().filter_map(|&g| tallies.get(g).cloned()).collect();
         Ok(Outgoing {
             keys: self.cells.keys().columns(&groups)?,
             states: states.collect(),
-            tallies: self.tallies.iter().map(pick).collect(),
+            tallies: self.tallies_of(&groups),
             rows: Vec::new(),
         })
     }

@@ -61,6 +61,8 @@ pub enum Focus {
     Above(Bar),
     /// The groups that have these keys.
     Only(Bytes),
+    /// A note with its scores above a bar, or else its best, and the groups that have these keys.
+    Resume(Option<Bar>, Bytes),
     /// All groups, with their histograms collapsed outside these [`samples::Histograms`].
     Within(Bytes),
 }

@@ -10,6 +10,7 @@ mod replies;
 
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use serde::Serialize;
 use tallyfold_host::Host;
@@ -44,6 +45,8 @@ pub struct Tree {
 /// As much of a question as could be reached.
 pub struct Gathered {
     pub partial: Partial,
+    /// See [`Folded::notes`].
+    pub notes: Vec<(PartitionId, Vec<Bytes>)>,
     /// Why each piece that is not in the partial is not.
     pub unreached: Vec<(PartitionId, Error)>,
     /// See [`Folded::unregistered`].

@@ -22,6 +22,7 @@ pub struct Replies<'a, Ask> {
     ask: Ask,
     awaited: FuturesUnordered<Call<'a>>,
     news: News,
+    notes: Vec<(PartitionId, Vec<Bytes>)>,
     unreached: Vec<(PartitionId, Error)>,
     unregistered: Vec<PartitionId>,
     rows_scanned: u64,
@@ -31,8 +32,8 @@ pub struct Replies<'a, Ask> {
 impl<'a, Ask: Fn(&'a [Piece]) -> Call<'a>> Replies<'a, Ask> {
     pub fn new(shares: impl Iterator<Item = &'a [Piece]>, ask: Ask) -> Self {
         let awaited = shares.map(&ask).collect();
-        let (news, unreached, unregistered, rows_scanned, edges) = Default::default();
-        Self { ask, awaited, news, unreached, unregistered, rows_scanned, edges }
+        let (news, notes, unreached, unregistered, rows_scanned, edges) = Default::default();
+        Self { ask, awaited, news, notes, unreached, unregistered, rows_scanned, edges }
     }
 
     /// Waits for a partial, and gives it with all others that have come. `None` once no more can.
@@ -61,14 +62,18 @@ impl<'a, Ask: Fn(&'a [Piece]) -> Call<'a>> Replies<'a, Ask> {
 
     /// `partial` is the merge of all the news.
     pub fn finish(self, partial: Partial) -> Gathered {
-        let Self { unreached, unregistered, rows_scanned, edges, .. } = self;
-        Gathered { partial, unreached, unregistered, rows_scanned, edges }
+        let Self { notes, unreached, unregistered, rows_scanned, edges, .. } = self;
+        Gathered { partial, notes, unreached, unregistered, rows_scanned, edges }
     }
 
     fn note(&mut self, reply: Result<Folded>, share: &'a [Piece]) -> Result<()> {
         match (reply, share) {
-            (Ok(Folded { coverage, states, left_out, unregistered, rows_scanned, below }), _) => {
+            (
+                Ok(Folded { coverage, states, notes, left_out, unregistered, rows_scanned, below }),
+                _,
+            ) => {
                 self.news.push((coverage, states));
+                self.notes.extend(notes);
                 self.unregistered.extend(unregistered);
                 self.rows_scanned = self.rows_scanned.saturating_add(rows_scanned);
                 self.edges.extend(below);

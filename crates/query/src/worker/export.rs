@@ -22,7 +22,7 @@ use crate::{
     fingerprint,
     fold::{Cells, Members, StateColumn},
     memory::Allowance,
-    partial::{Outgoing, Tally, encode_groups, finished},
+    partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
 };
 
 /// What a worker has been told of the other partitions.
@@ -105,6 +105,17 @@ impl Export {
             }
         }
         self.write(&news, with_rows, Some(whole), None)
+    }
+
+    /// For an asker that has all of `whole`, and wants to know what some more rows would change.
+    pub fn extension(&self, more: &Cells, whole: &Cells) -> Result<Bytes> {
+        if more.keys().len() == 0 {
+            return Ok(encode_no_groups());
+        }
+        let mut extended = self.folder.empty()?;
+        extended.merge_some(whole, &self.folder.plan.groups_to_revise(whole, more)?)?;
+        extended.merge(more)?;
+        self.write(more, more.keys().len(), Some(&extended), None)
     }
 
     /// The groups of `news` from `with_rows` on have no new rows, only new strays.

@@ -9,7 +9,7 @@ use super::export::Export;
 use crate::{
     QueryConfig,
     fold::Cells,
-    partial::{encode_note, finished},
+    partial::{encode_no_groups, finished},
     rounds::{
         Focus, Method, RoundsConfig, read_keys,
         samples::Histograms,
@@ -22,45 +22,57 @@ const SHORTLISTS_IN_ALL: usize = 8;
 /// What a listed score may come to: itself, and as much again in keys and states to be fetched.
 const ENTRIES_PER_SCORE: usize = 4;
 
-/// The reply to one round.
-pub fn reply(export: &Export, cells: &Cells, focus: &Focus, config: &QueryConfig) -> Result<Bytes> {
+/// The reply to one round: some groups, and a note if the round asks for one. An empty note says
+/// that the partition's groups are better sent as they are.
+pub fn reply(
+    export: &Export,
+    cells: &Cells,
+    focus: &Focus,
+    config: &QueryConfig,
+) -> Result<(Bytes, Option<Bytes>)> {
     let (plan, rounds) = (&*export.folder.plan, &config.rounds);
     let reader = |bytes| Reader::with_limit(bytes, config.groups_budget_bytes);
+    let only_note = |note: Option<Bytes>| (encode_no_groups(), Some(note.unwrap_or_default()));
+    let groups_with = |keys| {
+        let found = cells.keys().search(&read_keys(plan, &mut reader(keys))?)?;
+        let mut only = export.folder.empty()?;
+        only.merge_some(cells, &Vec::from_iter(found.into_iter().flatten()))?;
+        export.all(&only)
+    };
     match (&plan.rounds, focus) {
         // Too large for a memo, they would be folded anew for each of four rounds.
-        (Some(Method::Thresholds(_)), Focus::Survey { .. })
+        (Some(Method::Thresholds(_)), Focus::Survey { .. } | Focus::Resume(..))
             if cells.heap_bytes() > config.cache_budget_bytes =>
         {
-            Ok(encode_note(None))
+            Ok(only_note(None))
         }
         (Some(Method::Thresholds(goal)), &Focus::Survey { insists }) => {
             let cost = goal.shortlist().saturating_mul(SHORTLISTS_IN_ALL);
             let is_wanted = insists || rounds.pays(cost, export.open_groups(cells)?.len());
             let note = is_wanted.then(|| scores(export, cells, goal, None, rounds));
-            Ok(encode_note(note.transpose()?.flatten()))
+            Ok(only_note(note.transpose()?.flatten()))
         }
         (Some(Method::Thresholds(goal)), &Focus::Above(bar)) => {
-            scores(export, cells, goal, Some(bar), rounds).map(encode_note)
+            scores(export, cells, goal, Some(bar), rounds).map(only_note)
         }
-        (Some(Method::Thresholds(_)), Focus::Only(keys)) => {
-            let found = cells.keys().search(&read_keys(plan, &mut reader(keys))?)?;
-            let (found, mut only) = (found.into_iter().flatten(), export.folder.empty()?);
-            let found: Vec<_> = found.collect();
-            only.merge_under(&cells.keys().columns(&found)?, cells.states(), &found)?;
-            export.all(&only)
+        (Some(Method::Thresholds(_)), Focus::Only(keys)) => Ok((groups_with(keys)?, None)),
+        (Some(Method::Thresholds(goal)), Focus::Resume(bar, keys)) => {
+            let note = scores(export, cells, goal, *bar, rounds)?;
+            Ok((groups_with(keys)?, Some(note.unwrap_or_default())))
         }
         (Some(Method::Narrowing(histograms)), &Focus::Survey { insists }) => {
-            samples(export, cells, histograms, (!insists).then_some(rounds)).map(encode_note)
+            samples(export, cells, histograms, (!insists).then_some(rounds)).map(only_note)
         }
         (Some(Method::Narrowing(histograms)), Focus::Within(brackets)) => {
             let brackets = Histograms::decode(plan, histograms, reader(brackets))?;
-            export.all_revised(cells, &|open| {
+            let groups = export.all_revised(cells, &|open| {
                 let places = brackets.places(plan, &open.keys)?;
                 for ((state, _), brackets) in histograms.iter().zip(&brackets.states) {
                     open.states[*state] = open.states[*state].collapsed(brackets, &places);
                 }
                 Ok(())
-            })
+            });
+            Ok((groups?, None))
         }
         _ => Err(Error::corrupt("a round does not suit its question")),
     }

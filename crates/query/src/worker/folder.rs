@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
-    datatypes::TimestampMicrosecondType,
+    compute::cast,
+    datatypes::{DataType, Int64Type},
 };
 use tallyfold_codec::{Condition, Expression, Tile};
-use tallyfold_model::{Result, Span, Table, TimeSpan};
+use tallyfold_model::{ColumnType, Result, Span, Table, TableSpec, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
 use super::{Passing, dictionary::KeyDictionary};
 use crate::{
+    error::OrModelError,
     fold::{Argument, Cells, Numbering, TileFold},
     plan::{GroupPlan, Plan},
     region::Region,
@@ -99,16 +101,26 @@ pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, edge: Option<Time
     let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
     let times = edge.or(times);
     let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
-    let window = spec.time_column.zip(times).map(|(column, times)| within(column, times));
+    let window = spec.time_column.zip(times).map(|(column, times)| within(spec, column, times));
     let conditions = window.into_iter().chain(plan.conditions.iter().cloned()).collect();
     reader.scan_where(scan, &spec.arrow_schema(), conditions)
 }
 
 /// A window of time as a range, which zone maps can decide however the filter has put it.
-fn within(column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
+fn within(spec: &TableSpec, column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
+    let range = match spec.columns[column].column_type {
+        // A date stands for its midnight, and is stored as a number of days.
+        ColumnType::Date => {
+            let day = |micros: i64| micros.div_euclid(TimeSpan::MICROS_PER_DAY);
+            day(first.saturating_sub(1)) + 1..=day(last)
+        }
+        _ => first..=last,
+    };
+    let passing = range.clone();
     let test = Expression::new(vec![column], move |columns, _| {
-        let times = columns[0].as_primitive::<TimestampMicrosecondType>();
-        Ok(Arc::new(BooleanArray::from_unary(times, |time| (first..=last).contains(&time))))
+        let times = cast(&columns[0], &DataType::Int64).or_model()?;
+        let times = times.as_primitive::<Int64Type>();
+        Ok(Arc::new(BooleanArray::from_unary(times, |time| passing.contains(&time))))
     });
-    Condition { range: Some(first..=last), ..Condition::new(test) }
+    Condition { range: Some(range), ..Condition::new(test) }
 }

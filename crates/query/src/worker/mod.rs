@@ -2,7 +2,7 @@
 //!
 //! All else that it keeps (rollups, key dictionaries, memos, plans, lists of strays) is a shortcut,
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
-//! standing question at any point.
+//! cached partial at any point.
 
 mod dictionary;
 mod export;
@@ -265,6 +265,7 @@ impl Worker {
             reader,
             piece,
             room: Arc::new(room),
+            notes: Vec::new(),
             rows_scanned: 0,
             is_unregistered: false,
             may_decline: false,
@@ -281,11 +282,12 @@ impl Worker {
         let (plan, layout) = (self.plan(&task).await?, self.follower.layout());
         let gathered =
             self.tree.gather(&plan, &task, &layout, &pieces, &Default::default()).await?;
-        let Gathered { partial, unreached, unregistered, rows_scanned, edges: below } = gathered;
+        let Gathered { partial, notes, unreached, unregistered, rows_scanned, edges: below } =
+            gathered;
         let (coverage, salt) = (partial.coverage().clone(), self.tree.host.random());
         let states = self.tree.host.compute(move || partial.encode(salt)).await?;
         let left_out = unreached.into_iter().map(|(partition, _)| partition).collect();
-        Ok(Folded { coverage, states, left_out, unregistered, rows_scanned, below })
+        Ok(Folded { coverage, states, notes, left_out, unregistered, rows_scanned, below })
     }
 
     async fn census(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -29,8 +29,8 @@ use crate::{
 const MEMO_BYTES: usize = 4 << 10;
 const PLAN_SWELLING: usize = 16;
 
-/// All that a standing question has folded of a shard, kept so that the next wave need only read
-/// the new batches. This is what makes a repeated question cheap where no rollup fits it, and
+/// All that has been folded of a shard for a cached partial, kept so that its next refresh need only
+/// read the new batches. This is what makes a repeated query cheap where no rollup fits it, and
 /// what spares each of several rounds a scan of its own.
 pub struct Memo {
     folder: Folder,
@@ -49,6 +49,8 @@ pub struct Folding<'a> {
     pub summaries: Arc<ShardSummaries>,
     pub piece: Piece,
     pub room: Arc<Room>,
+    /// What it sends besides its groups.
+    pub notes: Vec<Bytes>,
     pub rows_scanned: u64,
     pub is_unregistered: bool,
     pub may_decline: bool,
@@ -60,7 +62,9 @@ impl Folding<'_> {
             Target::Groups(groups) => self.groups(task, groups).await?,
             Target::Rows(wanted) => self.rows(wanted).await?,
         };
+        let notes = (!self.notes.is_empty()).then_some((self.shard.partition, self.notes));
         Ok(Folded {
+            notes: notes.into_iter().collect(),
             coverage: self.piece.coverage(),
             states,
             left_out: Vec::new(),
@@ -99,37 +103,76 @@ impl Folding<'_> {
             let whole = self.caught_up(self.recall(&folder), &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
             let reply = move || (focus::reply(&export, &whole, &focus, &config), whole);
-            let (states, whole) = host.compute(reply).await;
+            let (reply, whole) = host.compute(reply).await;
             self.remember(folder, whole);
-            return states;
+            let (states, note) = reply?;
+            self.notes.extend(note);
+            return Ok(states);
         }
-        if span.after == Snapshot::EMPTY {
+        let is_extended = !task.extensions.is_empty();
+        let exporting = export.clone();
+        let (states, whole) = if span.after == Snapshot::EMPTY {
             // Rounds that were given up have left their fold behind.
             let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
             let whole = self.caught_up(memo, &export).await?;
-            return host.compute(move || export.all(&whole)).await;
-        }
-        let (nothing, exporting) = (folder.empty()?, export.clone());
-        if !export.known.needs_whole() {
+            if !is_extended {
+                return host.compute(move || export.all(&whole)).await;
+            }
+            host.compute(move || exporting.all(&whole).map(|states| (states, whole))).await?
+        } else if export.known.needs_whole() || is_extended {
+            self.delta(&export).await?
+        } else {
             let all = move |news| exporting.all(&news);
-            return self.scan_then(&export, nothing, Gap::of(span), all).await;
-        }
-
-        let (mut whole, lacks_news) = match self.recall(&folder) {
-            Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
-            memo => (self.caught_up(memo, &export).await?, false),
+            return self.scan_then(&export, folder.empty()?, Gap::of(span), all).await;
         };
+        let whole = self.extend(&export, whole, &task.extensions).await?;
+        self.remember(folder, whole);
+        Ok(states)
+    }
+
+    /// What the piece's batches change, and the fold of every batch up to the piece's end.
+    async fn delta(&mut self, export: &Arc<Export>) -> Result<(Bytes, Cells)> {
+        let span = self.piece.span;
+        let (mut whole, lacks_news) = match self.recall(&export.folder) {
+            Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
+            memo => (self.caught_up(memo, export).await?, false),
+        };
+        let exporting = export.clone();
         let update = move |news: Cells| {
-            // A memo that rounds have left may still have rows, which a wave never sends.
+            // A memo that rounds have left may still have rows, which a delta never sends.
             whole.limit_tail(0)?;
             if lacks_news {
                 whole.merge(&news)?;
             }
             Ok((exporting.changes(news, &whole)?, whole))
         };
-        let (states, whole) = self.scan_then(&export, nothing, Gap::of(span), update).await?;
-        self.remember(folder, whole);
-        Ok(states)
+        self.scan_then(export, export.folder.empty()?, Gap::of(span), update).await
+    }
+
+    /// Adds a note for each extension of the window, and gives `whole` back unchanged.
+    async fn extend(
+        &mut self,
+        export: &Arc<Export>,
+        mut whole: Cells,
+        extensions: &[Vec<TimeSpan>],
+    ) -> Result<Cells> {
+        let all_batches = Gap::of(Span::through(self.piece.span.through));
+        for extension in extensions {
+            let Some((&last, others)) = extension.split_last() else {
+                return Err(Error::corrupt("an extension has no times"));
+            };
+            let mut more = export.folder.empty()?;
+            for &times in others {
+                more = self.scan(export, more, Gap { times: Some(times), ..all_batches }).await?;
+            }
+            let exporting = export.clone();
+            let finish = move |more| Ok((exporting.extension(&more, &whole)?, whole));
+            let gap = Gap { times: Some(last), ..all_batches };
+            let note;
+            (note, whole) = self.scan_then(export, more, gap, finish).await?;
+            self.notes.push(note);
+        }
+        Ok(whole)
     }
 
     /// Takes out the memo, if it can be brought to the piece's end.
@@ -168,8 +211,8 @@ impl Folding<'_> {
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the dictionaries too, and under a higher floor they hold other values.
         self.reader.check_floor()?;
-        // A later wave may send what replaces, and nobody has the rows that that was made of.
-        if self.piece.span.after == Snapshot::EMPTY {
+        // A later refresh may send what replaces, and nobody has the rows that that was made of.
+        if self.piece.span.after == Snapshot::EMPTY && task.extensions.is_empty() {
             folder.passing = self.worker.tree.config.passing;
         }
         Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))

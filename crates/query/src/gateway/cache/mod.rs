@@ -1,278 +1,146 @@
-//! Standing questions: answers that a gateway keeps, so that it need ask only for what is new.
+//! The gateway's one cache. It holds partials of fragments, and results of rounds.
 //!
-//! Nothing here expires by time for the sake of being right. An answer is kept with the snapshot
-//! that it is of, and is used only after the ledger has said that no newer one is due, or after a
-//! *wave* has brought it up to date. Nothing is pushed: a question that nobody asks costs nothing.
+//! | | |
+//! | --- | --- |
+//! | key | A fragment, its window and the partitions left out: see [`Key`]. |
+//! | validity | A result serves any snapshot that the ledger shows to have the same rows in its footprint. |
+//! | single flight | One task refreshes an entry for all the queries that wait: see `refresh`. |
+//! | budget | `cache_budget_bytes`. Entries that were read only once go first, then the least recently used. |
 //!
-//! One standing question serves many. Stats by district and hour also answer one district's day,
-//! every district's last hour, and the sums alone. So each new batch is fetched once for a gateway,
-//! however many dashboards are open.
+//! Nothing is pushed, so an entry that nobody reads costs nothing but memory. Which entry serves a
+//! query is not decided here, but by the planner.
 
-mod normal;
+mod entry;
+mod key;
+mod refresh;
 mod sheet;
-mod standing;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
+};
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
+use tallyfold_model::{Error, PartitionId, Result, Table};
 use tokio::time::Instant;
 
-pub use self::standing::{Outcome, Wanted};
-use self::{
-    normal::Normal,
-    sheet::Reading,
-    standing::{Standing, Status},
+use self::entry::Entry;
+pub use self::{
+    entry::{CachedPartial, Method, Request, Served},
+    key::{Definition, Key},
+    sheet::{Projection, Sheet},
 };
-use super::{Shared, Stats};
-use crate::plan::Plan;
-
-/// A question serves narrower ones only while it is being asked itself, since its waves cost more.
-const WANTED_FOR: Duration = Duration::from_secs(10);
-/// How long the choice of which standing question serves another is trusted to be the best.
-const ROUTE_KEPT_FOR: Duration = Duration::from_secs(1);
-/// How long one is kept unused, if it has been asked once and if more often.
-const IDLE_ONCE: Duration = Duration::from_secs(90);
-const IDLE: Duration = Duration::from_secs(600);
-/// A window that slides leaves old buckets behind, which are shed by starting afresh.
-const OLDEST: Duration = Duration::from_secs(3600);
-const MOST_STANDING: usize = 1024;
-const MOST_ROUTES: usize = 4096;
-/// With those two, this bounds the memory of the questions themselves. A dashboard's has a few hundred.
-const LONGEST_QUESTION_BYTES: usize = 8 << 10;
+use crate::tuning::cache::{IDLE, IDLE_IF_READ_ONCE, MOST_ENTRIES, OLDEST, SWEEP_EVERY};
 
 pub struct Cache {
     budget_bytes: usize,
-    kept: Mutex<Kept>,
+    entries: Mutex<Entries>,
 }
 
-#[derive(Default)]
-struct Kept {
-    standing: BTreeMap<u32, Arc<Standing>>,
-    routes: BTreeMap<Bytes, Arc<Route>>,
+struct Entries {
+    /// Oldest first.
+    kept: Vec<Arc<Entry>>,
+    /// Also those that have been evicted while a query still waits for them.
+    by_number: BTreeMap<u32, Weak<Entry>>,
     made: u32,
-}
-
-struct Route {
-    standing: Arc<Standing>,
-    reading: Reading,
-    is_own: bool,
-    chosen: Instant,
-}
-
-/// What the cache gave towards an answer: all its groups but those in `edges`.
-pub struct Served {
-    pub snapshot: Snapshot,
-    pub rows: RecordBatch,
-    pub edges: Vec<TimeSpan>,
+    swept: Instant,
 }
 
 impl Cache {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, kept: Mutex::default() }
+        let entries = Entries {
+            kept: Vec::new(),
+            by_number: BTreeMap::new(),
+            made: 0,
+            swept: Instant::now(),
+        };
+        Self { budget_bytes, entries: entries.into() }
     }
 
-    /// A question's groups, from whichever standing question serves it best.
-    pub async fn serve(
+    pub fn is_enabled(&self) -> bool {
+        self.budget_bytes > 0
+    }
+
+    /// What the planner may choose among, oldest first.
+    pub fn partials(
         &self,
-        gateway: &Arc<Shared>,
-        question: &Arc<Plan>,
-        wanted: Wanted,
-        stats: &Stats,
-    ) -> Result<Outcome<Served>> {
-        let may_keep = self.budget_bytes > 0 && question.encoded.len() <= LONGEST_QUESTION_BYTES;
-        let Some(groups) = question.groups().filter(|_| may_keep).cloned() else {
-            return Ok(Outcome::Unfit);
-        };
-        let Some(route) = self.route(gateway, question, stats)? else { return Ok(Outcome::Unfit) };
-        {
-            let mut status = route.standing.status.lock();
-            (status.used, status.askings) = (Instant::now(), status.askings + 1);
-            status.wanted = if route.is_own { Some(status.used) } else { status.wanted };
-        }
-        let sheet = match route.standing.sheet(gateway, wanted, stats).await {
-            Ok(Outcome::Ready(sheet)) => sheet,
-            Ok(Outcome::OutOfReach(partition)) => return Ok(Outcome::OutOfReach(partition)),
-            Ok(Outcome::Slow) => return Ok(Outcome::Slow),
-            Ok(Outcome::Unfit) => return Ok(Outcome::Unfit),
-            Err(error) if error.code.is_retryable() => return Err(error),
-            // The fault may lie in rows or measures that this question does not ask about.
-            Err(error) => {
-                self.kept.lock().forget(route.standing.number);
-                let is_ours = error.code == Code::TooLarge && route.is_own;
-                return if is_ours { Err(error) } else { Ok(Outcome::Unfit) };
-            }
-        };
-        let read = move || {
-            let (snapshot, edges) = (sheet.snapshot, route.reading.fit.edges.clone());
-            let served = |rows| Outcome::Ready(Served { snapshot, rows, edges });
-            Ok(route.reading.read(&sheet, &groups)?.map_or(Outcome::Unfit, served))
-        };
-        gateway.tree.host.compute(read).await
-    }
-
-    /// Whether some standing question would serve this one.
-    pub fn has(&self, gateway: &Shared, question: &Plan) -> bool {
-        let is_routed = self.kept.lock().routes.contains_key(&question.encoded);
-        is_routed || self.describe(gateway, question).is_some()
-    }
-
-    /// For `EXPLAIN`: the standing question that would serve this one, and its snapshot.
-    pub fn describe(&self, gateway: &Shared, question: &Plan) -> Option<(Arc<Plan>, Snapshot)> {
-        let route = self.best(gateway, question, &Normal::of(question))?;
-        let sheet = route.standing.status.lock().sheet.clone()?;
-        Some((route.standing.plan.clone(), sheet.snapshot))
-    }
-
-    /// Has every question choose anew which standing one serves it.
-    pub fn reroute(&self) {
-        self.kept.lock().routes.clear();
-    }
-
-    /// A question, by its encoding, serves no narrower ones until it is asked again.
-    pub fn withdraw(&self, question: &Bytes) {
-        let route = self.kept.lock().routes.get(question).cloned();
-        if let Some(route) = route.filter(|it| it.is_own) {
-            route.standing.status.lock().wanted = None;
-            self.reroute();
-        }
-    }
-
-    pub fn recall(&self, number: u32) -> Result<Bytes> {
-        let encoded = self.kept.lock().standing.get(&number).map(|it| it.plan.encoded.clone());
-        encoded.ok_or_else(|| Error::unavailable("the gateway no longer keeps that question"))
-    }
-
-    fn route(
-        &self,
-        gateway: &Shared,
-        question: &Plan,
-        stats: &Stats,
-    ) -> Result<Option<Arc<Route>>> {
-        let known = self.kept.lock().routes.get(&question.encoded).cloned();
-        let is_good = |it: &Arc<Route>| {
-            it.chosen.elapsed() < ROUTE_KEPT_FOR
-                && it.standing.plan.table == question.table
-                && !it.standing.holds_up(gateway, question)
-        };
-        if let Some(route) = known.filter(is_good) {
-            return Ok(Some(route));
-        }
-        self.kept.lock().evict(self.budget_bytes);
-        let normal = Normal::of(question);
-        let best = self.best(gateway, question, &normal);
-        let mut kept = self.kept.lock();
-        // A crowd that is let in at one tick comes here on several threads at once.
-        if let Some(route) = kept.routes.get(&question.encoded).cloned().filter(is_good) {
-            return Ok(Some(route));
-        }
-        let route = match best {
-            Some(route) => Arc::new(route),
-            None => {
-                kept.made += 1;
-                let standing = Arc::new(Standing::new(gateway, kept.made, question, normal)?);
-                let reading =
-                    Reading::find(&gateway.planner, &standing.plan, &standing.shape, question);
-                let Some(reading) = reading else { return Ok(None) };
-                kept.standing.insert(standing.number, standing.clone());
-                stats.pace().note_new();
-                Arc::new(Route { standing, reading, is_own: true, chosen: Instant::now() })
-            }
-        };
-        kept.routes.insert(question.encoded.clone(), route.clone());
-        Ok(Some(route))
-    }
-
-    /// The widest standing question that can serve this one, so that as many as possible share it.
-    fn best(&self, gateway: &Shared, question: &Plan, normal: &Normal) -> Option<Route> {
-        let groups = question.groups()?;
-        let same_table = |it: &&Arc<Standing>| it.plan.table == question.table;
-        let candidates: Vec<_> =
-            self.kept.lock().standing.values().filter(same_table).cloned().collect();
-        let mut ranked: Vec<_> = (candidates.into_iter())
-            .filter_map(|standing| {
-                let Status { sheet, wanted, askings, .. } = standing.status.lock().clone();
-                let is_own = standing.family == normal.family;
-                let is_shared = sheet.is_some()
-                    && askings > 1
-                    && wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
-                    && standing.trouble().is_none();
-                let will_do = is_shared || is_own && !standing.holds_up(gateway, question);
-                will_do.then_some((standing, sheet, is_own))
-            })
-            .collect();
-        ranked.sort_by_key(|(_, sheet, _)| {
-            std::cmp::Reverse(
-                sheet.as_ref().map_or(0, |it| it.rows.num_rows() * it.rows.num_columns()),
-            )
-        });
-        ranked.into_iter().find_map(|(standing, sheet, is_own)| {
-            let reading =
-                Reading::find(&gateway.planner, &standing.plan, &standing.shape, question)?;
-            // An edge's rows must fall in groups of their own, and so must each of the sheet's.
-            let edges_are_apart = reading.fit.edges.is_empty()
-                || normal
-                    .bucket
-                    .as_ref()
-                    .zip(standing.shape.bucket.as_ref())
-                    .is_some_and(|(a, b)| a.grain == b.grain);
-            let is_one_to_one =
-                || sheet.is_some_and(|it| matches!(reading.read(&it, groups), Ok(Some(_))));
-            (edges_are_apart && (is_own || is_one_to_one())).then(|| Route {
-                standing,
-                reading,
-                is_own,
-                chosen: Instant::now(),
-            })
-        })
-    }
-}
-
-impl Shared {
-    /// A question that only helps with another, at a snapshot or a later one. Whatever fails here,
-    /// the other will meet if it matters.
-    pub(super) async fn aside(
-        self: &Arc<Self>,
-        plan: &Arc<Plan>,
-        snapshot: Snapshot,
-        stats: &Stats,
-    ) -> Option<Served> {
-        let wanted = Wanted { snapshot, or_later: true, is_patient: false };
-        match self.cache.serve(self, plan, wanted, stats).await {
-            Ok(Outcome::Ready(served)) => Some(served),
-            _ => None,
-        }
-    }
-}
-
-impl Kept {
-    fn forget(&mut self, number: u32) {
-        self.standing.remove(&number);
-        self.routes.retain(|_, route| route.standing.number != number);
-    }
-
-    fn evict(&mut self, budget_bytes: usize) {
-        if self.routes.len() >= MOST_ROUTES {
-            self.routes.clear();
-        }
-        let mut kept: Vec<_> =
-            self.standing.values().map(|it| (it.number, it.status.lock().clone())).collect();
-        // Those that have lately proved their worth come first, and then the most recently used. The
-        // ones that a sliding window has left behind must not keep out its next.
+        table: &Arc<Table>,
+        left_out: &BTreeSet<PartitionId>,
+    ) -> Vec<CachedPartial> {
         let now = Instant::now();
-        let is_proven = |status: &Status| status.askings > 1 && now - status.used < IDLE_ONCE;
-        kept.sort_by_key(|(_, status)| std::cmp::Reverse((is_proven(status), status.used)));
-        let (mut bytes, mut count) = (0, 0);
-        for (number, status) in kept {
-            let idle = if status.askings > 1 { IDLE } else { IDLE_ONCE };
-            let is_stale = status.used.elapsed() > idle || status.made.elapsed() > OLDEST;
-            if is_stale || count >= MOST_STANDING || bytes + status.heap_bytes > budget_bytes {
-                self.forget(number);
-            } else {
-                (bytes, count) = (bytes + status.heap_bytes, count + 1);
+        let mut entries = self.entries.lock();
+        if now - entries.swept >= SWEEP_EVERY {
+            entries.evict(self.budget_bytes);
+        }
+        let is_wanted = |key: &Key| key.table == *table && key.left_out == *left_out;
+        let wanted = entries.kept.iter().filter(|entry| is_wanted(&entry.definition.key));
+        wanted.map(|entry| entry.describe(now)).collect()
+    }
+
+    /// The entry with the definition's key, which is made if there is none.
+    pub fn entry(&self, definition: &Arc<Definition>) -> Arc<Entry> {
+        let mut entries = self.entries.lock();
+        if let Some(entry) = entries.kept.iter().find(|it| it.definition.key == definition.key) {
+            return entry.clone();
+        }
+        if entries.kept.len() >= MOST_ENTRIES {
+            entries.evict(self.budget_bytes);
+        }
+        entries.made = entries.made.wrapping_add(1);
+        let entry = Arc::new(Entry::new(entries.made, definition.clone()));
+        entries.by_number.insert(entry.number, Arc::downgrade(&entry));
+        entries.kept.push(entry.clone());
+        entry
+    }
+
+    /// The fragment of an entry, for a worker that knows only its number.
+    pub fn recall(&self, number: u32) -> Result<Bytes> {
+        let entry = self.entries.lock().by_number.get(&number).and_then(Weak::upgrade);
+        let encoded = entry.map(|entry| entry.definition.plan.encoded.clone());
+        encoded.ok_or_else(|| Error::unavailable("the gateway no longer caches that fragment"))
+    }
+
+    /// To be called when an entry has grown.
+    fn enforce_budget(&self) {
+        let mut entries = self.entries.lock();
+        if entries.kept.iter().map(|entry| entry.heap_bytes()).sum::<usize>() > self.budget_bytes {
+            entries.evict(self.budget_bytes);
+        }
+    }
+
+    /// Forgets an entry that could not be refreshed, and those that differ only in their window.
+    /// Their history might lead the planner straight back to it.
+    fn forget_family(&self, key: &Key) {
+        self.entries.lock().kept.retain(|entry| entry.definition.key.family != key.family);
+    }
+}
+
+impl Entries {
+    /// Leaves room for an eighth more entries, so that a full cache is not sorted for each new one.
+    fn evict(&mut self, budget_bytes: usize) {
+        let now = Instant::now();
+        let mut ranked = Vec::from_iter(self.kept.drain(..).map(|it| (it.usage(), it)));
+        // The entries that a sliding window has left behind must not keep out its next one.
+        ranked.sort_by_key(|(usage, _)| {
+            Reverse((usage.reads > 1 && now - usage.last_read < IDLE_IF_READ_ONCE, usage.last_read))
+        });
+        let mut free_bytes = budget_bytes;
+        for (usage, entry) in ranked {
+            let idle = if usage.reads > 1 { IDLE } else { IDLE_IF_READ_ONCE };
+            let is_fresh = now - usage.last_read <= idle && now - usage.made <= OLDEST;
+            let has_room = self.kept.len() < MOST_ENTRIES - MOST_ENTRIES / 8;
+            if let Some(rest) = free_bytes.checked_sub(entry.heap_bytes())
+                && is_fresh
+                && has_room
+            {
+                free_bytes = rest;
+                self.kept.push(entry);
             }
         }
+        self.kept.sort_by_key(|entry| entry.number);
+        self.by_number.retain(|_, entry| entry.strong_count() > 0);
+        self.swept = now;
     }
 }

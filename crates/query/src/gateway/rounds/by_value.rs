@@ -13,12 +13,15 @@ use arrow::{
 };
 use datafusion::logical_expr::Expr;
 use futures::TryStreamExt;
-use tallyfold_model::{Code, Result};
+use tallyfold_model::Result;
 use tallyfold_sql::{Fragment, Measure, Shape, Sieve, Statistic};
 
 use crate::{
     fold::{Keys, batch_of},
-    gateway::run::Run,
+    gateway::{
+        execute::{Attempt, Stop},
+        run::Run,
+    },
     plan::Plan,
 };
 
@@ -28,16 +31,13 @@ const MOST_GROUPS: usize = 1 << 16;
 const VALUE_BYTES: usize = 16;
 
 impl Run<'_> {
-    /// The fragment's groups, if they are few and some group's set may be larger than a slice.
-    pub async fn by_value(&mut self, plan: &Plan) -> Result<Option<Vec<RecordBatch>>> {
+    /// The fragment's groups. Gives up unless they are few, and some group's set may be larger than a slice.
+    pub async fn count_by_value(&mut self, plan: &Plan) -> Attempt<Vec<RecordBatch>> {
         let (Shape::Groups { measures, .. }, Some(groups)) = (&plan.fragment.shape, plan.groups())
         else {
-            return Ok(None);
+            return Err(Stop::GaveUp);
         };
         let is_set = |measure: &Measure| measure.statistic == Statistic::CountDistinct;
-        if !plan.has_sets() {
-            return Ok(None);
-        }
         // In the place of each set, the most values that it could have.
         let counted = |measure: &Measure| match is_set(measure) {
             true => Measure { statistic: Statistic::Count, ..measure.clone() },
@@ -51,7 +51,7 @@ impl Run<'_> {
         };
         let shards = self.gateway.shards(&plan.table, self.snapshot)?;
         if !is_huge(shards.iter().map(|shard| shard.rows as usize).sum()) {
-            return Ok(None);
+            return Err(Stop::GaveUp);
         }
         let keys = &groups.grouping.keys;
         let others = Fragment {
@@ -63,8 +63,8 @@ impl Run<'_> {
             ..plan.fragment.clone()
         };
         let others = Arc::new(Plan::compile(&self.gateway.planner, plan.table.clone(), others)?);
-        let rows = match self.gathered(&others).await {
-            Err(error) if error.code == Code::TooLarge => return Ok(None),
+        let rows = match self.gather(&others).await {
+            Err(Stop::TooLarge(_)) => return Err(Stop::GaveUp),
             rows => others.present(&rows?)?,
         };
 
@@ -72,14 +72,14 @@ impl Run<'_> {
         let largest =
             sets.iter().filter_map(|&(at, _)| max(rows.column(at).as_primitive::<Int64Type>()));
         if rows.num_rows() == MOST_GROUPS || !is_huge(largest.max().unwrap_or(0) as usize) {
-            return Ok(None);
+            return Err(Stop::GaveUp);
         }
         let (mut columns, mut numbers) = (rows.columns().to_vec(), Keys::new(&groups.types.keys)?);
         numbers.number(&columns[..keys.len()])?;
         for (at, Measure { argument, .. }) in sets {
             columns[at] = self.count_values(plan, keys, argument, &numbers).await?;
         }
-        Ok(Some(vec![batch_of(&groups.finished, columns, rows.num_rows())?]))
+        Ok(vec![batch_of(&groups.finished, columns, rows.num_rows())?])
     }
 
     /// How many distinct values each of the numbered groups has.

@@ -1,138 +1,158 @@
 //! A gateway's side of rounds: see [`crate::rounds`].
 //!
-//! Rounds are only ever a shortcut. Whatever stops them, the groups are merged in full instead. If a
-//! partition drops out between two of them, the query begins again, as it does between fragments.
+//! Rounds are only ever a shortcut. When they give up, the plan falls back on a full merge.
 
 mod by_value;
 mod narrowing;
-mod rent;
 mod thresholds;
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use tallyfold_model::{Code, Coverage, Result};
-use tallyfold_sql::Fragment;
+use tallyfold_model::{Code, Error};
 
-pub use self::rent::Rent;
+use self::{narrowing::Brackets, thresholds::Candidates};
 use super::{
-    Shared,
-    gathering::{Gathering, Scope},
-    repeats::Shortcut,
-    run::Run,
+    execute::{Attempt, Stop},
+    gathering::{Fanout, Gathering},
 };
 use crate::{
-    partial::Partial,
     plan::{GroupPlan, Plan},
     rounds::{Focus, Method},
+    tuning::rounds::{FREE_BYTES, MERGE_BYTES_A_ROW},
 };
 
+/// What the earlier runs of a fragment's rounds have learned.
+#[derive(Clone, Default)]
+pub struct History {
+    seed: Option<Seed>,
+    /// What the last run without a seed moved. A seed that costs more has drifted, and is dropped.
+    unseeded_bytes: u64,
+    /// What all runs have moved, beyond what deltas to a merged partial would have.
+    excess_bytes: u64,
+    /// About how many rows the fragment covered at the last run.
+    rows: u64,
+}
+
+/// Where the next run starts. Every run proves its own result, so a poor seed costs only bytes.
+#[derive(Clone)]
+enum Seed {
+    Candidates(Arc<Candidates>),
+    Brackets(Arc<Brackets>),
+}
+
+impl History {
+    pub fn has_seed(&self) -> bool {
+        self.seed.is_some()
+    }
+
+    /// Rounds are paid for at every run, and a full merge only once. To switch when the rounds have
+    /// cost as much as the merge is never much more than twice as dear as the best choice.
+    pub fn would_have_paid_for_a_merge(&self) -> bool {
+        self.excess_bytes > MERGE_BYTES_A_ROW * self.rows
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match &self.seed {
+            Some(Seed::Candidates(candidates)) => candidates.heap_bytes(),
+            Some(Seed::Brackets(brackets)) => brackets.heap_bytes(),
+            None => 0,
+        }
+    }
+}
+
+/// The needed groups of a fragment that has a method of rounds, and the history with this run.
+pub async fn run(
+    fanout: &Fanout<'_>,
+    plan: &Arc<Plan>,
+    history: Option<&History>,
+) -> Attempt<(Vec<RecordBatch>, History)> {
+    let groups = plan.groups().ok_or(Stop::GaveUp)?;
+    let rounds = Rounds { fanout, plan, groups };
+    let mut history = history.cloned().unwrap_or_default();
+    let bytes_before = fanout.stats.bytes_moved();
+    let seed = history.seed.take();
+    let (found, was_seeded) = match rounds.find(seed.as_ref()).await {
+        Err(Stop::GaveUp) if seed.is_some() => (rounds.find(None).await?, false),
+        found => (found?, seed.is_some()),
+    };
+
+    let bytes = fanout.stats.bytes_moved() - bytes_before;
+    if !was_seeded {
+        history.unseeded_bytes = bytes;
+    }
+    history.seed = Some(found.seed).filter(|_| bytes <= history.unseeded_bytes);
+    let shards = fanout.gateway.shards(&plan.table, fanout.snapshot)?;
+    let rows = shards.iter().map(|shard| plan.region.rows_in(shard) as u64).sum::<u64>();
+    let delta_bytes = MERGE_BYTES_A_ROW * rows.saturating_sub(history.rows);
+    history.excess_bytes = (history.excess_bytes + bytes).saturating_sub(delta_bytes + FREE_BYTES);
+    history.rows = rows;
+    Ok((found.rows, history))
+}
+
 /// The rounds of one fragment.
-struct Rounds<'a, 'b> {
-    run: &'a mut Run<'b>,
+struct Rounds<'a> {
+    fanout: &'a Fanout<'a>,
     plan: &'a Arc<Plan>,
     groups: &'a Arc<GroupPlan>,
 }
 
-/// The rounds that a question will try, unless it is small or already stands.
-pub fn method<'a>(gateway: &Shared, plan: &'a Plan, scope: &Scope) -> Option<&'a Method> {
-    let from_rows = gateway.tree.config.rounds.from_entries as u64;
-    let is_large = rows_covered(plan, scope).any(|rows| rows >= from_rows);
-    plan.groups()?.rounds.as_ref().filter(|_| is_large && scope.asked.len() > 1)
+struct Found {
+    rows: Vec<RecordBatch>,
+    seed: Seed,
 }
 
-/// About how many in each partition.
-fn rows_covered(plan: &Plan, scope: &Scope) -> impl Iterator<Item = u64> {
-    scope.asked.iter().map(|it| plan.region.rows_in(it) as u64)
-}
-
-impl Run<'_> {
-    /// The fragment's needed groups, if rounds are the way to get them.
-    pub async fn in_rounds(
-        &mut self,
-        fragment: &Fragment,
-        plan: &Arc<Plan>,
-        or_later: bool,
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        let gateway = self.gateway;
-        let Some(groups) = plan.groups().filter(|it| it.rounds.is_some()) else {
-            let splits = gateway.tree.config.rounds.splits_every_set;
-            return if splits { self.by_value(plan).await } else { Ok(None) };
-        };
-        let stands = |run: &Self| run.may_cache && gateway.cache.has(gateway, plan);
-        if stands(self) {
-            return Ok(None);
-        }
-        let scope = Scope::of(gateway, plan, self.snapshot, |it| !self.left_out.contains(&it))?;
-        let Some(method) = method(gateway, plan, &scope) else { return Ok(None) };
-        let may_move_to = |later| Ok(or_later && gateway.holds_at(fragment, plan, later)?);
-        let turn = match self.take_turn(plan, may_move_to).await? {
-            Shortcut::Known(rows) => return Ok(Some(rows)),
-            // The one before has given rounds up.
-            Shortcut::Ask(_) if stands(self) => return Ok(None),
-            Shortcut::Ask(turn) => turn,
-        };
-        if turn.rent(Rent::take_if_enough_to_buy) {
-            return Ok(None);
-        }
-        let bytes_before = self.stats.bytes_moved();
-        let mut rounds = Rounds { run: self, plan, groups };
-        let rows = match method {
-            Method::Thresholds(goal) => rounds.thresholds(goal).await,
-            Method::Narrowing(histograms) => rounds.narrowing(histograms).await,
-        };
-        if let Ok(Some(rows)) = &rows {
-            let bytes = self.stats.bytes_moved() - bytes_before;
-            turn.rent(|rent| rent.pay(bytes, rows_covered(plan, &scope).sum()));
-            self.end_turn(turn, plan, rows);
-        }
-        match rows {
-            // One partition's part of a sum may overflow where the whole does not.
-            Err(error) if error.code == Code::Overflow => Ok(None),
-            rows => rows,
-        }
-    }
-}
-
-impl Rounds<'_, '_> {
-    async fn round(&mut self, focus: Focus) -> Result<(Partial, Coverage)> {
-        let run = &mut *self.run;
-        let mut gathering = Gathering::focused(run.gateway, self.plan.clone(), focus)?;
-        loop {
-            let wanted = |partition| !run.left_out.contains(&partition);
-            match gathering.cover(run.gateway, run.snapshot, wanted, &run.stats).await? {
-                Err(unreached) => run.react(unreached).await?,
-                Ok(expected) => {
-                    run.counted.extend(gathering.partitions());
-                    return Ok((gathering.take_partial(), expected));
-                }
+impl Rounds<'_> {
+    async fn find(&self, seed: Option<&Seed>) -> Attempt<Found> {
+        let found = match (self.groups.rounds.as_ref().ok_or(Stop::GaveUp)?, seed) {
+            (Method::Thresholds(goal), Some(Seed::Candidates(last))) => {
+                self.thresholds(goal, Some(last)).await
             }
+            (Method::Thresholds(goal), _) => self.thresholds(goal, None).await,
+            (Method::Narrowing(histograms), Some(Seed::Brackets(last))) => {
+                self.within(histograms, last.clone()).await
+            }
+            (Method::Narrowing(histograms), _) => self.narrowing(histograms).await,
+        };
+        match found {
+            // One partition's part of a sum may overflow where the whole does not.
+            Err(Stop::Failed(Error { code: Code::Overflow, .. })) => Err(Stop::GaveUp),
+            found => found,
         }
     }
 
-    /// One from each partition.
-    async fn notes(&mut self, focus: Focus) -> Result<Vec<Bytes>> {
-        let (partial, expected) = self.round(focus).await?;
-        partial.into_notes(&expected)
+    async fn round(&self, focus: Focus) -> Attempt<Gathering> {
+        let mut gathering = Gathering::focused(self.fanout.gateway, self.plan.clone(), focus)?;
+        gathering.cover(self.fanout, &[]).await?;
+        Ok(gathering)
     }
 
-    /// Every partition's note, if enough of them think that rounds will pay.
-    async fn survey(&mut self) -> Result<Option<Vec<Bytes>>> {
-        let mut notes = self.notes(Focus::Survey { insists: false }).await?;
+    /// One from each partition. Gives up if any is empty.
+    async fn notes(&self, focus: Focus) -> Attempt<Vec<Bytes>> {
+        complete(self.round(focus).await?.notes(0)?)
+    }
+
+    /// Every partition's note. Gives up unless some of them think that rounds will pay.
+    async fn survey(&self) -> Attempt<Vec<Bytes>> {
+        let notes = self.round(Focus::Survey { insists: false }).await?.notes(0)?;
         let willing = notes.iter().filter(|note| !note.is_empty()).count();
         // Those that are not may only be small, as where a hot value spills into a few partitions.
         if 0 < willing && willing < notes.len() {
-            notes = self.notes(Focus::Survey { insists: true }).await?;
+            return self.notes(Focus::Survey { insists: true }).await;
         }
-        Ok(complete(notes))
+        complete(notes)
     }
 
     fn limit_bytes(&self) -> usize {
-        self.run.gateway.tree.config.groups_budget_bytes
+        self.fanout.gateway.tree.config.groups_budget_bytes
     }
 }
 
-fn complete(notes: Vec<Bytes>) -> Option<Vec<Bytes>> {
-    (!notes.is_empty() && !notes.iter().any(Bytes::is_empty)).then_some(notes)
+fn complete(notes: Vec<Bytes>) -> Attempt<Vec<Bytes>> {
+    if notes.is_empty() || notes.iter().any(Bytes::is_empty) {
+        Err(Stop::GaveUp)
+    } else {
+        Ok(notes)
+    }
 }

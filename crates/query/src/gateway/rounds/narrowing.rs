@@ -1,28 +1,41 @@
 //! Exact percentiles by narrowing: samples come up, brackets go down, and what is within them comes
 //! up. The first brackets are a good bet. If one misses, the second are wide enough to be certain.
+//!
+//! A query that is asked again starts with its last brackets, and needs no samples while they hold.
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_codec::Reader;
 use tallyfold_model::Result;
 use tallyfold_sql::Statistic;
+use tallyfold_summary::States;
 
-use super::Rounds;
+use super::{Found, Rounds, Seed};
 use crate::{
     fold::{CellTypes, Cells, StateColumn},
+    gateway::execute::{Attempt, Stop},
     plan::GroupPlan,
     rounds::{Focus, samples::Histograms},
 };
 
-impl Rounds<'_, '_> {
-    pub(super) async fn narrowing(
-        &mut self,
-        histograms: &[(usize, Vec<Statistic>)],
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        let Some(notes) = self.survey().await? else { return Ok(None) };
-        let (tree, limit_bytes) = (&self.run.gateway.tree, self.limit_bytes());
+/// The brackets of every group.
+pub struct Brackets {
+    histograms: Histograms,
+    encoded: Bytes,
+}
+
+impl Brackets {
+    pub fn heap_bytes(&self) -> usize {
+        self.encoded.len() + self.histograms.states.iter().map(States::heap_bytes).sum::<usize>()
+    }
+}
+
+impl Rounds<'_> {
+    pub(super) async fn narrowing(&self, histograms: &[(usize, Vec<Statistic>)]) -> Attempt<Found> {
+        let notes = self.survey().await?;
+        let tree = &self.fanout.gateway.tree;
+        let limit_bytes = self.limit_bytes();
         let asked = Arc::new(Asked { plan: self.groups.clone(), histograms: histograms.to_vec() });
         // Every partition's sample would have to be a whole block off, and all the same way.
         let certain = (notes.len() as f64).sqrt();
@@ -34,24 +47,33 @@ impl Rounds<'_, '_> {
         let likely = ((ends / tree.config.rounds.miss_chance).ln().max(0.0) / 2.0).sqrt();
 
         for blurs in [likely.min(certain), certain] {
-            let (bracketer, samples) = (asked.clone(), samples.clone());
-            let bracket = move || -> Result<_> {
-                let brackets = bracketer.brackets(&samples, blurs)?;
-                Ok((brackets.encode()?, brackets))
-            };
-            let (encoded, brackets) = tree.host.compute(bracket).await?;
-            let (mut partial, expected) = self.round(Focus::Within(encoded)).await?;
             let asked = asked.clone();
-            let finish = move || {
-                let merged = partial.open_cells().expect("only groups have percentiles");
-                let is_true = asked.are_bracketed(merged, &brackets)?;
-                is_true.then(|| partial.take_changes(&expected)).transpose()
-            };
-            if let Some(rows) = tree.host.compute(finish).await? {
-                return Ok(Some(rows));
+            let samples = samples.clone();
+            let brackets = tree.host.compute(move || asked.brackets(&samples, blurs)).await?;
+            match self.within(histograms, Arc::new(brackets)).await {
+                Err(Stop::GaveUp) => {}
+                outcome => return outcome,
             }
         }
-        Ok(None)
+        Err(Stop::GaveUp)
+    }
+
+    /// Gives up if some percentile lies outside its bracket.
+    pub(super) async fn within(
+        &self,
+        histograms: &[(usize, Vec<Statistic>)],
+        brackets: Arc<Brackets>,
+    ) -> Attempt<Found> {
+        let mut gathering = self.round(Focus::Within(brackets.encoded.clone())).await?;
+        let asked = Asked { plan: self.groups.clone(), histograms: histograms.to_vec() };
+        let finish = move || {
+            let merged = gathering.partial().open_cells().expect("only groups have percentiles");
+            if !asked.are_bracketed(merged, &brackets.histograms)? {
+                return Err(Stop::GaveUp);
+            }
+            Ok(Found { rows: gathering.take_changes()?.rows, seed: Seed::Brackets(brackets) })
+        };
+        self.fanout.gateway.tree.host.compute(finish).await
     }
 }
 
@@ -76,11 +98,13 @@ impl Asked {
         Ok(merged)
     }
 
-    fn brackets(&self, samples: &Cells, blurs: f64) -> Result<Histograms> {
+    fn brackets(&self, samples: &Cells, blurs: f64) -> Result<Brackets> {
         let groups = samples.keys().sorted();
         let states = self.histograms.iter().zip(samples.states());
         let states = states.map(|((_, taken), it)| it.summaries().brackets(&groups, taken, blurs));
-        Ok(Histograms { states: states.collect(), keys: samples.keys().columns(&groups)? })
+        let histograms =
+            Histograms { states: states.collect(), keys: samples.keys().columns(&groups)? };
+        Ok(Brackets { encoded: histograms.encode()?, histograms })
     }
 
     fn are_bracketed(&self, merged: &Cells, brackets: &Histograms) -> Result<bool> {

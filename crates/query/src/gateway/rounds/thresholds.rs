@@ -9,15 +9,24 @@
 //!
 //! TPUT takes its mark from partial sums, which is right only if no value is negative. Ours is from
 //! whole groups that have passed the `HAVING`, so it holds for any values, and is also higher.
+//!
+//! A query that is asked again does the first two steps in one round, with its last floors and its
+//! last candidates. Unless a new candidate has come up, that round is the only one.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
-use super::{Rounds, complete};
+use super::{Found, Rounds, Seed, complete};
 use crate::{
     fold::Keys,
+    gateway::{
+        execute::{Attempt, Stop},
+        gathering::Gathering,
+    },
     plan::GroupPlan,
     rounds::{
         Focus,
@@ -72,6 +81,25 @@ impl Ceilings {
         numbers.truncate(count);
         numbers
     }
+
+    /// The numbers of the keys whose groups may reach a mark. A tie is not ruled out, since a later
+    /// column of the order may decide it.
+    fn reaching(&self, mark: f64) -> Vec<usize> {
+        (0..self.listed.len()).filter(|&key| self.listed[key] >= mark).collect()
+    }
+
+    /// A bar under which no unlisted group should reach the mark. These notes were made under `bar`.
+    fn bar_for(&self, goal: &Goal, bar: Option<Bar>, mark: f64) -> Option<Bar> {
+        match goal.bound {
+            Bound::Sum if mark > 0.0 && self.unlisted.is_finite() => {
+                let factor = if let Some(Bar::Times(factor)) = bar { factor } else { 1.0 };
+                let factor = factor * FLOORS_PER_MARK * mark / self.unlisted;
+ factor.is_finite().then_some(Bar::Times(factor))
+            }
+            Bound::Highest if mark.is_finite() => Some(Bar::At(mark.next_down())),
+            _ => None,
+        }
+    }
 }
 
 /// The groups that have been fetched in full, and those of them that are needed so far.
@@ -80,69 +108,114 @@ struct Fetched {
     rows: RecordBatch,
 }
 
-impl Rounds<'_, '_> {
-    pub(super) async fn thresholds(&mut self, goal: &Goal) -> Result<Option<Vec<RecordBatch>>> {
-        let Some(notes) = self.survey().await? else { return Ok(None) };
-        let mut ceilings = self.ceilings(goal, notes).await?;
-        let (keys, rows) = (Keys::new(&self.groups.types.keys)?, self.groups.sifted(&[])?);
-        let mut fetched = Fetched { keys, rows };
-        let mark = match goal.wanted {
-            Wanted::AtLeast(mark) => mark,
-            Wanted::First(limit) => {
-                self.fetch(&ceilings.keys, ceilings.highest(goal.shortlist()), &mut fetched)
-                    .await?;
-                let ranked = fetched.rows.column(self.groups.types.keys.len() + goal.statistic);
-                let last = goal.scores(ranked)?.into_iter().fold(f64::INFINITY, f64::min);
-                if ranked.len() < limit { f64::NEG_INFINITY } else { last }
-            }
-        };
-        if ceilings.unlisted >= mark {
-            let bar = match goal.bound {
-                Bound::Sum if mark > 0.0 && ceilings.unlisted.is_finite() => {
-                    Bar::Times(FLOORS_PER_MARK * mark / ceilings.unlisted)
-                }
-                Bound::Highest if mark.is_finite() => Bar::At(mark.next_down()),
-                _ => return Ok(None),
-            };
-            let Some(notes) = complete(self.notes(Focus::Above(bar)).await?) else {
-                return Ok(None);
-            };
-            ceilings = self.ceilings(goal, notes).await?;
+impl Fetched {
+    /// Notes some keys as fetched, and encodes those that are new, if any are.
+    fn add_keys(&mut self, keys: &[ArrayRef]) -> Result<Option<Bytes>> {
+        let before = self.keys.len();
+        self.keys.number(keys)?;
+        let mut new = Vec::from_iter(before..self.keys.len());
+        if new.is_empty() {
+            return Ok(None);
         }
-        // A tie is not ruled out: a later column of the order may decide it.
-        let rivals = (0..ceilings.listed.len()).filter(|&key| ceilings.listed[key] >= mark);
-        let (rivals, config) = (rivals.collect::<Vec<_>>(), self.run.gateway.tree.config.rounds);
+        self.keys.sort(&mut new);
+        let mut out = Writer::new();
+        write_keys(&self.keys.columns(&new)?, &mut out)?;
+        Ok(Some(out.into_bytes().into()))
+    }
+}
+
+/// Where one run of thresholds leaves off, and the next begins.
+pub struct Candidates {
+    /// Without one, each partition lists its best scores.
+    bar: Option<Bar>,
+    keys: Vec<ArrayRef>,
+}
+
+impl Candidates {
+    pub fn heap_bytes(&self) -> usize {
+        self.keys.iter().map(|column| column.get_array_memory_size()).sum()
+    }
+}
+
+impl Rounds<'_> {
+    pub(super) async fn thresholds(
+        &self,
+        goal: &Goal,
+        last: Option<&Candidates>,
+    ) -> Attempt<Found> {
+        let keys = Keys::new(&self.groups.types.keys)?;
+        let mut fetched = Fetched { keys, rows: self.groups.sifted(&[])? };
+        let mut bar = last.and_then(|last| last.bar);
+        let notes = match last {
+            Some(last) => {
+                let keys = fetched.add_keys(&last.keys)?.ok_or(Stop::GaveUp)?;
+                let gathering = self.round(Focus::Resume(bar, keys)).await?;
+                let notes = complete(gathering.notes(0)?)?;
+                self.take_groups(gathering, &mut fetched).await?;
+                notes
+            }
+            None => self.survey().await?,
+        };
+        let mut ceilings = self.ceilings(goal, notes).await?;
+        if matches!(goal.wanted, Wanted::First(_))
+            && self.mark(goal, &fetched)? <= ceilings.unlisted
+        {
+            self.fetch(&ceilings.keys.columns(&ceilings.highest(goal.shortlist()))?, &mut fetched)
+                .await?;
+        }
+        let mark = self.mark(goal, &fetched)?;
+        if ceilings.unlisted >= mark {
+            let lower = ceilings.bar_for(goal, bar, mark).ok_or(Stop::GaveUp)?;
+            ceilings = self.ceilings(goal, self.notes(Focus::Above(lower)).await?).await?;
+            bar = Some(lower);
+        }
+        let rivals = ceilings.reaching(mark);
+        let config = self.fanout.gateway.tree.config.rounds;
         // A key goes to every partition, and its states come back.
         let is_dear = rivals.len() > goal.shortlist().max(config.from_entries / 2)
             && !config.pays(2 * rivals.len(), ceilings.groups_each);
         if ceilings.unlisted >= mark || is_dear {
-            return Ok(None);
+            return Err(Stop::GaveUp);
         }
-        self.fetch(&ceilings.keys, rivals, &mut fetched).await?;
-        Ok(Some(vec![fetched.rows]))
+        self.fetch(&ceilings.keys.columns(&rivals)?, &mut fetched).await?;
+
+        let mark = self.mark(goal, &fetched)?;
+        let candidates = Candidates {
+            bar: bar.and_then(|_| ceilings.bar_for(goal, bar, mark)),
+            keys: ceilings.keys.columns(&ceilings.reaching(mark))?,
+        };
+        Ok(Found { rows: vec![fetched.rows], seed: Seed::Candidates(Arc::new(candidates)) })
+    }
+
+    /// A score that every needed group is known to reach.
+    fn mark(&self, goal: &Goal, fetched: &Fetched) -> Result<f64> {
+        let ranked = fetched.rows.column(self.groups.types.keys.len() + goal.statistic);
+        Ok(match goal.wanted {
+            Wanted::AtLeast(mark) => mark,
+            Wanted::First(limit) if ranked.len() < limit => f64::NEG_INFINITY,
+            Wanted::First(_) => goal.scores(ranked)?.into_iter().fold(f64::INFINITY, f64::min),
+        })
     }
 
     async fn ceilings(&self, goal: &Goal, notes: Vec<Bytes>) -> Result<Ceilings> {
         let (plan, goal, limit_bytes) = (self.groups.clone(), goal.clone(), self.limit_bytes());
-        let host = &self.run.gateway.tree.host;
+        let host = &self.fanout.gateway.tree.host;
         host.compute(move || Ceilings::of(&plan, &goal, &notes, limit_bytes)).await
     }
 
-    /// Fetches those of some keys that have not been yet.
-    async fn fetch(&mut self, keys: &Keys, some: Vec<usize>, fetched: &mut Fetched) -> Result<()> {
-        let before = fetched.keys.len();
-        fetched.keys.number(&keys.columns(&some)?)?;
-        let mut new: Vec<_> = (before..fetched.keys.len()).collect();
-        if new.is_empty() {
-            return Ok(());
+    /// Fetches the groups of those keys that have not been fetched yet.
+    async fn fetch(&self, keys: &[ArrayRef], fetched: &mut Fetched) -> Attempt<()> {
+        if let Some(keys) = fetched.add_keys(keys)? {
+            self.take_groups(self.round(Focus::Only(keys)).await?, fetched).await?;
         }
-        fetched.keys.sort(&mut new);
-        let mut out = Writer::new();
-        write_keys(&fetched.keys.columns(&new)?, &mut out)?;
-        let (mut partial, expected) = self.round(Focus::Only(out.into_bytes().into())).await?;
-        let (plan, earlier) = (self.groups.clone(), fetched.rows.clone());
-        let sift = move || plan.sifted(&[partial.take_changes(&expected)?, vec![earlier]].concat());
-        fetched.rows = self.run.gateway.tree.host.compute(sift).await?;
+        Ok(())
+    }
+
+    async fn take_groups(&self, mut gathering: Gathering, fetched: &mut Fetched) -> Result<()> {
+        let plan = self.groups.clone();
+        let earlier = fetched.rows.clone();
+        let sift = move || plan.sifted(&[gathering.take_changes()?.rows, vec![earlier]].concat());
+        fetched.rows = self.fanout.gateway.tree.host.compute(sift).await?;
         Ok(())
     }
 }

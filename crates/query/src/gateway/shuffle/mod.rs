@@ -51,8 +51,7 @@ impl Run<'_> {
     /// Returns once every partition is parked or left out, so before the first row.
     pub async fn shuffled(&mut self, plan: &Arc<Plan>) -> Result<Rows> {
         loop {
-            let wanted = |partition| !self.left_out.contains(&partition);
-            let scope = Scope::of(self.gateway, plan, self.snapshot, wanted)?;
+            let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
             match self.park_all(plan, &scope).await {
                 Ok(Some(rows)) => return Ok(rows),
                 Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
@@ -77,7 +76,14 @@ impl Run<'_> {
         let mut shuffle = Shuffle {
             gateway: gateway.clone(),
             plan: plan.clone(),
-            task: Task { origin, serial: self.stats.query().serial, table, fragment, privacy },
+            task: Task {
+                origin,
+                serial: self.stats.query().serial,
+                table,
+                fragment,
+                privacy,
+                extensions: Vec::new(),
+            },
             pieces: scope.pieces(&BTreeMap::new()),
             lease: Lease::take(&gateway.tree, self.deadline),
             on_unreachable: self.on_unreachable,

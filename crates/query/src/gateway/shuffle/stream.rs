@@ -22,11 +22,11 @@ use tokio::{
 use super::Shuffle;
 use crate::{
     Edge,
-    gateway::RETRY,
     merger::read_rows,
     messages::{MergeSlice, Merged, Piece, Probe},
     slice::Slice,
     tree::Tree,
+    tuning::gateway::RETRY,
 };
 
 /// How many slices are under way at once, if mergers have them and if the gateway has.

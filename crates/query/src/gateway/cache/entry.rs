@@ -1,0 +1,230 @@
+//! One entry of the cache, as the queries that read it see it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use arrow::array::RecordBatch;
+use parking_lot::Mutex;
+use tallyfold_host::Backlog;
+use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, TimeSpan};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
+
+use super::{Definition, Sheet, refresh::Refresher};
+use crate::{
+    gateway::{
+        Shared, Stats,
+        execute::Attempt,
+        rounds::History,
+        validity::{Footprint, ReadPoint},
+    },
+    tuning::cache::{EXTENSIONS_REMEMBERED, POPULAR_FOR},
+};
+
+/// What the planner knows of an entry.
+#[derive(Clone)]
+pub struct CachedPartial {
+    pub definition: Arc<Definition>,
+    /// Its groups at some earlier snapshot, once it has been filled.
+    pub sheet: Option<Arc<Sheet>>,
+    /// Whether it keeps mergeable states, so that a refresh asks only for new batches.
+    pub takes_deltas: bool,
+    /// Whether the fragments that it was made for are being asked again and again.
+    pub is_popular: bool,
+    /// The partitions that did not answer its last refresh.
+    pub lacking: Vec<PartitionId>,
+    /// What its rounds have learned, if it has run any.
+    pub history: Option<Arc<History>>,
+    /// The last few extensions of its window.
+    pub extensions: Arc<VecDeque<Vec<TimeSpan>>>,
+}
+
+impl CachedPartial {
+    pub fn empty(definition: Arc<Definition>) -> Self {
+        Self {
+            definition,
+            sheet: None,
+            takes_deltas: false,
+            is_popular: false,
+            lacking: Vec::new(),
+            history: None,
+            extensions: Arc::default(),
+        }
+    }
+
+    pub fn times_extended(&self, extension: &[TimeSpan]) -> usize {
+        self.extensions.iter().filter(|it| *it == extension).count()
+    }
+}
+
+/// How an entry that is out of date is to be refreshed.
+#[derive(Clone)]
+pub enum Method {
+    Deltas,
+    /// The history is used if the entry has none of its own.
+    Rounds(Option<Arc<History>>),
+}
+
+/// One query's read of an entry.
+pub struct Request {
+    pub point: ReadPoint,
+    pub method: Method,
+    /// Times outside the entry's window whose rows are to be added for this query alone.
+    pub extension: Vec<TimeSpan>,
+    /// Whether the query would have made the entry itself.
+    pub is_own: bool,
+    /// A refresh is charged to the query that has waited longest.
+    pub stats: Stats,
+}
+
+pub struct Served {
+    /// The request's snapshot, or a later one that it allows.
+    pub snapshot: Snapshot,
+    /// The entry's own groups.
+    pub sheet: Arc<Sheet>,
+    /// The same with the request's extension.
+    pub rows: Vec<RecordBatch>,
+}
+
+pub struct Entry {
+    pub(super) number: u32,
+    pub(super) definition: Arc<Definition>,
+    pub(super) state: Mutex<State>,
+    /// Each query that waits holds a receiver, so that a refresh can tell when none is left.
+    pub(super) interest: watch::Sender<()>,
+    /// The same queries, once the entry is filled and a refresh should be quick.
+    backlog: Backlog,
+}
+
+pub(super) struct State {
+    pub partial: CachedPartial,
+    /// The sheet is known to be right from the first of these snapshots through the second.
+    pub valid: (Snapshot, Snapshot),
+    pub queue: Vec<Waiter>,
+    /// `None` while it runs in its task.
+    pub refresher: Option<Box<Refresher>>,
+    pub heap_bytes: usize,
+    usage: Usage,
+}
+
+pub(super) struct Waiter {
+    pub request: Request,
+    pub reply: oneshot::Sender<Attempt<Served>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Usage {
+    pub made: Instant,
+    pub reads: u64,
+    pub last_read: Instant,
+    last_own_read: Instant,
+}
+
+impl Entry {
+    pub(super) fn new(number: u32, definition: Arc<Definition>) -> Self {
+        let now = Instant::now();
+        let state = State {
+            partial: CachedPartial::empty(definition.clone()),
+            valid: Default::default(),
+            queue: Vec::new(),
+            refresher: Some(Box::default()),
+            heap_bytes: 0,
+            usage: Usage { made: now, reads: 0, last_read: now, last_own_read: now },
+        };
+        let interest = watch::Sender::default();
+        Self { number, definition, state: state.into(), interest, backlog: Backlog::default() }
+    }
+
+    pub(super) fn describe(&self, now: Instant) -> CachedPartial {
+        let State { partial, usage, .. } = &*self.state.lock();
+        let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
+        CachedPartial { is_popular, ..partial.clone() }
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        self.state.lock().usage
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        self.state.lock().heap_bytes
+    }
+
+    /// The entry's groups, after one refresh at most. That refresh begins after this call, so a
+    /// partition that it reports as unreachable was so while the query waited.
+    pub async fn read(
+        self: &Arc<Self>,
+        gateway: &Arc<Shared>,
+        request: Request,
+    ) -> Attempt<Served> {
+        let is_filled = self.note_read(&request);
+        if let Some(served) = self.serve_as_is(gateway, &request)? {
+            return Ok(served);
+        }
+        let behind = || Error::new(Code::Overloaded, "the workers are behind with this query");
+        let _admitted = is_filled.then(|| self.backlog.admit().ok_or_else(behind)).transpose()?;
+        let _interest = self.interest.subscribe();
+        let (reply, served) = oneshot::channel();
+        let idle_refresher = {
+            let mut state = self.state.lock();
+            state.queue.push(Waiter { request, reply });
+            state.refresher.take()
+        };
+        if let Some(refresher) = idle_refresher {
+            gateway.tree.host.spawn(refresher.run(self.clone(), gateway.clone()));
+        }
+        served.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+
+    /// Says whether the entry has been filled.
+    fn note_read(&self, request: &Request) -> bool {
+        let State { partial, usage, .. } = &mut *self.state.lock();
+        usage.reads += 1;
+        usage.last_read = Instant::now();
+        if request.is_own {
+            usage.last_own_read = usage.last_read;
+        }
+        partial.takes_deltas |= matches!(request.method, Method::Deltas);
+        if !request.extension.is_empty() {
+            let extensions = Arc::make_mut(&mut partial.extensions);
+            extensions.push_front(request.extension.clone());
+            extensions.truncate(EXTENSIONS_REMEMBERED);
+        }
+        partial.sheet.is_some()
+    }
+
+    /// Serves a request without asking any worker, if that is possible.
+    pub(super) fn serve_as_is(
+        &self,
+        gateway: &Shared,
+        request: &Request,
+    ) -> Result<Option<Served>> {
+        let (sheet, (first, last)) = {
+            let state = self.state.lock();
+            (state.partial.sheet.clone(), state.valid)
+        };
+        let Some(sheet) = sheet.filter(|_| request.extension.is_empty()) else { return Ok(None) };
+        let nearest = request.point.snapshot.clamp(first, last);
+        let Some(snapshot) = self.serves_as(gateway, request, nearest)? else { return Ok(None) };
+        let mut state = self.state.lock();
+        if state.valid.0 == first {
+            state.valid.1 = state.valid.1.max(snapshot);
+        }
+        Ok(Some(Served { snapshot, rows: vec![sheet.rows.clone()], sheet }))
+    }
+
+    /// The snapshot that a request's answer would name, if it were computed at `computed`.
+    pub(super) fn serves_as(
+        &self,
+        gateway: &Shared,
+        request: &Request,
+        computed: Snapshot,
+    ) -> Result<Option<Snapshot>> {
+        let plan = &self.definition.plan;
+        let mut region = plan.region.clone();
+        let extend = |times| request.extension.iter().copied().fold(times, TimeSpan::hull);
+        region.times = region.times.map(extend);
+        let footprint = Footprint { table: plan.table.clone(), region };
+        request.point.served_by(gateway, &footprint, computed)
+    }
+}

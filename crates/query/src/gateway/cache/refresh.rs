@@ -1,0 +1,318 @@
+//! The cache's single flight: one task brings an entry up to date for all the queries that wait.
+//!
+//! A refresh never waits for a partition that is out of reach. It keeps what it got, and tells its
+//! waiters what is lacking. Each of them then waits, fails or does without, as its client has asked.
+
+use std::{mem, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+
+use arrow::array::RecordBatch;
+use futures::FutureExt;
+use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Method, Request, Served, Sheet,
+    entry::{Entry, Waiter},
+};
+use crate::{
+    fold::Keys,
+    gateway::{
+        Shared,
+        execute::{Attempt, Stop},
+        gathering::{Fanout, Gathering},
+        rounds::{self, History},
+    },
+    tuning::cache::{LONGEST_PATIENCE, MOST_EXTENSIONS_AT_ONCE, SHORTEST_PATIENCE},
+};
+
+/// What an entry keeps from one refresh to the next, apart from its sheet.
+#[derive(Default)]
+pub struct Refresher {
+    /// The mergeable states, and the numbers of the sheet's rows.
+    merged: Option<(Gathering, Keys)>,
+    /// How long the next refresh may take, if that is longer than the shortest patience.
+    patience: Duration,
+}
+
+/// One refresh, and the queries that it is for.
+struct Flight {
+    snapshot: Snapshot,
+    /// Each with the snapshot that its answer will name.
+    waiters: Vec<(Waiter, Snapshot)>,
+    /// Theirs, each listed once.
+    extensions: Vec<Vec<TimeSpan>>,
+}
+
+/// The new sheet, and the groups for each of the flight's extensions.
+type Refreshed = (Arc<Sheet>, Vec<Vec<RecordBatch>>);
+
+impl Refresher {
+    /// Runs until nobody waits, and then goes back into the entry.
+    pub(super) async fn run(mut self: Box<Self>, entry: Arc<Entry>, gateway: Arc<Shared>) {
+        loop {
+            let queue = {
+                let mut state = entry.state.lock();
+                if state.queue.is_empty() {
+                    state.refresher = Some(self);
+                    return;
+                }
+                mem::take(&mut state.queue)
+            };
+            if let Some(mut flight) = self.board(&entry, &gateway, queue) {
+                let outcome = self.fly(&entry, &gateway, &mut flight).await;
+                let outcome = self.record(&entry, &gateway, flight.snapshot, outcome);
+                flight.land(outcome);
+            }
+        }
+    }
+
+    /// Answers the waiters that need no refresh, and chooses a snapshot for the others. Those that
+    /// cannot use that snapshot go back into the queue.
+    fn board(&self, entry: &Entry, gateway: &Shared, queue: Vec<Waiter>) -> Option<Flight> {
+        let furthest = self.merged.as_ref().map_or(Snapshot::EMPTY, |(it, _)| it.furthest);
+        let newest = queue.iter().map(|it| it.request.point.snapshot).max()?;
+        let newest = newest.max(gateway.ledger.applied()).max(furthest);
+        let mut snapshot = newest;
+        let mut waiters = Vec::new();
+        for waiter in queue.into_iter().filter(|waiter| !waiter.reply.is_closed()) {
+            let request = &waiter.request;
+            let outcome = match entry.serve_as_is(gateway, request) {
+                Ok(Some(served)) => Ok(served),
+                Err(error) => Err(error.into()),
+                Ok(None) => match latest_for(entry, gateway, request, furthest, newest) {
+                    Ok(latest) => {
+                        snapshot = snapshot.min(latest);
+                        waiters.push(waiter);
+                        continue;
+                    }
+                    Err(stop) => Err(stop),
+                },
+            };
+            waiter.reply.send(outcome).ok();
+        }
+
+        let mut flight = Flight { snapshot, waiters: Vec::new(), extensions: Vec::new() };
+        let mut later = Vec::new();
+        for waiter in waiters {
+            let request = &waiter.request;
+            let has_room = flight.extensions.len() < MOST_EXTENSIONS_AT_ONCE;
+            match check_scope(entry, gateway, request, snapshot)
+                .and_then(|()| Ok(entry.serves_as(gateway, request, snapshot)?))
+            {
+                Ok(Some(named)) if has_room => flight.take_on(waiter, named),
+                Ok(_) => later.push(waiter),
+                Err(stop) => drop(waiter.reply.send(Err(stop))),
+            }
+        }
+        entry.state.lock().queue.splice(..0, later);
+        (!flight.waiters.is_empty()).then_some(flight)
+    }
+
+    /// Runs a refresh, and cuts it off if it is overdue: it may be waiting for a call that was lost.
+    async fn fly(
+        &mut self,
+        entry: &Arc<Entry>,
+        gateway: &Shared,
+        flight: &mut Flight,
+    ) -> Attempt<Refreshed> {
+        let Waiter { request, reply: oldest } = &mut flight.waiters[0].0;
+        let partial = entry.state.lock().partial.clone();
+        let history = match &request.method {
+            Method::Rounds(inherited) if !partial.takes_deltas => {
+                Some(partial.history.or(inherited.clone()))
+            }
+            _ => None,
+        };
+        let is_first = partial.sheet.is_none() || history.is_none() && self.merged.is_none();
+        let fanout = Fanout {
+            gateway,
+            snapshot: flight.snapshot,
+            left_out: &entry.definition.key.left_out,
+            stats: &request.stats,
+            cutoff: CancellationToken::new(),
+        };
+        let patience = self.patience.max(SHORTEST_PATIENCE);
+        let watch = async {
+            let overdue = async {
+                sleep(patience).await;
+                // A first refresh may be a long scan, and has as long as its first query waits.
+                if is_first {
+                    oldest.closed().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = entry.interest.closed(), if is_first => {}
+                () = overdue => {}
+            }
+            fanout.cutoff.cancel();
+            std::future::pending().await
+        };
+        let refresh = async {
+            match history {
+                Some(history) => by_rounds(entry, &fanout, history).await,
+                None => self.by_deltas(entry, &fanout, &flight.extensions).await,
+            }
+        };
+        let began = Instant::now();
+        let outcome = tokio::select! {
+            biased;
+            outcome = AssertUnwindSafe(refresh).catch_unwind() => outcome,
+            never = watch => never,
+        };
+        // The workers may only be slow, so the next refresh has twice as long as this one took.
+        self.patience = LONGEST_PATIENCE.min(2 * began.elapsed());
+        outcome.unwrap_or_else(|_| Err(Error::met_a_bug().into()))
+    }
+
+    async fn by_deltas(
+        &mut self,
+        entry: &Arc<Entry>,
+        fanout: &Fanout<'_>,
+        extensions: &[Vec<TimeSpan>],
+    ) -> Attempt<Refreshed> {
+        let definition = entry.definition.clone();
+        let no_keys = Keys::new(&definition.groups.types.keys)?;
+        let (mut gathering, mut keys) = match self.merged.take() {
+            Some(merged) => merged,
+            None => {
+                let plan = definition.plan.clone();
+                let gathering = Gathering::cached(fanout.gateway, plan, entry.number)?;
+                (gathering, Keys::new(&definition.groups.types.keys)?)
+            }
+        };
+        if let Err(stop) = gathering.cover(fanout, extensions).await {
+            // To begin again would cost as much as the first refresh did.
+            if matches!(
+                &stop,
+                Stop::Unreachable(_) | Stop::Failed(Error { code: Code::Overloaded, .. })
+            ) {
+                self.merged = Some((gathering, keys));
+            }
+            return Err(stop);
+        }
+        let mut earlier = entry.state.lock().partial.sheet.clone();
+        let extension_count = extensions.len();
+        let finish = move || -> Result<_> {
+            let changes = gathering.take_changes()?;
+            if changes.are_all {
+                earlier = None;
+                keys = no_keys;
+            }
+            let sheet = Sheet::patched(earlier.as_deref(), &mut keys, &definition, &changes.rows)?;
+            let extend = |nth| match gathering.extended(nth)? {
+                changes if changes.are_all => Ok(changes.rows),
+                changes => sheet.overlaid(&keys, &definition, changes.rows),
+            };
+            let extended = (0..extension_count).map(extend).collect::<Result<_>>()?;
+            Ok(((Arc::new(sheet), extended), (gathering, keys)))
+        };
+        let (refreshed, merged) = fanout.gateway.tree.host.compute(finish).await?;
+        self.merged = Some(merged);
+        Ok(refreshed)
+    }
+
+    /// Stores the outcome of a refresh in the entry, and says what its waiters are to be told.
+    fn record(
+        &self,
+        entry: &Entry,
+        gateway: &Shared,
+        snapshot: Snapshot,
+        outcome: Attempt<Refreshed>,
+    ) -> Attempt<Refreshed> {
+        let mut state = entry.state.lock();
+        match &outcome {
+            Ok((sheet, _)) => {
+                state.partial.sheet = Some(sheet.clone());
+                state.partial.lacking.clear();
+                state.valid = (snapshot, snapshot);
+            }
+            Err(Stop::Unreachable(unreached)) => {
+                state.partial.lacking = unreached.iter().map(|(partition, _)| *partition).collect();
+            }
+            Err(_) => {}
+        }
+        state.heap_bytes = entry.definition.plan.heap_bytes()
+            + self.merged.as_ref().map_or(0, |(it, keys)| it.heap_bytes() + keys.heap_bytes())
+            + state.partial.sheet.as_ref().map_or(0, |sheet| sheet.heap_bytes())
+            + state.partial.history.as_ref().map_or(0, |history| history.heap_bytes());
+        drop(state);
+        gateway.cache.enforce_budget();
+
+        let stop = match outcome {
+            // The fault may lie in rows or measures that a waiter does not ask about. If it does
+            // ask about them, its fallback will meet the same error.
+            Err(Stop::Failed(error)) if !error.code.is_retryable() => Stop::GaveUp,
+            Err(stop @ Stop::TooLarge(_)) => stop,
+            outcome => return outcome,
+        };
+        gateway.cache.forget_family(&entry.definition.key);
+        Err(stop)
+    }
+}
+
+async fn by_rounds(
+    entry: &Entry,
+    fanout: &Fanout<'_>,
+    history: Option<Arc<History>>,
+) -> Attempt<Refreshed> {
+    let definition = entry.definition.clone();
+    let (rows, history) = rounds::run(fanout, &definition.plan, history.as_deref()).await?;
+    entry.state.lock().partial.history = Some(Arc::new(history));
+    let mut keys = Keys::new(&definition.groups.types.keys)?;
+    let finish = move || Sheet::patched(None, &mut keys, &definition, &rows);
+    Ok((Arc::new(fanout.gateway.tree.host.compute(finish).await?), Vec::new()))
+}
+
+/// The latest snapshot at which a refresh is of use to a request. Merged states cannot give batches
+/// back, so it must not be before the `furthest` that they have reached.
+fn latest_for(
+    entry: &Entry,
+    gateway: &Shared,
+    request: &Request,
+    furthest: Snapshot,
+    newest: Snapshot,
+) -> Attempt<Snapshot> {
+    for snapshot in [newest, request.point.snapshot.max(furthest)] {
+        if entry.serves_as(gateway, request, snapshot)?.is_some() {
+            return Ok(snapshot);
+        }
+    }
+    Err(Stop::GaveUp)
+}
+
+/// Gives up if a partition has rows in the request's extension, but none in the entry's window. A
+/// refresh would not ask that partition, and the others may have been told that they are alone.
+fn check_scope(entry: &Entry, gateway: &Shared, request: &Request, at: Snapshot) -> Attempt<()> {
+    let plan = &entry.definition.plan;
+    for &times in &request.extension {
+        let extension = plan.region.during(times);
+        let shards = gateway.shards(&plan.table, at.max(request.point.snapshot))?;
+        if shards.iter().any(|it| extension.meets(&it.extent) && !plan.region.meets(&it.extent)) {
+            return Err(Stop::GaveUp);
+        }
+    }
+    Ok(())
+}
+
+impl Flight {
+    fn take_on(&mut self, waiter: Waiter, named: Snapshot) {
+        let extension = &waiter.request.extension;
+        if !extension.is_empty() && !self.extensions.contains(extension) {
+            self.extensions.push(extension.clone());
+        }
+        self.waiters.push((waiter, named));
+    }
+
+    fn land(self, outcome: Attempt<Refreshed>) {
+        for (Waiter { request, reply }, snapshot) in self.waiters {
+            let extension = self.extensions.iter().position(|it| *it == request.extension);
+            let served = outcome.as_ref().map(|(sheet, extended)| {
+                let rows = extension.map_or(vec![sheet.rows.clone()], |nth| extended[nth].clone());
+                Served { snapshot, sheet: sheet.clone(), rows }
+            });
+            reply.send(served.map_err(Stop::clone)).ok();
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! Runs the tree of steps that the planner made for a fragment.
+//!
+//! The executor chooses nothing. A step ends with rows or with a [`Stop`], and what follows a stop
+//! is written in the plan, or was chosen by the client.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::array::RecordBatch;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
+use tallyfold_sql::Fragment;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    cache::{Definition, Method, Request, Served},
+    gathering::{Fanout, Gathering},
+    planner::{self, FragmentPlan, Reason, Statistics, Step},
+    rounds,
+    run::Run,
+    shuffle::Rows,
+    validity::{Footprint, ReadPoint},
+};
+use crate::{plan::Plan, tree::cut_off};
+
+/// Why a step has no rows to give.
+#[derive(Clone, Debug)]
+pub enum Stop {
+    /// See [`Reason::GaveUp`].
+    GaveUp,
+    /// See [`Reason::TooLarge`]. The error is the query's if the plan has no fallback.
+    TooLarge(Error),
+    /// Some partitions did not answer. The client's `on_unreachable` says what follows.
+    Unreachable(Vec<(PartitionId, Error)>),
+    /// The query fails.
+    Failed(Error),
+}
+
+pub type Attempt<T> = Result<T, Stop>;
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        if error.code == Code::TooLarge { Self::TooLarge(error) } else { Self::Failed(error) }
+    }
+}
+
+impl Stop {
+    fn reason(&self) -> Option<Reason> {
+        match self {
+            Self::GaveUp => Some(Reason::GaveUp),
+            Self::TooLarge(_) => Some(Reason::TooLarge),
+            Self::Unreachable(_) | Self::Failed(_) => None,
+        }
+    }
+}
+
+enum Output {
+    /// Finished groups, or plain rows, that have yet to be sorted and filtered.
+    InMemory(Vec<RecordBatch>),
+    Streamed(Rows),
+}
+
+/// What one step did, with the steps below it, for `EXPLAIN ANALYZE`.
+pub struct Actual<'a> {
+    pub step: &'a Step,
+    /// The number of its rows, unless they are streamed.
+    pub rows: Attempt<Option<usize>>,
+    pub bytes: u64,
+    pub elapsed: Duration,
+}
+
+struct Execution<'a, 'r, 'b> {
+    run: &'r mut Run<'b>,
+    planned: &'a FragmentPlan,
+    statistics: &'a Statistics,
+    may_advance: bool,
+    /// Present under `EXPLAIN ANALYZE`.
+    actuals: Option<Vec<Actual<'a>>>,
+}
+
+impl Run<'_> {
+    /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
+    pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
+        let may_advance = self.tables.is_empty();
+        loop {
+            let mut statistics = self.statistics(fragment)?;
+            statistics.gap_end = self.probe_gap(fragment, &statistics).await?;
+            let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
+            self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
+            self.tables.insert(fragment.table);
+
+            let actuals = self.stats.costs().profile.as_ref().map(|_| Vec::new());
+            let mut execution = Execution {
+                run: self,
+                planned: &planned,
+                statistics: &statistics,
+                may_advance,
+                actuals,
+            };
+            let outcome = execution.step(&planned.root).await;
+            let Execution { actuals, .. } = execution;
+if let Some(actuals) = actuals {
+                self.add_to_profile(fragment, &planned, &actuals)?;
+            }
+            let rows = match outcome {
+                Ok(Output::Streamed(rows)) => rows,
+                Ok(Output::InMemory(batches)) => {
+                    let plan = planned.plan.clone();
+                    let rows = self.gateway.tree.host.compute(move || plan.present(&batches));
+                    stream::iter([Ok(rows.await?)]).boxed()
+                }
+                Err(Stop::Unreachable(unreached)) => {
+                    self.react(unreached).await?;
+                    continue;
+                }
+                Err(Stop::TooLarge(error) | Stop::Failed(error)) => return Err(error),
+                Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
+            };
+            self.note_covered(&planned.plan, &statistics.shards);
+            return Ok(rows);
+        }
+    }
+
+    /// All that the planner needs and the gateway has at hand.
+    pub fn statistics(&self, fragment: &Fragment) -> Result<Statistics> {
+        let gateway = self.gateway;
+        let table = self.catalog.tables[&fragment.table].clone();
+        if self.snapshot < table.created {
+            let name = &table.spec.name;
+            let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
+            return Err(Error::new(Code::UnknownTable, message));
+        }
+        let may_cache = self.may_cache && gateway.cache.is_enabled();
+        let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));
+        Ok(Statistics {
+            shards: gateway.shards(&table, self.snapshot)?,
+            left_out: self.left_out.clone(),
+            may_cache,
+            cached: cached.unwrap_or_default(),
+            gap_end: None,
+            rounds: gateway.tree.config.rounds,
+            table,
+        })
+    }
+
+    /// The one statistic that is read from the data. A plan can do without it.
+    async fn probe_gap(&self, fragment: &Fragment, statistics: &Statistics) -> Result<Option<i64>> {
+        let Some(probe) = planner::gap_probe(&self.gateway.planner, fragment, statistics)? else {
+            return Ok(None);
+        };
+        let request = Request {
+            point: ReadPoint { snapshot: self.snapshot, may_advance: false, assumed_empty: vec![] },
+            method: Method::Deltas,
+            extension: Vec::new(),
+            is_own: true,
+            stats: self.stats.clone(),
+        };
+        let served = self.gateway.cache.entry(&probe).read(self.gateway, request).await;
+        Ok(served.ok().and_then(|it| planner::gap_end(fragment, &probe, &it.sheet.rows)))
+    }
+
+    fn fanout(&self) -> Fanout<'_> {
+        Fanout {
+            gateway: self.gateway,
+            snapshot: self.snapshot,
+            left_out: &self.left_out,
+            stats: &self.stats,
+            cutoff: CancellationToken::new(),
+        }
+    }
+
+    /// While it waits for some partitions, it keeps what the others have sent.
+    pub async fn gather(&mut self, plan: &Arc<Plan>) -> Attempt<Vec<RecordBatch>> {
+        let mut gathering = Gathering::new(self.gateway, plan.clone())?;
+        loop {
+            match gathering.cover(&self.fanout(), &[]).await {
+                Err(Stop::Unreachable(unreached)) => self.react(unreached).await?,
+                outcome => break outcome?,
+            }
+        }
+        self.counted.extend(gathering.partitions());
+        Ok(self.gateway.tree.host.compute(move || gathering.take_changes()).await?.rows)
+    }
+}
+
+impl<'a> Execution<'a, '_, '_> {
+    fn step<'s>(&'s mut self, step: &'a Step) -> BoxFuture<'s, Attempt<Output>> {
+        let profiled = async move {
+            if self.actuals.is_none() {
+                return self.dispatch(step).await;
+            }
+            let began = Instant::now();
+            let bytes_before = self.run.stats.bytes_moved();
+            let outcome = self.dispatch(step).await;
+            let rows = outcome.as_ref().map_err(Stop::clone).map(|output| match output {
+                Output::InMemory(batches) => Some(batches.iter().map(RecordBatch::num_rows).sum()),
+                Output::Streamed(_) => None,
+            });
+            let bytes = self.run.stats.bytes_moved() - bytes_before;
+            let actual = Actual { step, rows, bytes, elapsed: began.elapsed() };
+            self.actuals.get_or_insert_default().push(actual);
+            outcome
+        };
+        profiled.boxed()
+    }
+
+    async fn dispatch(&mut self, step: &'a Step) -> Attempt<Output> {
+        let plan = &self.planned.plan;
+        Ok(Output::InMemory(match step {
+            Step::Gather => self.run.gather(plan).await?,
+            Step::Rounds => {
+                let (rows, _) = rounds::run(&self.run.fanout(), plan, None).await?;
+                self.count_all_partitions();
+                rows
+            }
+            Step::ReadPartial(definition) => {
+                self.read(definition, Method::Deltas, &[], true).await?.rows
+            }
+            Step::ReadRounds(definition, history) => {
+                self.read(definition, Method::Rounds(history.clone()), &[], true).await?.rows
+            }
+            Step::ExtendPartial(definition, extension) => {
+                self.read(definition, Method::Deltas, extension, true).await?.rows
+            }
+            Step::ProjectPartial { definition, projection, is_own } => {
+                let sheet = self.read(definition, Method::Deltas, &[], *is_own).await?.sheet;
+                let projection = projection.clone();
+                let rows = self.run.gateway.tree.host.compute(move || projection.apply(&sheet));
+                vec![rows.await?.ok_or(Stop::GaveUp)?]
+            }
+            Step::Union(parts) => {
+                let mut rows = Vec::new();
+                for part in parts {
+                    let Output::InMemory(more) = self.step(part).await? else {
+                        unreachable!("the planner puts no shuffle under a union")
+                    };
+                    rows.extend(more);
+                }
+                rows
+            }
+            Step::CountByValue => self.run.count_by_value(plan).await?,
+            Step::Shuffle => return Ok(Output::Streamed(self.run.shuffled(plan).await?)),
+            Step::Fallback(first, others) => {
+                let mut outcome = self.step(first).await;
+                for (reason, step) in others {
+                    if outcome.as_ref().err().and_then(Stop::reason) == Some(*reason) {
+                        outcome = self.step(step).await;
+                    }
+                }
+                return outcome;
+            }
+        }))
+    }
+
+    /// Reads an entry of the cache, which fixes the query's snapshot.
+    async fn read(
+        &mut self,
+        definition: &Arc<Definition>,
+        method: Method,
+        extension: &[TimeSpan],
+        is_own: bool,
+    ) -> Attempt<Served> {
+        let gateway = self.run.gateway;
+        let entry = gateway.cache.entry(definition);
+        let footprint = |region| Footprint { table: self.statistics.table.clone(), region };
+        let point = ReadPoint {
+            snapshot: self.run.snapshot,
+            may_advance: self.may_advance,
+            assumed_empty: self.planned.assumed_empty.iter().cloned().map(footprint).collect(),
+        };
+        let served = loop {
+            let request = Request {
+                point: point.clone(),
+                method: method.clone(),
+                extension: extension.to_vec(),
+                is_own,
+                stats: self.run.stats.clone(),
+            };
+            match entry.read(gateway, request).await {
+                Ok(served) => break served,
+                Err(Stop::Unreachable(unreached)) => self.check_only_slow(unreached)?,
+                // What is too large for another fragment's partial may fit this one's.
+                Err(Stop::TooLarge(_)) if !is_own => return Err(Stop::GaveUp),
+                Err(stop) => return Err(stop),
+            }
+        };
+        self.run.snapshot = served.snapshot;
+        self.may_advance = false;
+        self.count_all_partitions();
+        Ok(served)
+    }
+
+    /// Succeeds if a refresh is worth waiting for again, since it was only cut off for being slow.
+    fn check_only_slow(&self, mut unreached: Vec<(PartitionId, Error)>) -> Attempt<()> {
+        let needed = || self.statistics.shards_in(&self.planned.plan.region);
+        unreached.retain(|(partition, _)| needed().any(|shard| shard.partition == *partition));
+        if unreached.is_empty() {
+            return Err(Stop::GaveUp);
+        }
+        unreached.retain(|(_, why)| *why != cut_off());
+        if unreached.is_empty() { Ok(()) } else { Err(Stop::Unreachable(unreached)) }
+    }
+
+    fn count_all_partitions(&mut self) {
+        let Run { gateway, counted, left_out, .. } = &mut *self.run;
+        counted
+            .extend(gateway.ledger.layout().partitions.keys().filter(|it| !left_out.contains(it)));
+    }
+}

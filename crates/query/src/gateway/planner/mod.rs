@@ -1,0 +1,152 @@
+//! Chooses how a fragment is answered. [`plan`] is a pure function of the fragment and some
+//! [`Statistics`]: it reads no clock, takes no lock and calls no node.
+//!
+//! Planning has three phases, and the two lists below are all of its rules.
+//!
+//! 1. Each of the [`WINDOW_RULES`] may move an end of the time window over times that have no rows,
+//!    so that more queries ask for the same partial.
+//! 2. The [`RULES`] are tried in order, until one gives a step that does not usually give up.
+//! 3. The steps that can answer anything are added as fallbacks.
+
+mod rules;
+mod step;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{PartitionId, Result, Table, TimeSpan};
+use tallyfold_sql::{Fragment, Planner as Compiler};
+
+pub use self::{
+    step::{Reason, Step},
+    window::{gap_end, gap_probe},
+};
+use super::cache::{CachedPartial, Definition, Key};
+use crate::{RoundsConfig, plan::Plan, region::Region};
+
+/// Gives an equivalent fragment, and the times whose emptiness makes it so.
+type WindowRule = fn(&Fragment, &Statistics) -> Option<(Fragment, TimeSpan)>;
+type Rule = fn(&Context) -> Result<Option<Step>>;
+
+const WINDOW_RULES: [WindowRule; 2] = [window::drop_idle_end, window::skip_gap];
+
+const RULES: [Rule; 6] = [
+    rules::split_every_set,
+    rules::reuse_partial,
+    rules::use_rounds,
+    rules::cache_by_bucket,
+    rules::extend_aligned_window,
+    rules::cache_as_written,
+];
+
+/// All that the planner knows besides the fragment.
+pub struct Statistics {
+    pub table: Arc<Table>,
+    /// Every shard of the table at the query's snapshot.
+    pub shards: Vec<ShardStatus>,
+    /// The partitions that a partial answer does without.
+    pub left_out: BTreeSet<PartitionId>,
+    /// Whether the query may use the cache.
+    pub may_cache: bool,
+    /// The cached partials of the table that leave out the same partitions.
+    pub cached: Vec<CachedPartial>,
+    /// What the [`gap_probe`] found: no row passes the filter from the window's start until then.
+    pub gap_end: Option<i64>,
+    pub rounds: RoundsConfig,
+}
+
+/// How to answer one fragment.
+pub struct FragmentPlan {
+    /// The fragment after the window rules, compiled.
+    pub plan: Arc<Plan>,
+    /// The plan answers the fragment only at snapshots that have no rows in these regions.
+    pub assumed_empty: Vec<Region>,
+    pub root: Step,
+}
+
+/// What a rule works from.
+struct Context<'a> {
+    compiler: &'a Compiler,
+    statistics: &'a Statistics,
+    plan: &'a Arc<Plan>,
+    /// The key under which the fragment would be cached as it is.
+    key: Key,
+}
+
+pub fn plan(
+    compiler: &Compiler,
+    fragment: &Fragment,
+    statistics: &Statistics,
+) -> Result<FragmentPlan> {
+    let mut fragment = fragment.clone();
+    let mut empty_times = Vec::new();
+    for rule in WINDOW_RULES {
+        if let Some((rewritten, times)) = rule(&fragment, statistics) {
+            fragment = rewritten;
+            empty_times.push(times);
+        }
+    }
+    let key = statistics.key_of(&fragment);
+    let plan = Arc::new(Plan::compile(compiler, statistics.table.clone(), fragment)?);
+
+    let context = Context { compiler, statistics, plan: &plan, key };
+    let mut steps = Vec::new();
+    for rule in RULES {
+        steps.extend(rule(&context)?);
+        if steps.last().is_some_and(|step| !step.often_gives_up()) {
+            break;
+        }
+    }
+    steps.push(Step::Gather);
+
+    let mut steps = Vec::from_iter(steps.into_iter().map(|step| (Reason::GaveUp, step)));
+    if plan.has_sets() {
+        steps.extend([(Reason::TooLarge, Step::CountByValue), (Reason::GaveUp, Step::Shuffle)]);
+    } else if plan.groups().is_some() {
+        steps.push((Reason::TooLarge, Step::Shuffle));
+    }
+    let assumed_empty = empty_times.into_iter().map(|times| plan.region.during(times)).collect();
+    Ok(FragmentPlan { root: Step::with_fallbacks(steps), assumed_empty, plan })
+}
+
+impl Statistics {
+    /// The shards that must be asked about a region.
+    pub fn shards_in(&self, region: &Region) -> impl Iterator<Item = &ShardStatus> {
+        let shards = self.shards.iter().filter(|shard| !self.left_out.contains(&shard.partition));
+        shards.filter(|shard| region.meets(&shard.extent))
+    }
+
+    fn latest_row_time(&self) -> Option<i64> {
+        self.shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max()
+    }
+
+    fn key_of(&self, fragment: &Fragment) -> Key {
+        Key::new(&self.table, fragment, &self.left_out)
+    }
+
+    fn cached_as(&self, key: &Key) -> Option<&CachedPartial> {
+        self.cached.iter().find(|it| it.definition.key == *key)
+    }
+
+    /// The cached partials that differ from a key at most in their window, oldest first.
+    fn family_of(&self, key: &Key) -> impl Iterator<Item = &CachedPartial> {
+        self.cached.iter().filter(|it| it.definition.key.family == key.family)
+    }
+
+    /// Whether the fragment has lately been asked with another window.
+    fn is_sliding(&self, key: &Key) -> bool {
+        self.family_of(key).any(|it| it.definition.key.window != key.window)
+    }
+
+    /// The definition of a partial, which is compiled only if the cache does not have it.
+    fn definition(&self, compiler: &Compiler, key: &Key) -> Result<Arc<Definition>> {
+        if let Some(cached) = self.cached_as(key) {
+            return Ok(cached.definition.clone());
+        }
+        let plan = Plan::compile(compiler, self.table.clone(), key.fragment())?;
+        Ok(Definition::new(key.clone(), Arc::new(plan)))
+    }
+}
