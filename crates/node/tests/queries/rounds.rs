@@ -230,7 +230,10 @@ async fn thresholds() -> Result<()> {
 
     let explain = "EXPLAIN SELECT k FROM t GROUP BY k ORDER BY sum(n) DESC LIMIT 20";
     let lines = trial.clusters[1].ask(explain, None).await?.rows;
-    ensure!(lines.iter().any(|it| text(&it[0]).contains("Rounds of top-k thresholds")), "{lines:?}");
+    ensure!(
+        lines.iter().any(|it| text(&it[0]).contains("Rounds of top-k thresholds")),
+        "{lines:?}"
+    );
     Ok(())
 }
 

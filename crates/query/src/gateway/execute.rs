@@ -99,7 +99,7 @@ impl Run<'_> {
             };
             let outcome = execution.step(&planned.root).await;
             let Execution { actuals, .. } = execution;
-if let Some(actuals) = actuals {
+            if let Some(actuals) = actuals {
                 self.add_to_profile(fragment, &planned, &actuals)?;
             }
             let rows = match outcome {

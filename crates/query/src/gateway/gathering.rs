@@ -236,7 +236,8 @@ impl Gathering {
             }
             if !self.held.values().any(|held| held.is_unregistered) {
                 let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
-                self.expected = Coverage::try_from(whole.collect::<Vec<_>>()).map_err(Error::from)?;
+                self.expected =
+                    Coverage::try_from(whole.collect::<Vec<_>>()).map_err(Error::from)?;
                 return Ok(());
             }
         }

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, Table};
-use tallyfold_sql::Fragment;
 
 use super::Shared;
 use crate::{region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
@@ -18,12 +17,6 @@ pub struct Footprint {
     /// The table, with the retention watermark that the result was computed under.
     pub table: Arc<Table>,
     pub region: Region,
-}
-
-impl Footprint {
-    pub fn of(table: &Arc<Table>, fragment: &Fragment) -> Self {
-        Self { table: table.clone(), region: Region::of(&fragment.filter, &table.spec) }
-    }
 }
 
 impl Shared {

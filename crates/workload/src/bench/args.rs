@@ -110,6 +110,11 @@ pub struct Args {
     #[arg(num_args = 0..=1, default_missing_value = "40000000")]
     #[arg(conflicts_with_all = ["scale", "cluster", "gateways", "phases", "faults", "groups"])]
     pub web_log: Option<NonZeroU32>,
+    /// Instead of the benchmark, have crowds ask nearly the same of a live web log: all, or these
+    #[arg(long, help_heading = DEEP, value_name = "NAMES", value_delimiter = ',')]
+    #[arg(num_args = 0..=1, default_missing_value = "")]
+    #[arg(conflicts_with_all = ["scale", "cluster", "gateways", "phases", "faults", "groups", "web_log"])]
+    pub crowds: Option<Vec<String>>,
 
     /// Instead of the benchmark, ask questions that have very many groups
     #[arg(long, help_heading = GROUPS, conflicts_with_all = ["cluster", "gateways", "phases", "faults"])]

@@ -65,6 +65,9 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(rows) = args.web_log {
         return deep::web_log(&args, rows, save).await;
     }
+    if let Some(names) = &args.crowds {
+        return deep::crowds(&args, names, save).await;
+    }
     if args.scale == Scale::Deep {
         return deep::meters(&args, save).await;
     }

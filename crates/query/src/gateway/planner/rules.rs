@@ -15,7 +15,9 @@ use crate::{
 
 /// Tests set `splits_every_set` to send small sets the way of huge ones.
 pub fn split_every_set(context: &Context) -> Result<Option<Step>> {
-    let applies = context.statistics.rounds.splits_every_set && context.plan.has_sets();
+    let has_rounds = context.plan.groups().is_some_and(|groups| groups.rounds.is_some());
+    let applies =
+        context.statistics.rounds.splits_every_set && context.plan.has_sets() && !has_rounds;
     Ok(applies.then_some(Step::CountByValue))
 }
 

@@ -94,7 +94,7 @@ impl Ceilings {
             Bound::Sum if mark > 0.0 && self.unlisted.is_finite() => {
                 let factor = if let Some(Bar::Times(factor)) = bar { factor } else { 1.0 };
                 let factor = factor * FLOORS_PER_MARK * mark / self.unlisted;
- factor.is_finite().then_some(Bar::Times(factor))
+                factor.is_finite().then_some(Bar::Times(factor))
             }
             Bound::Highest if mark.is_finite() => Some(Bar::At(mark.next_down())),
             _ => None,

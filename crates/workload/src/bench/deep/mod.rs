@@ -22,6 +22,7 @@ use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
 pub use self::meters::run as meters;
+pub use self::web_log::crowds::run as crowds;
 pub use self::web_log::run as web_log;
 
 /// The options of the deep scale.

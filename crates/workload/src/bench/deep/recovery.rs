@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep};
 
 use super::history::{History, Windowed};
 use super::report::{Figures, Unit};
-use super::rig::{PATIENCE, Rig};
+use super::rig::{PATIENCE, Rig, sent_bytes};
 use crate::bench::query::{Kind, Query};
-use crate::bench::usage::{KERNEL_RECEIVED, SENT};
+use crate::bench::usage::KERNEL_RECEIVED;
 use crate::client::{Client, Failure};
 use crate::cluster::Node;
 
@@ -67,7 +67,7 @@ pub async fn refill_worker(
     rig.kill(slice::from_ref(&node)).await?;
     fs::remove_dir_all(&node.data_dir)?;
     let others: Vec<_> = rig.cluster.nodes()?.into_iter().filter(|it| it.id != node.id).collect();
-    let repair_bytes_before = repair_bytes(&others).await?;
+    let repair_bytes_before = sent_bytes(&others, "repair").await?;
 
     let began = Instant::now();
     start(rig, slice::from_ref(&node))?;
@@ -78,7 +78,7 @@ pub async fn refill_worker(
     let refilled_s = began.elapsed().as_secs_f64();
     let quiet_s = (rig.come_to_rest().await?.since - began).as_secs_f64();
 
-    let moved_bytes = repair_bytes(&others).await? - repair_bytes_before;
+    let moved_bytes = sent_bytes(&others, "repair").await? - repair_bytes_before;
     let partitions = others[0].client().status().await?.partitions;
     let held = partitions.iter().filter(|partition| partition.replicas.contains(&node.id));
     let rows: u64 = held.map(|partition| partition.rows).sum();
@@ -137,14 +137,4 @@ async fn is_healthy(node: &Client, gateway: &Client) -> bool {
     let says_healthy =
         |body: Bytes| serde_json::from_slice::<Value>(&body).is_ok_and(|it| it["healthy"] == true);
     node.get("/readyz").await.is_ok() && gateway.get("/v1/cluster").await.is_ok_and(says_healthy)
-}
-
-/// The payload that some nodes have sent for repair.
-async fn repair_bytes(nodes: &[Node]) -> Result<f64> {
-    let mut bytes = 0.0;
-    for node in nodes {
-        let sent = node.client().metrics().await?.by(SENT, "purpose");
-        bytes += sent.get("repair").copied().unwrap_or(0.0);
-    }
-    Ok(bytes)
 }

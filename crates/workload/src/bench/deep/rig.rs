@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::report::{Figures, Unit};
 use crate::bench::Args;
+use crate::bench::usage::SENT;
 use crate::client::Client;
 use crate::cluster::{DiskUsage, LocalCluster, Node};
 use crate::greedy;
@@ -230,6 +231,15 @@ impl Saving {
         }
         Ok(())
     }
+}
+
+/// The payload that some nodes have sent for a purpose, each since it last started.
+pub async fn sent_bytes(nodes: &[Node], purpose: &str) -> Result<f64> {
+    let mut bytes = 0.0;
+    for node in nodes {
+        bytes += node.client().metrics().await?.by(SENT, "purpose").get(purpose).unwrap_or(&0.0);
+    }
+    Ok(bytes)
 }
 
 /// The CPU time of a node and its sandboxes.

@@ -1,5 +1,6 @@
 //! `tallyfold bench --web-log`: what a row costs in a table that has no series.
 
+pub mod crowds;
 mod query;
 mod rows;
 

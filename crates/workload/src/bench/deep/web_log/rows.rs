@@ -25,8 +25,8 @@ pub const PRODUCERS: u32 = 20;
 /// The log covers this long, however many rows it has.
 pub const HOURS: u32 = 1;
 
-const SERVICES: u16 = 20;
-const HOSTS_EACH: u16 = 10;
+pub const SERVICES: u16 = 20;
+pub const HOSTS_EACH: u16 = 10;
 const ENDPOINTS: u16 = 500;
 const USERS: i64 = 1_000_000;
 
@@ -81,6 +81,13 @@ impl WebLog {
 
     /// The rows of a batch, in order of time. The producers' batches of one round overlap in time.
     pub fn requests(&self, batch: u32) -> Vec<Request> {
+        let mut requests = self.first_requests(batch, BATCH_ROWS as usize);
+        requests.sort_by_key(|request| request.time_ms);
+        requests
+    }
+
+    /// So many rows of a batch, in the order in which they are drawn.
+    pub fn first_requests(&self, batch: u32, count: usize) -> Vec<Request> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed << 32 ^ u64::from(batch));
         let popularity = Zipf::new(f64::from(ENDPOINTS), 1.0).expect("the exponent is positive");
         let latency = LogNormal::new(3.0, 1.0).expect("sigma is finite");
@@ -103,14 +110,15 @@ impl WebLog {
                 size: random.sample::<f64, _>(size) as i32,
             }
         };
-        let mut requests: Vec<_> = (0..BATCH_ROWS).map(request).collect();
-        requests.sort_by_key(|request| request.time_ms);
-        requests
+        (0..count).map(request).collect()
     }
 
-    /// The same rows in Arrow's form.
+    /// The rows of a batch in Arrow's form.
     pub fn record_batch(&self, batch: u32) -> Result<RecordBatch, ArrowError> {
-        let requests = self.requests(batch);
+        self.to_arrow(&self.requests(batch))
+    }
+
+    pub fn to_arrow(&self, requests: &[Request]) -> Result<RecordBatch, ArrowError> {
         let rows = || requests.iter();
         let text = |names: &[String], number: fn(&Request) -> u16| -> ArrayRef {
             Arc::new(StringArray::from_iter_values(
