@@ -77,6 +77,8 @@ pub struct Piece {
     pub batches: u64,
     /// One for each [`Proof`].
     pub listings: Vec<Listing>,
+    /// Whether it is refreshed so often that a memo is worth a scan, even if it is not needed.
+    pub wants_memo: bool,
 }
 
 impl Piece {

@@ -36,25 +36,16 @@ impl Region {
         Self { times: Some(times), keys: self.keys.clone() }
     }
 
-    /// A guess at the share of the rows within `extent` that lie in here, were they spread evenly.
-    pub fn share_of(&self, extent: &Extent) -> f64 {
-        let length = |times: TimeSpan| times.last as f64 - times.first as f64 + 1.0;
-        let times = self
-            .times
-            .zip(extent.times)
-            .map(|(ours, all)| length(ours.intersection(all)) / length(all));
-        let keys = match (&self.keys, &extent.keys) {
+    /// About how many of a shard's rows lie in it. Its keys are taken to have equal shares.
+    pub fn rows_in(&self, shard: &ShardStatus) -> f64 {
+        let rows = self.times.map_or(shard.rows as f64, |times| shard.rows_during(times));
+        let share = match (&self.keys, &shard.extent.keys) {
             (KeySet::Only(ours), KeySet::Only(all)) => {
                 ours.intersection(all).count() as f64 / all.len() as f64
             }
             _ => 1.0,
         };
-        if self.meets(extent) { times.unwrap_or(1.0) * keys } else { 0.0 }
-    }
-
-    /// About how many of a shard's rows lie in it.
-    pub fn rows_in(&self, shard: &ShardStatus) -> f64 {
-        shard.rows as f64 * self.share_of(&shard.extent)
+        if self.meets(&shard.extent) { rows * share } else { 0.0 }
     }
 
     /// Whether any row within `extent` may pass.

@@ -41,6 +41,9 @@ pub mod cache {
     /// The patience doubles with each refresh that is cut off, up to this.
     pub const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 
+    /// A memo costs a worker as much as the first fold did, so a short-lived partial does without.
+    pub const FOLDS_BEFORE_MEMO: u32 = 8;
+
     /// What a sliding window is aligned to, by its length in microseconds. A finer grain makes new
     /// partials more often, and a coarser one gives each query more rows to add. The sum is least
     /// where the grain grows as the square root of the length.

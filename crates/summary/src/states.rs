@@ -129,6 +129,14 @@ impl States {
         Ok(())
     }
 
+    /// For each pair `(theirs, ours)`, drops from our group what would change nothing when it is
+    /// merged into that group of `known`. Only sets and their sketches have anything to drop.
+    pub fn discard_known(&mut self, known: &Self, pairs: &[(usize, usize)]) -> Result<()> {
+        known.check(self.kind, &self.input)?;
+        self.column.discard_known(&*known.column, self.kind, pairs);
+        Ok(())
+    }
+
     /// A copy of these groups to send, in which quantiles have spent the rest of their error on
     /// being small. If the receiver will merge them into more that came from here before, `wholes`
     /// has the states that result, one for each group; far less is then needed.
@@ -250,6 +258,7 @@ trait AnyColumn: Send + Sync {
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn rows(&self, group: usize) -> u64;
+    fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
     fn decode(&mut self, groups: usize, reader: &mut Reader) -> Result<()>;
@@ -381,6 +390,13 @@ impl<S: Summary> AnyColumn for Column<S> {
         for &(theirs, ours) in pairs {
             let theirs = other.part(theirs, kind).downcast_ref().expect("the kinds were checked");
             self.change(ours, |state| state.merge(theirs));
+        }
+    }
+
+    fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]) {
+        for &(theirs, ours) in pairs {
+            let known = known.part(theirs, kind).downcast_ref().expect("the kinds were checked");
+            self.change(ours, |state| state.discard_known(known));
         }
     }
 

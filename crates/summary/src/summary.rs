@@ -31,6 +31,10 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
     /// Takes in all that another state has taken in.
     fn merge(&mut self, other: &Self);
 
+    /// May forget whatever would change nothing in a merge with `known`, or with any state that
+    /// has taken in all that `known` has.
+    fn discard_known(&mut self, _known: &Self) {}
+
     /// The memory that it owns. Asked around every change, so it must not walk over values.
     fn heap_bytes(&self) -> usize {
         0

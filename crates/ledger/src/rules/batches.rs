@@ -5,9 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, TableId,
+    TimeSpan,
 };
 
-use super::{State, Stream, catalog::dropped, expiry::Ages, too_old};
+use super::{State, Stream, catalog::dropped, expiry::Ages, histogram::TimeHistogram, too_old};
 
 /// A request that a batch count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,23 @@ pub struct ShardStatus {
     /// What they span. It may take in later batches too, and expired ones.
     pub extent: Arc<Extent>,
     pub(crate) ages: Arc<Ages>,
+    /// Of the batches that this node has applied since it started.
+    #[serde(skip)]
+    pub(crate) histogram: Arc<TimeHistogram>,
+}
+
+impl ShardStatus {
+    /// About how many of its rows lie within some times.
+    pub fn rows_during(&self, times: TimeSpan) -> f64 {
+        let Some(all) = self.extent.times.filter(|all| all.overlaps(times)) else { return 0.0 };
+        let length = |times: TimeSpan| times.last as f64 - times.first as f64 + 1.0;
+        let known = self.histogram.rows();
+        let unknown = self.rows.saturating_sub(known) as f64;
+        // At an earlier snapshot the histogram has later batches too.
+        let share_counted = (self.rows as f64 / known.max(1) as f64).min(1.0);
+        self.histogram.rows_during(times) as f64 * share_counted
+            + unknown * length(times.intersection(all)) / length(all)
+    }
 }
 
 /// A committed batch, with its shard's running totals so that any past status is one look-up away.
@@ -112,6 +130,9 @@ impl State {
         status.batches += 1;
         status.rows += u64::from(rows);
         Arc::make_mut(&mut status.extent).include(&extent);
+        if let Some(times) = extent.times {
+            Arc::make_mut(&mut status.histogram).add(times, rows);
+        }
         let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
         if let Some((retention, times)) = table.spec.retention.zip(entry.extent.times) {
             let outlasts = Floor::under(times.last, retention);

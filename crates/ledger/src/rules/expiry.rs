@@ -79,6 +79,7 @@ impl ShardStatus {
                 ages.expired.add(cohort);
             }
             ages.last_expiry = at;
+            Arc::make_mut(&mut self.histogram).keep_newest(self.rows);
         }
         is_due
     }

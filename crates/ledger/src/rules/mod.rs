@@ -11,6 +11,7 @@ mod catalog;
 mod expiry;
 mod fences;
 mod founding;
+mod histogram;
 mod homes;
 mod layout;
 mod seats;

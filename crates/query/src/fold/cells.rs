@@ -231,6 +231,25 @@ impl Cells {
         self.merge_under(&other.keys.columns(groups)?, &other.states, groups)
     }
 
+    /// Drops from sets and sketches what would change nothing when they are merged into `known`.
+    pub fn discard_known(&mut self, known: &Self) -> Result<()> {
+        let places = known.keys.search(&self.keys.columns(&Vec::from_iter(0..self.keys.len()))?)?;
+        let pairs = places.into_iter().zip(0..).filter_map(|(theirs, ours)| Some((theirs?, ours)));
+        let pairs = Vec::from_iter(pairs);
+        for columns in self.states.iter_mut().zip(&known.states) {
+            match columns {
+                (StateColumn::Members(ours), StateColumn::Members(known)) => {
+                    pairs.iter().for_each(|&(theirs, group)| ours.exclude(group, known.of(theirs)));
+                }
+                (StateColumn::Summaries(ours), known) => {
+                    ours.discard_known(known.summaries(), &pairs)?
+                }
+                _ => unreachable!("members are compared only with members"),
+            }
+        }
+        Ok(())
+    }
+
     /// As [`Self::merge`], but a group that is still small keeps the rows of both.
     pub fn absorb(&mut self, other: Self) -> Result<()> {
         let tail = self.tail.take();

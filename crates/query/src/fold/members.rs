@@ -122,6 +122,11 @@ impl Members {
         self.change(group, |set| *set |= more);
     }
 
+    pub fn exclude(&mut self, group: usize, known: &RoaringBitmap) {
+        self.last_groups.clear();
+        self.change(group, |set| *set -= known);
+    }
+
     fn change(&mut self, group: usize, change: impl FnOnce(&mut RoaringBitmap)) {
         let set = &mut self.sets[group];
         let before = owned_bytes(set);

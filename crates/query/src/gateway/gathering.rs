@@ -29,6 +29,7 @@ use crate::{
     plan::Plan,
     rounds::Focus,
     tree::{Gathered, cut_off},
+    tuning::cache::FOLDS_BEFORE_MEMO,
 };
 
 const HAS_FAILED: &str = "a gathering that failed is not used again";
@@ -67,11 +68,14 @@ pub struct Gathering {
 }
 
 /// What the partial has of one partition.
+#[derive(Default)]
 pub struct Held {
     through: Snapshot,
     /// The version of each directory's strays that it was made with.
     strays: Vec<u32>,
     is_unregistered: bool,
+    /// How often the partition has been asked.
+    folds: u32,
 }
 
 /// Finished groups, each of which replaces any earlier one with its key.
@@ -157,7 +161,16 @@ impl Scope {
                 after: held.map_or(Snapshot::EMPTY, |held| held.through),
                 through: shard.changed,
             };
-            Piece { partition, span, batches: shard.batches, listings: listings.collect() }
+            // A worker may lose its memo or have no room for it, so it is asked ever more seldom.
+            let wants_memo =
+                held.is_some_and(|it| it.folds >= FOLDS_BEFORE_MEMO && it.folds.is_power_of_two());
+            Piece {
+                partition,
+                span,
+                batches: shard.batches,
+                listings: listings.collect(),
+                wants_memo,
+            }
         };
         self.asked.iter().map(piece).collect()
     }
@@ -331,7 +344,9 @@ impl Gathering {
         for piece in
             pieces.iter().filter(|piece| unreached.iter().all(|(lost, _)| *lost != piece.partition))
         {
-            self.hold(piece, unregistered.contains(&piece.partition));
+            let held = self.hold(piece);
+            held.is_unregistered = unregistered.contains(&piece.partition);
+            held.folds = held.folds.wrapping_add(1);
             self.notes.insert(piece.partition, notes.remove(&piece.partition).unwrap_or_default());
         }
         Ok(unreached)
@@ -371,16 +386,17 @@ impl Gathering {
                     asked.push(piece);
                 } else if let Some(partial) = &mut self.partial {
                     partial.pass_over(&piece.coverage())?;
-                    self.hold(&piece, false);
+                    self.hold(&piece);
                 }
             }
         }
         Ok(asked)
     }
 
-    fn hold(&mut self, piece: &Piece, is_unregistered: bool) {
-        let strays = piece.listings.iter().map(|listing| listing.strays).collect();
-        self.held
-            .insert(piece.partition, Held { through: piece.span.through, strays, is_unregistered });
+    fn hold(&mut self, piece: &Piece) -> &mut Held {
+        let held = self.held.entry(piece.partition).or_default();
+        held.through = piece.span.through;
+        held.strays = piece.listings.iter().map(|listing| listing.strays).collect();
+        held
     }
 }

@@ -121,7 +121,8 @@ impl<'a> Run<'a> {
     }
 
     pub fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {
-        let rows = shards.iter().map(|shard| plan.region.rows_in(shard)).sum::<f64>() as u64;
+        let rows =
+            shards.iter().map(|shard| plan.region.rows_in(shard)).sum::<f64>().round() as u64;
         let time = plan.region.times.and(plan.table.spec.time_column);
         let tested = plan.conditions.iter().flat_map(|condition| condition.test.columns());
         let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads).chain(time.as_ref()))

@@ -6,7 +6,7 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample. And a group of either sort is sent as its rows
+//! them. Its quantiles are sent as a sample, and its sets without what the asker has. And a group of either sort is sent as its rows
 //! if they are smaller: see `passing`.
 
 use std::{cmp::min_by_key, sync::Arc};
@@ -108,14 +108,15 @@ impl Export {
     }
 
     /// For an asker that has all of `whole`, and wants to know what some more rows would change.
-    pub fn extension(&self, more: &Cells, whole: &Cells) -> Result<Bytes> {
+    pub fn extension(&self, mut more: Cells, whole: &Cells) -> Result<Bytes> {
         if more.keys().len() == 0 {
             return Ok(encode_no_groups());
         }
+        more.discard_known(whole)?;
         let mut extended = self.folder.empty()?;
-        extended.merge_some(whole, &self.folder.plan.groups_to_revise(whole, more)?)?;
-        extended.merge(more)?;
-        self.write(more, more.keys().len(), Some(&extended), None)
+        extended.merge_some(whole, &self.folder.plan.groups_to_revise(whole, &more)?)?;
+        extended.merge(&more)?;
+        self.write(&more, more.keys().len(), Some(&extended), None)
     }
 
     /// The groups of `news` from `with_rows` on have no new rows, only new strays.

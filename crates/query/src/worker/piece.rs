@@ -119,11 +119,16 @@ impl Folding<'_> {
                 return host.compute(move || export.all(&whole)).await;
             }
             host.compute(move || exporting.all(&whole).map(|states| (states, whole))).await?
-        } else if export.known.needs_whole() || is_extended {
-            self.delta(&export).await?
         } else {
-            let all = move |news| exporting.all(&news);
-            return self.scan_then(&export, folder.empty()?, Gap::of(span), all).await;
+            let memo = self.recall(&folder);
+            // A memo is not needed for open groups, but makes the deltas of their sketches smaller.
+            let has_sketches = groups.types.states.iter().any(|(kind, _)| kind.holds_values());
+            let is_wanted = has_sketches && (memo.is_some() || self.piece.wants_memo);
+            if !(export.known.needs_whole() || is_extended || is_wanted) {
+                let all = move |news| exporting.all(&news);
+                return self.scan_then(&export, folder.empty()?, Gap::of(span), all).await;
+            }
+            self.delta(&export, memo).await?
         };
         let whole = self.extend(&export, whole, &task.extensions).await?;
         self.remember(folder, whole);
@@ -131,17 +136,22 @@ impl Folding<'_> {
     }
 
     /// What the piece's batches change, and the fold of every batch up to the piece's end.
-    async fn delta(&mut self, export: &Arc<Export>) -> Result<(Bytes, Cells)> {
+    async fn delta(&mut self, export: &Arc<Export>, memo: Option<Memo>) -> Result<(Bytes, Cells)> {
         let span = self.piece.span;
-        let (mut whole, lacks_news) = match self.recall(&export.folder) {
-            Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
+        let (mut whole, lacks_news) = match memo {
+            // The gateway passes over batches that have no row for it, so the memo may lag.
+            Some(Memo { through, cells, .. }) if through <= span.after => {
+                let passed_over = Gap::of(Span { after: through, through: span.after });
+                (self.scan(export, cells, passed_over).await?, true)
+            }
             memo => (self.caught_up(memo, export).await?, false),
         };
         let exporting = export.clone();
-        let update = move |news: Cells| {
+        let update = move |mut news: Cells| {
             // A memo that rounds have left may still have rows, which a delta never sends.
             whole.limit_tail(0)?;
             if lacks_news {
+                news.discard_known(&whole)?;
                 whole.merge(&news)?;
             }
             Ok((exporting.changes(news, &whole)?, whole))
@@ -166,7 +176,7 @@ impl Folding<'_> {
                 more = self.scan(export, more, Gap { times: Some(times), ..all_batches }).await?;
             }
             let exporting = export.clone();
-            let finish = move |more| Ok((exporting.extension(&more, &whole)?, whole));
+            let finish = move |more| Ok((exporting.extension(more, &whole)?, whole));
             let gap = Gap { times: Some(last), ..all_batches };
             let note;
             (note, whole) = self.scan_then(export, more, gap, finish).await?;

@@ -32,7 +32,7 @@ impl Coupon {
         Self::new((hash >> (u64::BITS - SLOT_BITS)) as usize, level as usize)
     }
 
-    fn new(slot: usize, level: usize) -> Self {
+    pub(super) fn new(slot: usize, level: usize) -> Self {
         Self((slot << LEVEL_BITS | level) as u32)
     }
 

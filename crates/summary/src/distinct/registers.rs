@@ -59,6 +59,24 @@ impl Registers {
         *register = AFTER_LEVEL[usize::from(coupon.level())][usize::from(*register)];
     }
 
+    /// Whether taking in this coupon would change them.
+    pub fn lack(&self, coupon: Coupon) -> bool {
+        let register = self.0[coupon.slot()];
+        AFTER_LEVEL[usize::from(coupon.level())][usize::from(register)] != register
+    }
+
+    /// The coupons that they are known to have taken in. Those alone would give the same registers.
+    pub fn coupons(&self) -> impl Iterator<Item = Coupon> {
+        let used = self.0.iter().enumerate().filter(|(_, register)| **register != 0);
+        used.flat_map(|(slot, &register)| {
+            let top = usize::from(register >> 2) - usize::from(LEVEL_OFFSET);
+            let is_seen = [true, register & 2 != 0, register & 1 != 0];
+            (0..3)
+                .filter(move |&below| is_seen[below])
+                .map(move |below| Coupon::new(slot, top - below))
+        })
+    }
+
     /// Takes in all that other registers have.
     pub fn merge(&mut self, other: &Self) {
         self.0.iter_mut().zip(other.0.iter()).for_each(|(a, b)| *a = union(*a, *b));

@@ -110,6 +110,31 @@ impl Form {
         }
     }
 
+    fn discard_known(&mut self, known: &Self) {
+        let lacks = |coupon: &Coupon| match known {
+            Self::Ids { .. } => true,
+            Self::Coupons(coupons) => !coupons.contains(coupon),
+            Self::Registers(registers) => registers.lack(*coupon),
+        };
+        let news: Vec<Coupon> = match (&mut *self, known) {
+            (Self::Ids { ids, .. }, Self::Ids { ids: known, .. }) => {
+                let news = Vec::from_iter(ids.difference(known).copied());
+                *self = Self::default();
+                return self.add_ids(news.into_iter());
+            }
+            (Self::Ids { ids, .. }, _) => {
+                ids.iter().map(|&id| Coupon::of(id)).filter(lacks).collect()
+            }
+            (Self::Coupons(coupons), _) => coupons.iter().copied().filter(lacks).collect(),
+            (Self::Registers(registers), Self::Registers(_)) => {
+                registers.coupons().filter(lacks).collect()
+            }
+            // Registers have forgotten some coupons, which a smaller form would still count.
+            (Self::Registers(_), _) => return,
+        };
+        *self = if news.is_empty() { Self::default() } else { Self::of_coupons(news) };
+    }
+
     fn estimate(&self) -> u64 {
         match self {
             Self::Ids { ids, .. } => ids.len() as u64,
@@ -133,6 +158,10 @@ impl<V: Value> Summary for DistinctSketch<V> {
 
     fn merge(&mut self, other: &Self) {
         self.0.merge(&other.0);
+    }
+
+    fn discard_known(&mut self, known: &Self) {
+        self.0.discard_known(&known.0);
     }
 
     #[inline]

@@ -221,7 +221,7 @@ impl Directories {
     /// The directories that could spare a question some bytes. `shards` are all of its table's.
     pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
         let (table, Some(groups)) = (&plan.table, plan.groups()) else { return Vec::new() };
-        let share = |shard: &ShardStatus| plan.region.share_of(&shard.extent);
+        let share = |shard: &ShardStatus| plan.region.rows_in(shard) / shard.rows as f64;
         let is_broad = shards.iter().any(|shard| share(shard) >= LEAST_SHARE_OF_ROWS);
         let keys =
             groups.grouping.keys.iter().filter_map(|key| identifying_column(key, &table.spec));
