@@ -124,7 +124,7 @@ impl Crowd {
 
 /// Runs the crowds whose names begin with one of `names`, and gives the report to `save`.
 pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<()>) -> Result<()> {
-    let rig = Rig::start(args).await?;
+    let mut rig = Rig::start(args).await?;
     let gateways = Arc::new(Gateways::new(rig.gateways()?));
     let definition = DEFINITION.replace("'ts')", "'ts', cluster_by = 'service')");
     for sql in [format!("TABLE {TABLE} {definition}"), format!("MATERIALIZED VIEW m AS {ROLLUP}")] {
@@ -133,12 +133,13 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let feed = Arc::new(Feed { log: WebLog::new(args.seed, 0, 1), gateways: gateways.clone() });
     let now_ms = Utc::now().timestamp_millis();
     feed.load_history(now_ms).await?;
+    rig.come_to_rest().await?;
     let live = tokio::spawn(feed.keep_sending(now_ms));
 
     let warm_up = Duration::from_secs(args.warm_up_seconds);
     let lasts = Duration::from_secs(args.seconds.unwrap_or(20));
     let per_s = args.queries_per_s.map_or(100, |rate| rate.get());
-    sleep(4 * warm_up).await;
+    sleep(2 * warm_up).await;
     let (_, rows_bytes, rows_cpu_s) = measure(&rig, sleep(lasts)).await?;
     println!("The rows alone take {:.2} cores.", rows_cpu_s / lasts.as_secs_f64());
     println!(
