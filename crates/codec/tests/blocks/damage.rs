@@ -12,6 +12,7 @@ use tallyfold_model::Error;
 use tallyfold_mutate::for_cases;
 
 use crate::{
+    extremes,
     readings::*,
     scans::{is_short, is_within, read},
 };
@@ -30,8 +31,12 @@ fn a_flaw_costs_the_batches_of_its_tile_or_block_and_in_totals_nothing() {
     for at in (0..block.body.len()).step_by(5) {
         let mut body = block.body.to_vec();
         body[at] ^= 1;
-        let reader =
-            BlockReader::new(&block.head, Arc::new(Bytes::from(body)), batches[0].schema_ref());
+        let reader = BlockReader::new(
+            &block.head,
+            Arc::new(Bytes::from(body)),
+            batches[0].schema_ref(),
+            &[],
+        );
         let reader = reader.unwrap();
         let damage = reader.check();
         assert!(damage.is_any);
@@ -82,16 +87,18 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
         Shape { order: Order::Shuffled, missing_share: 0.6, ..small },
         Shape { order: Order::Drawn, meters_each: 450, batches_each: 10, ..small },
     ];
-    let blocks = shapes.map(|shape| {
-        let batches = shape.batches(0);
+    let long = Shape { meters_each: 900, batches_each: 6, ..Shape::STEADY };
+    let skewed = [long, Shape { null_share: 0.05, ..long }].map(|it| extremes::batches(it, 0));
+    let all = shapes.map(|shape| shape.batches(0)).into_iter().chain(skewed);
+    let blocks = Vec::from_iter(all.map(|batches| {
         let block = write(&batches, 1 << 19).unwrap();
         let noting =
             Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery: None });
         BlockReader::untyped(&block.head, noting.clone()).unwrap().check();
         let parts = noting.parts.lock().unwrap().clone();
         (batches, block, parts)
-    });
-    for_cases(4000, 2 * LARGEST_COLUMN_BYTES, |mut mutator| {
+    }));
+    for_cases(7000, 2 * LARGEST_COLUMN_BYTES, |mut mutator| {
         let (batches, block, parts) = mutator.pick(&blocks);
         let mut head = block.head.clone();
         let mut forgery = None;
@@ -106,7 +113,8 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
         }
         let body = Arc::new(Forged { body: block.body.clone(), parts: Mutex::default(), forgery });
         let conditions = [is_short(TARIFF, None), is_within(WH, 0..=999), is_within(12, 2..=30)];
-        if let Ok(typed) = BlockReader::new(&head, body.clone(), batches[0].schema_ref()) {
+        if let Ok(typed) = BlockReader::new(&head, body.clone(), batches[0].schema_ref(), &[STATE])
+        {
             let tiles = Tile::all_of(&typed, None, &conditions[mutator.below(4)..]);
             tiles.and_then(|tiles| read(tiles, 999)).ok();
         }
