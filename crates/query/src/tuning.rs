@@ -67,3 +67,16 @@ pub mod rounds {
     /// Rounds as cheap as this never give way to a merge, which would hold all groups in the gateway.
     pub const FREE_BYTES: u64 = 32 << 10;
 }
+
+pub mod worker {
+    /// Rows are spelled out in Arrow's form so many at a time, since the first few may be enough.
+    pub const ROWS_AT_ONCE: usize = 8192;
+    /// About what a memo takes besides its cells.
+    pub const MEMO_BYTES: usize = 4 << 10;
+    /// A memo's compiled fragment takes about so many times the bytes of its wire form.
+    pub const PLAN_SWELLING: usize = 16;
+    /// More rows than this fill tiles of their own, and are as cheap to scan as to keep decoded.
+    pub const LARGEST_MARGIN_BYTES: usize = 4 << 20;
+    /// A margin reaches at least so far beyond what is needed, or it would be loaded at each query.
+    pub const SHORTEST_MARGIN_MICROS: i64 = 1_000_000;
+}

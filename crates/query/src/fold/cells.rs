@@ -231,11 +231,15 @@ impl Cells {
         self.merge_under(&other.keys.columns(groups)?, &other.states, groups)
     }
 
+    /// For each row of `keys` that is one of its groups, that group and the row.
+    pub fn pairs_with(&self, keys: &[ArrayRef]) -> Result<Vec<(usize, usize)>> {
+        let groups = self.keys.search(keys)?.into_iter();
+        Ok(groups.zip(0..).filter_map(|(group, row)| Some((group?, row))).collect())
+    }
+
     /// Drops from sets and sketches what would change nothing when they are merged into `known`.
     pub fn discard_known(&mut self, known: &Self) -> Result<()> {
-        let places = known.keys.search(&self.keys.columns(&Vec::from_iter(0..self.keys.len()))?)?;
-        let pairs = places.into_iter().zip(0..).filter_map(|(theirs, ours)| Some((theirs?, ours)));
-        let pairs = Vec::from_iter(pairs);
+        let pairs = known.pairs_with(&self.keys.columns(&Vec::from_iter(0..self.keys.len()))?)?;
         for columns in self.states.iter_mut().zip(&known.states) {
             match columns {
                 (StateColumn::Members(ours), StateColumn::Members(known)) => {

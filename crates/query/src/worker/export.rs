@@ -15,12 +15,12 @@ use arrow::array::ArrayRef;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
-use tallyfold_summary::States;
+use tallyfold_summary::{Kind, States};
 
 use super::{Passing, folder::Folder, strays::StraySet};
 use crate::{
     fingerprint,
-    fold::{Cells, Members, StateColumn},
+    fold::{CellTypes, Cells, Members, StateColumn},
     memory::Allowance,
     partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
 };
@@ -53,7 +53,38 @@ impl Known {
     }
 }
 
-type Revise<'a> = &'a dyn Fn(&mut Outgoing) -> Result<()>;
+type Revise<'a> = &'a mut dyn FnMut(&mut Outgoing) -> Result<()>;
+
+/// The sketches that an asker has of some open groups, for the states that a worker keeps as exact
+/// sets of numbers. Most values that are new to such a set change nothing in its sketch.
+pub struct Sketches {
+    /// Their positions among the plan's states.
+    states: Vec<usize>,
+    cells: Cells,
+}
+
+impl Sketches {
+    pub fn heap_bytes(&self) -> usize {
+        self.cells.heap_bytes()
+    }
+
+    fn discard_known(&self, outgoing: &mut Outgoing) -> Result<()> {
+        let pairs = self.cells.pairs_with(&outgoing.keys)?;
+        let mut states = self.states.iter().zip(self.cells.states());
+        states.try_for_each(|(&at, known)| {
+            outgoing.states[at].discard_known(known.summaries(), &pairs)
+        })
+    }
+
+    /// `states` has one column for each of `self.states`.
+    fn learn(&mut self, keys: &[ArrayRef], states: Vec<States>) -> Result<()> {
+        if !states.is_empty() {
+            let states = Vec::from_iter(states.into_iter().map(StateColumn::Summaries));
+            self.cells.merge_under(keys, &states, &Vec::from_iter(0..keys[0].len()))?;
+        }
+        Ok(())
+    }
+}
 
 pub struct Export {
     pub folder: Folder,
@@ -86,8 +117,37 @@ impl Export {
         Ok(groups.into_iter().partition(|&group| is_private[group]))
     }
 
-    /// For an asker that has all of `whole` but `news`.
-    pub fn changes(&self, mut news: Cells, whole: &Cells) -> Result<Bytes> {
+    /// The sketches that an asker has once it has been sent all of `whole`.
+    pub fn sketches(&self, whole: &Cells) -> Result<Sketches> {
+        let types = &self.folder.plan.types;
+        let is_sent_as_sketch = |&state: &usize| {
+            types.states[state].0 == Kind::DistinctSketch
+                && self.folder.dictionaries[state].is_some()
+                && self.known.counts.iter().all(|(counted, ..)| *counted != state)
+        };
+        let states = Vec::from_iter((0..types.states.len()).filter(is_sent_as_sketch));
+        let types = CellTypes {
+            keys: types.keys.clone(),
+            states: states.iter().map(|&state| types.states[state].clone()).collect(),
+        };
+        let mut sketches = Sketches { cells: Cells::new(&types, |_| false)?, states };
+        if !sketches.states.is_empty() {
+            let open = self.open_groups(whole)?;
+            let sent = |&state| Ok(self.open_states(state, (whole, &open), (whole, &open))?.0);
+            let states = sketches.states.iter().map(sent).collect::<Result<_>>()?;
+            sketches.learn(&whole.keys().columns(&open)?, states)?;
+        }
+        Ok(sketches)
+    }
+
+    /// For an asker that has all of `whole` but `news`. If its sketches are `known`, they are
+    /// brought up to date too.
+    pub fn changes(
+        &self,
+        mut news: Cells,
+        whole: &Cells,
+        known: Option<&mut Sketches>,
+    ) -> Result<Bytes> {
         let with_rows = news.keys().len();
         // A value that has become a stray was counted as private, in every group that has it.
         for (state, strays, used) in &self.known.counts {
@@ -104,11 +164,24 @@ impl Export {
                 }
             }
         }
-        self.write(&news, with_rows, Some(whole), None)
+        let Some(known) = known.filter(|known| self.may_rely_on(known)) else {
+            return self.write(&news, with_rows, Some(whole), None);
+        };
+        let mut revise = |outgoing: &mut Outgoing| {
+            known.discard_known(outgoing)?;
+            let sent = known.states.iter().map(|&at| outgoing.states[at].clone()).collect();
+            known.learn(&outgoing.keys, sent)
+        };
+        self.write(&news, with_rows, Some(whole), Some(&mut revise))
+    }
+
+    /// An asker that now tallies a state has only its strays, whatever an earlier one was sent.
+    fn may_rely_on(&self, known: &Sketches) -> bool {
+        self.known.counts.iter().all(|(counted, ..)| !known.states.contains(counted))
     }
 
     /// For an asker that has all of `whole`, and wants to know what some more rows would change.
-    pub fn extension(&self, mut more: Cells, whole: &Cells) -> Result<Bytes> {
+    pub fn extension(&self, mut more: Cells, whole: &Cells, known: &Sketches) -> Result<Bytes> {
         if more.keys().len() == 0 {
             return Ok(encode_no_groups());
         }
@@ -116,7 +189,9 @@ impl Export {
         let mut extended = self.folder.empty()?;
         extended.merge_some(whole, &self.folder.plan.groups_to_revise(whole, &more)?)?;
         extended.merge(&more)?;
-        self.write(&more, more.keys().len(), Some(&extended), None)
+        let mut revise = |outgoing: &mut Outgoing| known.discard_known(outgoing);
+        let revise = self.may_rely_on(known).then_some(&mut revise as Revise);
+        self.write(&more, more.keys().len(), Some(&extended), revise)
     }
 
     /// The groups of `news` from `with_rows` on have no new rows, only new strays.

@@ -65,7 +65,7 @@ pub fn reply(
         }
         (Some(Method::Narrowing(histograms)), Focus::Within(brackets)) => {
             let brackets = Histograms::decode(plan, histograms, reader(brackets))?;
-            let groups = export.all_revised(cells, &|open| {
+            let groups = export.all_revised(cells, &mut |open| {
                 let places = brackets.places(plan, &open.keys)?;
                 for ((state, _), brackets) in histograms.iter().zip(&brackets.states) {
                     open.states[*state] = open.states[*state].collapsed(brackets, &places);

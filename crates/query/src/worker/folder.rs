@@ -80,6 +80,11 @@ impl Folder {
 
     /// Folds rows that a tail had kept.
     pub fn add_kept_rows(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
+        cells.add(&self.inputs_of(passed)?, passed.columns()).map(drop)
+    }
+
+    /// What its cells take of some rows that have passed the filter: their keys, then their arguments.
+    pub fn inputs_of(&self, passed: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (values, dictionary) in arguments.iter_mut().zip(&self.dictionaries) {
@@ -87,7 +92,7 @@ impl Folder {
                 *values = dictionary.numbers(values)?;
             }
         }
-        cells.add(&columns, passed.columns()).map(drop)
+        Ok(columns)
     }
 }
 

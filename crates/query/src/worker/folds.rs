@@ -17,10 +17,8 @@ use crate::{
     fold::{Cells, FirstRows, Selected, Tail},
     memory::Grant,
     plan::Plan,
+    tuning::worker::ROWS_AT_ONCE,
 };
-
-/// Plain rows are spelled out in Arrow's form, and the first few may be enough.
-const ROWS_AT_ONCE: usize = 8192;
 
 pub struct GroupsFold {
     pub export: Arc<Export>,

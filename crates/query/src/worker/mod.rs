@@ -9,6 +9,8 @@ mod export;
 mod focus;
 mod folder;
 mod folds;
+mod margin;
+mod memo;
 mod parked;
 mod passing;
 mod piece;
@@ -32,8 +34,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
 use self::{
+    memo::Memo,
     parked::{Lot, Room},
-    piece::{Folding, Memo},
+    piece::Folding,
     readiness::Readiness,
     scan::Scanner,
     strays::StrayLists,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -24,20 +24,6 @@ use crate::{
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
 };
-
-/// Roughly what a memo takes besides its cells: this, and so many times its question's bytes.
-const MEMO_BYTES: usize = 4 << 10;
-const PLAN_SWELLING: usize = 16;
-
-/// All that has been folded of a shard for a cached partial, kept so that its next refresh need only
-/// read the new batches. This is what makes a repeated query cheap where no rollup fits it, and
-/// what spares each of several rounds a scan of its own.
-pub struct Memo {
-    folder: Folder,
-    through: Snapshot,
-    floor: Floor,
-    cells: Cells,
-}
 
 pub struct Folding<'a> {
     pub worker: &'a Worker,
@@ -100,25 +86,25 @@ impl Folding<'_> {
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
         if let Wording::Focused(_, focus) = &task.fragment {
-            let whole = self.caught_up(self.recall(&folder), &export).await?;
+            let memo = self.caught_up(self.recall(&folder), &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
-            let reply = move || (focus::reply(&export, &whole, &focus, &config), whole);
-            let (reply, whole) = host.compute(reply).await;
-            self.remember(folder, whole);
+            let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
+            let (reply, memo) = host.compute(reply).await;
+            self.remember(memo);
             let (states, note) = reply?;
             self.notes.extend(note);
             return Ok(states);
         }
         let is_extended = !task.extensions.is_empty();
         let exporting = export.clone();
-        let (states, whole) = if span.after == Snapshot::EMPTY {
+        let (states, memo) = if span.after == Snapshot::EMPTY {
             // Rounds that were given up have left their fold behind.
             let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
-            let whole = self.caught_up(memo, &export).await?;
+            let memo = self.caught_up(memo, &export).await?;
             if !is_extended {
-                return host.compute(move || export.all(&whole)).await;
+                return host.compute(move || export.all(&memo.cells)).await;
             }
-            host.compute(move || exporting.all(&whole).map(|states| (states, whole))).await?
+            host.compute(move || exporting.all(&memo.cells).map(|states| (states, memo))).await?
         } else {
             let memo = self.recall(&folder);
             // A memo is not needed for open groups, but makes the deltas of their sketches smaller.
@@ -130,84 +116,9 @@ impl Folding<'_> {
             }
             self.delta(&export, memo).await?
         };
-        let whole = self.extend(&export, whole, &task.extensions).await?;
-        self.remember(folder, whole);
+        let memo = self.extend(&export, memo, &task.extensions).await?;
+        self.remember(memo);
         Ok(states)
-    }
-
-    /// What the piece's batches change, and the fold of every batch up to the piece's end.
-    async fn delta(&mut self, export: &Arc<Export>, memo: Option<Memo>) -> Result<(Bytes, Cells)> {
-        let span = self.piece.span;
-        let (mut whole, lacks_news) = match memo {
-            // The gateway passes over batches that have no row for it, so the memo may lag.
-            Some(Memo { through, cells, .. }) if through <= span.after => {
-                let passed_over = Gap::of(Span { after: through, through: span.after });
-                (self.scan(export, cells, passed_over).await?, true)
-            }
-            memo => (self.caught_up(memo, export).await?, false),
-        };
-        let exporting = export.clone();
-        let update = move |mut news: Cells| {
-            // A memo that rounds have left may still have rows, which a delta never sends.
-            whole.limit_tail(0)?;
-            if lacks_news {
-                news.discard_known(&whole)?;
-                whole.merge(&news)?;
-            }
-            Ok((exporting.changes(news, &whole)?, whole))
-        };
-        self.scan_then(export, export.folder.empty()?, Gap::of(span), update).await
-    }
-
-    /// Adds a note for each extension of the window, and gives `whole` back unchanged.
-    async fn extend(
-        &mut self,
-        export: &Arc<Export>,
-        mut whole: Cells,
-        extensions: &[Vec<TimeSpan>],
-    ) -> Result<Cells> {
-        let all_batches = Gap::of(Span::through(self.piece.span.through));
-        for extension in extensions {
-            let Some((&last, others)) = extension.split_last() else {
-                return Err(Error::corrupt("an extension has no times"));
-            };
-            let mut more = export.folder.empty()?;
-            for &times in others {
-                more = self.scan(export, more, Gap { times: Some(times), ..all_batches }).await?;
-            }
-            let exporting = export.clone();
-            let finish = move |more| Ok((exporting.extension(more, &whole)?, whole));
-            let gap = Gap { times: Some(last), ..all_batches };
-            let note;
-            (note, whole) = self.scan_then(export, more, gap, finish).await?;
-            self.notes.push(note);
-        }
-        Ok(whole)
-    }
-
-    /// Takes out the memo, if it can be brought to the piece's end.
-    fn recall(&self, folder: &Folder) -> Option<Memo> {
-        self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
-            memo.through <= self.piece.span.through
-                && memo.floor == self.reader.floor()
-                && memo.folder.numbers_like(folder)
-        })
-    }
-
-    fn remember(&self, folder: Folder, cells: Cells) {
-        let key = (self.shard, self.plan.encoded.clone());
-        let weight = cells.heap_bytes() + MEMO_BYTES + PLAN_SWELLING * key.1.len();
-        let memo =
-            Memo { floor: self.reader.floor(), folder, through: self.piece.span.through, cells };
-        self.worker.memos.put(key, memo, weight);
-    }
-
-    /// The fold of every batch up to the piece's end, from a memo if there is one.
-    async fn caught_up(&mut self, memo: Option<Memo>, export: &Arc<Export>) -> Result<Cells> {
-        let Some(Memo { through: after, cells, .. }) = memo else {
-            return self.whole(export).await;
-        };
-        self.scan(export, cells, Gap::of(Span { after, ..self.piece.span })).await
     }
 
     pub async fn export(
@@ -292,14 +203,19 @@ impl Folding<'_> {
         Ok(cells)
     }
 
-    async fn scan(&mut self, export: &Arc<Export>, cells: Cells, gap: Gap) -> Result<Cells> {
+    pub(super) async fn scan(
+        &mut self,
+        export: &Arc<Export>,
+        cells: Cells,
+        gap: Gap,
+    ) -> Result<Cells> {
         if gap.span.is_empty() {
             return Ok(cells);
         }
         self.scan_then(export, cells, gap, Ok).await
     }
 
-    async fn scan_then<T: Send + 'static>(
+    pub(super) async fn scan_then<T: Send + 'static>(
         &mut self,
         export: &Arc<Export>,
         cells: Cells,

@@ -1,8 +1,9 @@
 //! `tallyfold bench --crowds`: what a query costs when many clients ask nearly the same of a web
 //! log, while its rows keep coming.
 //!
-//! Each crowd runs alone. Its cost is the bytes and the CPU time of all nodes, less those of the
-//! rows alone, for each query. Some of its answers are compared with an uncached one afterwards.
+//! Each crowd runs alone. The cost of a query is its share of the payload that queries send between
+//! nodes, and of the CPU time beyond what the rows alone took just before.
+//! Some of its answers are compared with an uncached one afterwards.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -139,9 +140,7 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let warm_up = Duration::from_secs(args.warm_up_seconds);
     let lasts = Duration::from_secs(args.seconds.unwrap_or(20));
     let per_s = args.queries_per_s.map_or(100, |rate| rate.get());
-    sleep(2 * warm_up).await;
-    let (_, rows_bytes, rows_cpu_s) = measure(&rig, sleep(lasts)).await?;
-    println!("The rows alone take {:.2} cores.", rows_cpu_s / lasts.as_secs_f64());
+    sleep(3 * warm_up).await;
     println!(
         "{:<20}{:>10}{:>10}{:>10}{:>10}{:>8}",
         "", "B", "CPU, ms", "p50, ms", "p99, ms", "failed"
@@ -149,14 +148,16 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let mut report = Vec::new();
     let is_chosen = |crowd: &&Crowd| names.iter().any(|name| crowd.name.starts_with(name));
     for crowd in crowds().iter().filter(is_chosen) {
+        sleep(warm_up).await;
+        let ((), _, rows_cpu_s) = measure(&rig, sleep(lasts / 2)).await?;
         ask(&gateways, crowd, per_s, warm_up).await?;
         let (asked, bytes, cpu_s) = measure(&rig, ask(&gateways, crowd, per_s, lasts)).await?;
         let mut asked = asked?;
         check(&gateways, crowd, &asked).await?;
         asked.sort_by_key(|it| it.elapsed);
         let ms_at = |share: usize| asked[asked.len() * share / 100].elapsed.as_secs_f64() * 1e3;
-        let bytes = (bytes - rows_bytes) / asked.len() as f64;
-        let cpu_ms = (cpu_s - rows_cpu_s) * 1e3 / asked.len() as f64;
+        let bytes = bytes / asked.len() as f64;
+        let cpu_ms = (cpu_s - 2.0 * rows_cpu_s) * 1e3 / asked.len() as f64;
         let failed = asked.iter().filter(|it| it.answer.is_none()).count();
         let Crowd { name, .. } = crowd;
         println!(
