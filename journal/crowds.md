@@ -1,5 +1,7 @@
 # Crowds that ask nearly the same
 
+Both mechanisms of this entry have since been [replaced](planner.md).
+
 **The problem.** Standing questions help those who ask the very same. Two kinds of dashboard [did not](other-workloads.md): one whose window slides over times finer than
 a second, and one that many open, each with a constant of its own.
 
@@ -24,7 +26,7 @@ The benchmark at the small scale takes neither path. It moved 0.225 MB/s in one 
 
 ## One reading of the clock
 
-Askers of a text that keeps making new questions [wait for a tick](../crates/query/src/gateway/pace.rs), every 100 ms, and plan with one `now()`. The cache does the rest, since
+Askers of a text that keeps making new questions wait for a tick, every 100 ms, and plan with one `now()`. The cache does the rest, since
 theirs are then one question. That bounds the load for any number of askers and any rate of rows, and costs each 50 ms on average. Nothing that decides an answer was touched.
 
 - **Sharing only among those who overlap** adds no wait. But an asking takes about as long as the time between two at a gateway, so it would spare few bytes. Not built.
@@ -37,7 +39,7 @@ and that is the likely reason. No test on one thread can see that. And a text wa
 
 ## One question for many constants
 
-The gateway [asks the wide question too](../crates/query/src/gateway/widening.rs), and the cache lets the narrow ones read it as it always has.
+The gateway asks the wide question too, and the cache lets the narrow ones read it as it always has.
 
 We had expected the wide one to win whenever all the values are asked about. It does not: a wave sends every group that a batch has touched, where a narrow question sums many batches
 into one. With 100 batches a second that each touch all 40 endpoints, it loses. So the gateway measures both, and tries again ever more seldom.

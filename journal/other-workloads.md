@@ -28,10 +28,10 @@ These are single runs, with data in memory, on a machine whose load was 20 to 10
 ## What was mended
 
 **Rounds did not bear a crowd.** Each asking of a top ten or an exact percentile ran rounds of its own. A worker has one memo for them, so a second asking at the same
-time scanned everything, and took longer, so that more came at the same time. Now askers [take turns](../crates/query/src/gateway/repeats.rs), and one asking serves all who waited.
+time scanned everything, and took longer, so that more came at the same time. Now askers take turns, and one asking serves all who waited.
 The result is kept until the ledger shows a batch that could change it. The edges of a window, which were scanned at every asking, are kept in the same way.
 
-**A window that slides was a new question every time.** Its start is now [moved over the gap](../crates/query/src/gateway/gaps.rs) to the next second that has a row, which changes no answer.
+**A window that slides was a new question every time.** Its start is now moved over the gap to the next second that has a row, which changes no answer.
 That makes one first asking a second for each gateway where times are whole seconds, and one a minute where rows are sparse. Two other ways were not built. To round `now()` would
 help with any data, but changes answers, and does nothing for literal times. To add `min(ts)` to the question itself needs no probe, but then no rollup fits it.
 
@@ -43,7 +43,7 @@ The benchmark at the small scale is as it was: 0.222 MB/s in one run, which coun
 
 ## The cliffs that are left
 
-The likeliest and steepest come first. These runs had 30 or 150 questions a second.
+What became of these is in [a later entry](planner.md). The likeliest and steepest come first. These runs had 30 or 150 questions a second.
 
 1. **A start that each client works out for itself, over times finer than a second**, has no gaps and [no clock to share](crowds.md). Stats by service since 15 minutes ago take 13 to 47 KB each, and 100 a second take 8 to 12 cores
    and miss the limit on latency. From a whole second they take 1.3 KB, and from a whole minute 0.2 to 0.6 KB. With minutes as groups, only the edge is paid for: 1 to 3 KB.

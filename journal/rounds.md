@@ -115,7 +115,7 @@ took about 5 KB, and four stood out. Payload of a first asking, one run each:
 - A union has no more values than its parts together, so the sum of the parts' estimates, and 8.5% more, bounds the whole's. It fails only if an estimate errs by twice its bound.
 - A first census now begins with one value in 64 from up to 16 partitions. It began with all the values of two, and a long tail needs more than two to show.
 - Rounds over distinct counts fetch whole sets, and at every asking. A dashboard that used to stand would have been far worse off with them. So a question keeps
-  [an account](../crates/query/src/gateway/rounds/rent.rs) of what its rounds move beyond what waves would, and stands once that would have paid for a full merge.
+  [an account](../crates/query/src/gateway/rounds/mod.rs) of what its rounds move beyond what waves would, and stands once that would have paid for a full merge.
 
 Still dear: exact counts of 62-bit user ids (19 MB, or 41 MB by day), a histogram of views a user (20 MB), and a top ten among keys that all occur once (82 MB).
 

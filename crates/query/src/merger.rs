@@ -1,6 +1,6 @@
 //! One slice of a shuffle, from what the workers have parked to finished rows.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
@@ -14,12 +14,8 @@ use crate::{
     messages::{MergeSlice, Merged, Probe, Pull, Pulled},
     plan::Plan,
     tree::Tree,
+    tuning::shuffle::{BRIEF_BYTES, PULL_AGAIN_AFTER},
 };
-
-/// Work on less memory than this is brief, and would spend far longer waiting at a low priority.
-const BRIEF_BYTES: usize = 1 << 20;
-/// A pull that has no reply after this long may have been lost, though its holder answers probes.
-const PULL_AGAIN_AFTER: Duration = Duration::from_secs(4);
 
 impl Tree {
     /// Runs one step of a shuffle, on about so many bytes.

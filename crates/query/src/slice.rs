@@ -12,12 +12,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::Result;
 
-use crate::error::OrModelError;
-
-/// With this many from each run, slices differ in size by about a tenth.
-const KEYS_PER_SAMPLE: usize = 64;
-/// Any bytes will do as a cut, so a long key is sampled by its beginning.
-const LONGEST_CUT_BYTES: usize = 1024;
+use crate::{
+    error::OrModelError,
+    tuning::shuffle::{KEYS_PER_SAMPLE, LONGEST_CUT_BYTES},
+};
 
 /// Keys as bytes that compare as the keys do.
 pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {

@@ -1,9 +1,13 @@
 //! The numbers that tune how a query is planned and run, each with its reason. None of them bears
 //! on whether an answer is right. What an operator may set is in [`crate::QueryConfig`], and the
-//! sizes that belong to one data structure or scan loop are beside it.
+//! numbers that belong to one data structure, scan loop or summary on disk are beside it.
+
+use std::time::Duration;
+
+use crate::grain::Grain;
 
 pub mod gateway {
-    use std::time::Duration;
+    use super::*;
 
     /// A gateway that has not reached most voters by then is cut off, and a client that asked not to
     /// wait is better served by another.
@@ -15,9 +19,7 @@ pub mod gateway {
 }
 
 pub mod cache {
-    use std::time::Duration;
-
-    use crate::grain::Grain;
+    use super::*;
 
     /// The planner looks at every entry of a table, so their number is bounded as well as their size.
     pub const MOST_ENTRIES: usize = 1024;
@@ -40,6 +42,11 @@ pub mod cache {
     pub const SHORTEST_PATIENCE: Duration = Duration::from_secs(2);
     /// The patience doubles with each refresh that is cut off, up to this.
     pub const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
+
+    /// Fewer dashboards that differ in one constant are cheap enough as they are.
+    pub const FEWEST_CONSTANTS: usize = 8;
+    /// They share a partial only if it would have at most so many times the groups that they have.
+    pub const MOST_VALUES_A_CONSTANT: usize = 2;
 
     /// A memo costs a worker as much as the first fold did, so a short-lived partial does without.
     pub const FOLDS_BEFORE_MEMO: u32 = 8;
@@ -66,17 +73,139 @@ pub mod rounds {
     pub const MERGE_BYTES_A_ROW: u64 = 8;
     /// Rounds as cheap as this never give way to a merge, which would hold all groups in the gateway.
     pub const FREE_BYTES: u64 = 32 << 10;
+    /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
+    pub const FLOORS_PER_MARK: f64 = 0.85;
+    /// What all the threshold rounds usually come to, in shortlists.
+    pub const SHORTLISTS_IN_ALL: usize = 8;
+    /// What a listed score may come to: itself, and as much again in keys and states to be fetched.
+    pub const ENTRIES_PER_SCORE: usize = 4;
 }
 
 pub mod worker {
+    use super::*;
+
     /// Rows are spelled out in Arrow's form so many at a time, since the first few may be enough.
     pub const ROWS_AT_ONCE: usize = 8192;
     /// About what a memo takes besides its cells.
     pub const MEMO_BYTES: usize = 4 << 10;
     /// A memo's compiled fragment takes about so many times the bytes of its wire form.
     pub const PLAN_SWELLING: usize = 16;
-    /// More rows than this fill tiles of their own, and are as cheap to scan as to keep decoded.
+    /// Rows that take more than this fill tiles of their own, and are as cheap to scan as to keep decoded.
     pub const LARGEST_MARGIN_BYTES: usize = 4 << 20;
     /// A margin reaches at least so far beyond what is needed, or it would be loaded at each query.
     pub const SHORTEST_MARGIN_MICROS: i64 = 1_000_000;
+    /// A gateway recalls a fragment from memory, so one that takes this long is gone.
+    pub const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
+    /// A worker keeps no more compiled fragments than this, since each look for room walks them all.
+    pub const MOST_PLANS: usize = 512;
+    /// The memory for them, which a few very long fragments could otherwise take without bound.
+    pub const PLANS_BYTES: usize = 32 << 20;
+    /// While a scan has run for this long, another is better off at a replica that has none.
+    pub const BUSY_AFTER: Duration = Duration::from_millis(500);
+    /// How often a worker drops what has lain idle. Leases are far longer.
+    pub const HOUSEKEEPING: Duration = Duration::from_secs(1);
+    /// A trial of rows against states has enough rows for the codec to show what it can do.
+    pub const TRIAL_ROWS: u32 = 4096;
+    /// A worker's lists of strays take a few bytes for each of these.
+    pub const MOST_FINGERPRINTS: usize = 8 << 20;
+    /// What a list of strays weighs when it is empty.
+    pub const LIST_WEIGHT: usize = 1024;
+    /// A gateway lists strays from memory, so one that takes this long is gone.
+    pub const STRAYS_TIMEOUT: Duration = Duration::from_secs(5);
+}
+
+pub mod directory {
+    use super::*;
+
+    /// Each directory adds a listing to every call, and may need a census.
+    pub const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
+    /// Enough to hide the round trips of a census, while few replies are in memory at once.
+    pub const CENSUSES_AT_ONCE: usize = 32;
+    /// Before a first census, a sample from so many partitions shows whether values are everywhere.
+    pub const MOST_TRIED: usize = 16;
+    /// A census of fewer costs little more than such a trial.
+    pub const TRIAL_FROM_ROWS: u64 = 4096;
+    /// A longer list of fingerprints swells so much that it waits its turn to be decoded.
+    pub const LARGE_CENSUS_BYTES: usize = 256 << 10;
+    /// A directory is made for a question only if that spans this share of some partition's rows,
+    /// since a census reads them all.
+    pub const LEAST_SHARE_OF_ROWS: f64 = 0.2;
+    /// So few strays cost nothing to list, whatever share of the values they are.
+    pub const FEW_STRAYS: u64 = 1000;
+    /// A directory is given up beyond so many values, which take about 2 B each in memory.
+    pub const MOST_VALUES: u64 = 128 << 20;
+    /// A register is stale once the partitions no longer hold one in this many of its values.
+    pub const STALE_AT_ONE_IN: u64 = 8;
+    /// A partition's keys are written again once they have grown by one in this many.
+    pub const REWRITE_AT_ONE_IN: u64 = 32;
+    /// The pause between censuses while they find new values.
+    pub const BUSY_PAUSE: Duration = Duration::from_secs(1);
+    /// The same pause while they find none. A query that meets new values takes its own census.
+    pub const QUIET_PAUSE: Duration = Duration::from_secs(30);
+    /// A restart loses so long of a directory's news, and asks for them again.
+    pub const SAVE_PAUSE: Duration = Duration::from_secs(10);
+    /// Queries wait for a census, and one of its calls may have been lost. The partitions that have
+    /// answered by then stay registered.
+    pub const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
+    /// After a start, the first censuses are waited for this long.
+    pub const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
+}
+
+pub mod shuffle {
+    use super::*;
+
+    /// Each merger is called by the gateway and calls every worker. A hundred get 1% of the bytes each.
+    pub const MOST_MERGERS: usize = 100;
+    /// The first slice shows where the others are best merged, and must be a small part of the whole.
+    pub const FEWEST_SLICES: usize = 16;
+    /// How many slices are under way at once, if mergers have them.
+    pub const AHEAD_SPREAD: usize = 32;
+    /// The same if the gateway merges them, which holds them all in its own memory.
+    pub const AHEAD_HERE: usize = 4;
+    /// A slice is handed on in batches of the size that DataFusion works in.
+    pub const ROWS_PER_BATCH: usize = 8192;
+    /// With more groups than this, sets are not counted by value but left to a plain shuffle.
+    pub const MOST_GROUPS: usize = 1 << 16;
+    /// About what a value takes in a set.
+    pub const VALUE_BYTES: usize = 16;
+    /// Work on less memory than this is brief, and would spend far longer waiting at a low priority.
+    pub const BRIEF_BYTES: usize = 1 << 20;
+    /// A pull that has no reply after this long may have been lost, though its holder answers probes.
+    pub const PULL_AGAIN_AFTER: Duration = Duration::from_secs(4);
+    /// With this many keys sampled from each run, slices differ in size by about a tenth.
+    pub const KEYS_PER_SAMPLE: usize = 64;
+    /// Any bytes will do as a cut, so a long key is sampled by its beginning.
+    pub const LONGEST_CUT_BYTES: usize = 1024;
+}
+
+pub mod tree {
+    /// How many of a share's workers are tried as its merger.
+    pub const MERGERS_TRIED: usize = 3;
+    /// The deltas of a cached partial are small and seldom of the same groups. A merger would cost
+    /// them a hop and spare them little, so their fan-in is so many times wider.
+    pub const DELTA_FAN_IN_FACTOR: usize = 4;
+}
+
+pub mod hedge {
+    use super::*;
+
+    /// A reply is overdue after this long, and so is the reply to a probe.
+    pub const OVERDUE: Duration = Duration::from_millis(60);
+    /// The gap between probes doubles up to this.
+    pub const LONGEST_GAP: Duration = Duration::from_millis(480);
+    /// A node that leaves a probe unanswered for this long is out of reach.
+    pub const SILENCE: Duration = Duration::from_millis(1500);
+    /// The same, for one that has just been silent, or for a caller who loses little by a mistake.
+    pub const SHORT_SILENCE: Duration = Duration::from_millis(300);
+    /// The probes decide when to give up, and the question's own timeout cancels everything.
+    pub const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+    /// No progress for this long is a stall. Encoding a large partial is one step, and takes a while.
+    pub const STUCK: Duration = Duration::from_millis(1200);
+    /// Between two probes of a node in doubt. Longer than one can take.
+    pub const PROBE_GAP: Duration = Duration::from_secs(2);
+    /// A doubt that has mattered to no call for this long is of a node or a shard that has gone.
+    pub const FORGOTTEN: Duration = Duration::from_secs(600);
+    /// One question may meet the same dead node at a census, a refresh, a merger and a fold, and should
+    /// wait out its silence only once.
+    pub const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 }

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_host::Host;
 use tallyfold_model::Snapshot;
 use tallyfold_net::{Purpose, Weather};
-use tallyfold_query::{OnUnreachable::Refuse, Question};
+use tallyfold_query::Question;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -25,7 +25,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_crowd_shares_a_reading_of_the_clock", || one_clock().boxed_local()),
     ("nobody_waits_for_a_tick_in_vain", || no_waiting().boxed_local()),
     ("many_constants_become_one_question", || many_constants().boxed_local()),
-    ("a_wide_question_that_costs_more_is_given_up", || too_wide().boxed_local()),
+    ("few_constants_among_many_stay_narrow", || too_wide().boxed_local()),
     ("a_fault_in_rows_that_nobody_asks_about_is_not_met", || others_faults().boxed_local()),
 ];
 
@@ -167,10 +167,12 @@ impl Trial {
         Ok(bytes)
     }
 
-    /// The same once they all stand, for questions that will not wait and so go their own way.
+    /// The same once each has a partial, for a crowd that is too varied to share one.
     async fn never_widened(&self, stores: i64, batch: impl Fn(i64) -> Vec<Row>) -> Result<u64> {
-        let of_store = |nth| Question::new(of_store(nth % stores, "n"));
-        let question = |nth| Question { on_unreachable: Refuse, ..of_store(nth) };
+        let question = |nth| {
+            let store = nth % stores;
+            Question::new(of_store(store, "n").replace("WHERE", &format!("WHERE n > -{store} AND")))
+        };
         self.crowd(80, question, &batch).await?;
         Ok(self.crowd(80, question, &batch).await?.0)
     }
@@ -255,9 +257,7 @@ async fn too_wide() -> Result<()> {
         all.enumerate().filter(|(at, row)| *at < 10 || row.store >= 10).map(|it| it.1).collect()
     };
     let narrow = trial.never_widened(10, elsewhere).await?;
-    let trying = trial.stores((100, 10), "n", elsewhere).await?;
-    ensure!(trying > 2 * narrow, "{trying} B each show no trial, beside {narrow}");
-    trial.stores((220, 10), "n", elsewhere).await?;
+    trial.stores((100, 10), "n", elsewhere).await?;
     let after = trial.stores((200, 10), "n", elsewhere).await?;
     ensure!(after * 2 < narrow * 3, "{after} B each, where the narrow questions take {narrow}");
     Ok(())

@@ -7,8 +7,9 @@
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
+//! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
-//! - `darkness::*` takes a partition away from under standing questions.
+//! - `darkness::*` takes a partition away from under cached partials.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
@@ -36,6 +37,7 @@ mod shortcuts;
 mod shuffles;
 mod summaries;
 mod tiles;
+mod windows;
 
 use std::ops::Range;
 
@@ -60,6 +62,7 @@ fn main() {
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
+        ("windows", windows::STORIES),
         ("shuffles", shuffles::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),

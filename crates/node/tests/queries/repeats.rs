@@ -23,6 +23,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_window_slides_over_a_gap_for_nothing", || over_a_gap().boxed_local()),
     ("a_crowd_shares_its_rounds", || a_crowd().boxed_local()),
+    ("those_who_will_not_wait_share_the_cache", || impatient().boxed_local()),
     ("late_rows_fill_gaps_and_edges_under_questions", || late_rows().boxed_local()),
     ("an_idle_end_counts_again_once_rows_lie_beyond_it", || an_idle_end().boxed_local()),
     ("a_slow_question_is_not_given_a_later_result", || a_slow_question().boxed_local()),
@@ -76,6 +77,13 @@ impl Trial {
         let line = |k| format!("{k},{},{}\n", time(ms), 5000 / k + (k * seq * 7919) % 101);
         let csv = format!("k,ts,n\n{}", (1..40).map(line).collect::<String>());
         Ok(self.0.save("t", "p", seq, &csv).await.map(drop)?)
+    }
+
+    /// The replicas of a partition that is on no gateway.
+    fn dark_nodes(&self) -> Vec<NodeId> {
+        let layout = self.0.layout();
+        let dark = layout.partitions.values().find(|it| it.replicas.iter().all(|node| node.0 > 2));
+        dark.expect("only one partition lies on the gateways").replicas.clone()
     }
 
     fn moved(&self) -> u64 {
@@ -158,6 +166,38 @@ async fn a_crowd() -> Result<()> {
     Ok(())
 }
 
+async fn impatient() -> Result<()> {
+    let trial = Trial::start().await?;
+    let cost = async |on_unreachable, shape, askers| {
+        let before = trial.moved();
+        let question = Question { on_unreachable, ..Question::new(since(shape, 0)) };
+        let replies =
+            try_join_all((0..askers).map(|_| trial.0.put_at(0, question.clone()))).await?;
+        let bytes = trial.moved() - before;
+        let truth = Question { as_of: Some(replies[0].snapshot), ..question };
+        let truth = trial.0.put_at(0, truth).await?;
+        ensure!(replies.iter().all(|it| it.rows == truth.rows && it.missing == truth.missing));
+        anyhow::Ok(bytes)
+    };
+    let mut alone = Vec::new();
+    for shape in 0..SHAPES.len() {
+        alone.push(cost(OnUnreachable::Wait, shape, 1).await?);
+        for on_unreachable in [OnUnreachable::Refuse, OnUnreachable::Partial] {
+            ensure!(cost(on_unreachable, shape, 1).await? == 0, "nothing has changed");
+        }
+    }
+    // The partial answers of an outage share a partial of their own.
+    for seq in 100..112 {
+        trial.save(seq, 7_000_000).await?;
+    }
+    trial.dark_nodes().into_iter().for_each(|node| trial.0.wires.isolate(node));
+    for (shape, alone) in alone.into_iter().enumerate() {
+        let crowd = cost(OnUnreachable::Partial, shape, 50).await?;
+        ensure!(crowd < 5 * alone + 2000, "{crowd} B, where one asking takes {alone}");
+    }
+    Ok(())
+}
+
 /// Slow wires let batches be committed between the steps of one question.
 async fn late_rows() -> Result<()> {
     let trial = &Trial::start().await?;
@@ -231,10 +271,7 @@ async fn darkness() -> Result<()> {
     let trial = Trial::start().await?;
     trial.cost([since(4, 0)]).await?;
     trial.save(100, 7_000_000).await?;
-    let layout = trial.0.layout();
-    let dark = layout.partitions.values().find(|it| it.replicas.iter().all(|node| node.0 > 2));
-    let dark: &[NodeId] = &dark.expect("only one partition lies on the gateways").replicas;
-    dark.iter().for_each(|&node| trial.0.wires.isolate(node));
+    trial.dark_nodes().into_iter().for_each(|node| trial.0.wires.isolate(node));
     let meanwhile = async {
         catch_up().await;
         let (asked, on_unreachable) = (Instant::now(), OnUnreachable::Partial);

@@ -19,6 +19,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("thresholds_keep_their_budgets", || thresholds().boxed_local()),
     ("a_long_tail_stays_home", || a_long_tail().boxed_local()),
     ("dear_rounds_come_to_stand", || dear_rounds().boxed_local()),
+    ("rounds_start_from_their_last_thresholds", || resumed().boxed_local()),
     ("narrowing_keeps_its_budgets", || narrowing().boxed_local()),
     ("huge_sets_are_counted_by_mergers", || huge_sets().boxed_local()),
 ];
@@ -273,6 +274,52 @@ async fn dear_rounds() -> Result<()> {
         moved.push(trial.put(Question::new(TOP)).await?[0]);
     }
     ensure!(moved[1] > 50_000 && moved[11] < 1000, "{moved:?}");
+    Ok(())
+}
+
+async fn resumed() -> Result<()> {
+    const QUERIES: [&str; 4] = [
+        "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 10",
+        "SELECT k, max(x) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 10",
+        "SELECT k, sum(n) FROM t GROUP BY k HAVING sum(n) > 9000 ORDER BY 1",
+        "SELECT median(x) FROM t GROUP BY k % 3 ORDER BY 1",
+    ];
+    let chance = &mut Chance::seed_from_u64(0);
+    let levels: Vec<f64> = (0..4000).map(|_| (0.8 * normal(chance)).exp()).collect();
+    let mut line = |k: usize| {
+        let n = (300.0 * levels[k] * (0.4 * normal(chance)).exp()) as i64;
+        format!("{k},{n},{}", normal(chance))
+    };
+    let mut trial = Trial::start(&[&USUAL], SCATTERED).await?;
+    for _ in 0..PARTITIONS {
+        trial.save(0, (0..levels.len()).map(&mut line)).await?;
+    }
+    let mut rounds = [[0; 2]; QUERIES.len()];
+    for step in 0..8 {
+        trial.save(0, (step..levels.len()).step_by(97).map(&mut line)).await?;
+        for (sql, rounds) in QUERIES.iter().zip(&mut rounds) {
+            for (cache, rounds) in [true, false].into_iter().zip(rounds) {
+                let question = Question { cache, ..Question::new(*sql) };
+                let calls = trial.clusters[1].gateway(0).ask(question).await?.stats.tree().len();
+                *rounds += if step > 0 { calls / PARTITIONS as usize } else { 0 };
+            }
+            trial.put(Question::new(*sql)).await?;
+        }
+    }
+    ensure!(rounds.iter().all(|[resumed, afresh]| resumed * 3 <= afresh * 2), "{rounds:?}");
+
+    // The leaders fall back, others leap ahead, and the medians leave their brackets.
+    let upsets: [fn(usize, f64) -> String; 3] = [
+        |k, level| format!("{k},{},0", (-1800.0 * level) as i64),
+        |k, _| format!("{k},{},{k}", k * k % 100_003),
+        |k, _| format!("{},,-{k}", k + 4000),
+    ];
+    for upset in upsets {
+        trial.save(0, levels.iter().enumerate().map(|(k, &level)| upset(k, level))).await?;
+        for sql in QUERIES {
+            trial.put(Question::new(sql)).await?;
+        }
+    }
     Ok(())
 }
 

@@ -124,7 +124,8 @@ impl Members {
 
     pub fn exclude(&mut self, group: usize, known: &RoaringBitmap) {
         self.last_groups.clear();
-        self.change(group, |set| *set -= known);
+        // To subtract a large set directly would visit each of its runs.
+        self.change(group, |set| *set -= &*set & known);
     }
 
     fn change(&mut self, group: usize, change: impl FnOnce(&mut RoaringBitmap)) {

@@ -83,8 +83,7 @@ impl Run<'_> {
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
         let may_advance = self.tables.is_empty();
         loop {
-            let mut statistics = self.statistics(fragment)?;
-            statistics.gap_end = self.probe_gap(fragment, &statistics).await?;
+            let statistics = self.probed_statistics(fragment).await?;
             let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
             self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
             self.tables.insert(fragment.table);
@@ -143,11 +142,23 @@ impl Run<'_> {
         })
     }
 
-    /// The one statistic that is read from the data. A plan can do without it.
-    async fn probe_gap(&self, fragment: &Fragment, statistics: &Statistics) -> Result<Option<i64>> {
-        let Some(probe) = planner::gap_probe(&self.gateway.planner, fragment, statistics)? else {
-            return Ok(None);
-        };
+    /// The same, with those that are read from the data. A plan can do without them.
+    async fn probed_statistics(&self, fragment: &Fragment) -> Result<Statistics> {
+        let compiler = &self.gateway.planner;
+        let mut statistics = self.statistics(fragment)?;
+        if let Some(probe) = planner::count_probe(compiler, fragment, &statistics)? {
+            self.probe(&probe).await;
+            statistics = self.statistics(fragment)?;
+        }
+        if let Some(probe) = planner::gap_probe(compiler, fragment, &statistics)?
+            && let Some(served) = self.probe(&probe).await
+        {
+            statistics.gap_end = planner::gap_end(fragment, &probe, &served.sheet.rows);
+        }
+        Ok(statistics)
+    }
+
+    async fn probe(&self, probe: &Arc<Definition>) -> Option<Served> {
         let request = Request {
             point: ReadPoint { snapshot: self.snapshot, may_advance: false, assumed_empty: vec![] },
             method: Method::Deltas,
@@ -155,8 +166,7 @@ impl Run<'_> {
             is_own: true,
             stats: self.stats.clone(),
         };
-        let served = self.gateway.cache.entry(&probe).read(self.gateway, request).await;
-        Ok(served.ok().and_then(|it| planner::gap_end(fragment, &probe, &it.sheet.rows)))
+        self.gateway.cache.entry(probe).read(self.gateway, request).await.ok()
     }
 
     fn fanout(&self) -> Fanout<'_> {
@@ -280,7 +290,9 @@ impl<'a> Execution<'a, '_, '_> {
                 Ok(served) => break served,
                 Err(Stop::Unreachable(unreached)) => self.check_only_slow(unreached)?,
                 // What is too large for another fragment's partial may fit this one's.
-                Err(Stop::TooLarge(_)) if !is_own => return Err(Stop::GaveUp),
+                Err(Stop::TooLarge(_)) if !is_own => {
+                    return Err(Stop::GaveUp);
+                }
                 Err(stop) => return Err(stop),
             }
         };

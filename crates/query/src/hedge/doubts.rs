@@ -1,6 +1,6 @@
 //! Which nodes have let a call down.
 //!
-//! A doubt does not wear off, or every few seconds some wave would try a frozen worker again, and all
+//! A doubt does not wear off, or every few seconds some refresh would try a frozen worker again, and all
 //! of a gateway's dashboards would wait with it. Only a probe lifts it.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -9,15 +9,10 @@ use parking_lot::Mutex;
 use tallyfold_model::{NodeId, Shard};
 use tokio::time::Instant;
 
-use crate::messages::{Health, Probe};
-
-/// Between two probes of a node in doubt. Longer than one can take.
-const PROBE_GAP: Duration = Duration::from_secs(2);
-/// A doubt that has mattered to no call for this long is of a node or a shard that has gone.
-const FORGOTTEN: Duration = Duration::from_secs(600);
-/// One question may meet the same dead node at a census, a wave, a merger and a fold, and should
-/// wait out its silence only once.
-const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
+use crate::{
+    messages::{Health, Probe},
+    tuning::hedge::{FORGOTTEN, PROBE_GAP, SILENCE_REMEMBERED},
+};
 
 #[derive(Default)]
 pub struct Doubts {

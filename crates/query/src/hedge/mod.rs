@@ -23,18 +23,10 @@ use self::{
     doubts::Doubts,
     race::{Race, Step},
 };
-use crate::messages::{Health, Probe, Pulse};
-
-/// A reply is overdue after this long, and so is the reply to a probe.
-const OVERDUE: Duration = Duration::from_millis(60);
-/// The gap between probes doubles up to this.
-const LONGEST_GAP: Duration = Duration::from_millis(480);
-/// A node that leaves a probe unanswered for this long is out of reach.
-const SILENCE: Duration = Duration::from_millis(1500);
-/// The same, for one that has just been silent, or for a caller who loses little by a mistake.
-const SHORT_SILENCE: Duration = Duration::from_millis(300);
-/// The probes decide when to give up, and the question's own timeout cancels everything.
-const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+use crate::{
+    messages::{Health, Probe, Pulse},
+    tuning::hedge::{LONGEST_GAP, NO_TIMEOUT, OVERDUE, SHORT_SILENCE, SILENCE},
+};
 
 /// Makes hedged calls, and remembers who let them down.
 #[derive(Clone)]

@@ -1,13 +1,11 @@
 //! Whom to ask and whom to probe next, in one hedged call. Nodes are known by their place in line.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
 
-use crate::messages::{Health, Pulse};
-
-/// No progress for this long is a stall. Encoding a large partial is one step, and takes a while.
-const STUCK: Duration = Duration::from_millis(1200);
+use crate::{
+    messages::{Health, Pulse},
+    tuning::hedge::STUCK,
+};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {

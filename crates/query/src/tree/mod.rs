@@ -25,13 +25,8 @@ use crate::{
     messages::{Edge, Fold, Folded, Health, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
+    tuning::tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
 };
-
-/// How many of a share's workers are tried as its merger.
-const MERGERS_TRIED: usize = 3;
-/// A later wave of a standing question brings only the news, which are small and seldom of the same
-/// groups. A merger would cost it a hop and spare it little, so its fan-in is so many times wider.
-const WAVE_WIDENING: usize = 4;
 
 /// One node's part in the trees of all questions.
 #[derive(Clone)]
@@ -88,7 +83,7 @@ impl Tree {
         let (kept, rest) = self.keep_doubted(task, layout, pieces, fan_in);
         let shares = kept.chunks(1).chain(rest.chunks(share_size(rest.len(), fan_in)));
         let (mut replies, grant) = (Replies::new(shares, ask), Arc::new(self.memory.grant()));
-        // All that have come are merged in one job. A wave has many small replies, and on a busy
+        // All that have come are merged in one job. A refresh has many small replies, and on a busy
         // machine going to another thread and back for each would take far longer than merging them.
         while let Some(news) = replies.news().await? {
             let grant = grant.clone();
@@ -104,8 +99,8 @@ impl Tree {
     }
 
     fn fan_in(&self, task: &Task) -> usize {
-        let widening = if let Wording::Numbered(_) = task.fragment { WAVE_WIDENING } else { 1 };
-        self.config.fan_in.saturating_mul(widening)
+        let factor = if let Wording::Numbered(_) = task.fragment { DELTA_FAN_IN_FACTOR } else { 1 };
+        self.config.fan_in.saturating_mul(factor)
     }
 
     /// The pieces that no merger should be given, and the rest.

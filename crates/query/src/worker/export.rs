@@ -266,7 +266,7 @@ impl Export {
         most_rows: u32,
         revise: Option<Revise>,
     ) -> Result<Bytes> {
-        // A value that came in a row would be counted again by the tally that a later wave sends.
+        // A value that came in a row would be counted again by the tally that a later delta sends.
         let most_open_rows = if self.known.counts.is_empty() { most_rows } else { 0 };
         let (passed, folded): (Vec<_>, Vec<_>) =
             (0..open.len()).partition(|&at| news.is_small(open[at], most_open_rows));

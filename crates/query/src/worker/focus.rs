@@ -15,12 +15,8 @@ use crate::{
         samples::Histograms,
         scores::{Bar, Goal, Scores},
     },
+    tuning::rounds::{ENTRIES_PER_SCORE, SHORTLISTS_IN_ALL},
 };
-
-/// What all the threshold rounds usually come to, in shortlists.
-const SHORTLISTS_IN_ALL: usize = 8;
-/// What a listed score may come to: itself, and as much again in keys and states to be fetched.
-const ENTRIES_PER_SCORE: usize = 4;
 
 /// The reply to one round: some groups, and a note if the round asks for one. An empty note says
 /// that the partition's groups are better sent as they are.

@@ -20,7 +20,7 @@ mod scan;
 mod strays;
 mod summaries;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::try_join};
@@ -53,14 +53,8 @@ use crate::{
     plan::Plan,
     recent::Recent,
     tree::{Gathered, Tree},
+    tuning::worker::{BUSY_AFTER, HOUSEKEEPING, MOST_PLANS, PLANS_BYTES, RECALL_TIMEOUT},
 };
-
-const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
-const MOST_PLANS: usize = 512;
-const PLANS_BYTES: usize = 32 << 20;
-/// While a scan has run for this long, another is better off at a replica that has none.
-const BUSY_AFTER: Duration = Duration::from_millis(500);
-const HOUSEKEEPING: Duration = Duration::from_secs(1);
 
 /// Serves the parts of questions that gateways and other workers hand to this node.
 pub struct Worker {
@@ -72,7 +66,7 @@ pub struct Worker {
     readiness: Readiness,
     summaries: Summaries,
     memos: Recent<(Shard, Bytes), Memo>,
-    standing: Recent<(Origin, u32), Arc<Plan>>,
+    plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
     lot: Lot,
     running: Semaphore,
@@ -103,7 +97,7 @@ impl Worker {
                 &config,
             ),
             memos: Recent::new(config.cache_budget_bytes),
-            standing: Recent::new(PLANS_BYTES),
+            plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
             lot: Lot::default(),
             running: Semaphore::new(config.most_running),
@@ -146,7 +140,7 @@ impl Worker {
         loop {
             tokio::time::sleep(HOUSEKEEPING).await;
             self.memos.forget_idle();
-            self.standing.forget_idle();
+            self.plans.forget_idle();
             self.strays.forget_idle();
             self.lot.forget_idle();
         }
@@ -224,14 +218,13 @@ impl Worker {
             Wording::Counted(encoded) => return compile(encoded).await?.counting().map(Arc::new),
             Wording::Numbered(number) => *number,
         };
-        if let Some(plan) = self.standing.get(&(task.origin, number)).filter(|it| it.table == table)
-        {
+        if let Some(plan) = self.plans.get(&(task.origin, number)).filter(|it| it.table == table) {
             return Ok(plan);
         }
         let recall = Recall(task.origin, number);
         let encoded = self.net.call(task.origin.gateway, &recall, RECALL_TIMEOUT).await?;
         let plan = Arc::new(compile(&encoded).await?);
-        self.standing.put(
+        self.plans.put(
             (task.origin, number),
             plan.clone(),
             plan.heap_bytes().max(PLANS_BYTES / MOST_PLANS),

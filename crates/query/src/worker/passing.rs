@@ -11,10 +11,7 @@ use serde::Deserialize;
 use tallyfold_model::Result;
 
 use super::export::Export;
-use crate::fold::Cells;
-
-/// Enough for the codec to show what it can do with a column.
-const TRIAL_ROWS: u32 = 4096;
+use crate::{fold::Cells, tuning::worker::TRIAL_ROWS};
 
 /// How workers choose between states and rows. The fixed rules are there to be measured against.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -1,6 +1,6 @@
 //! A worker's copies of what the gateways' directories list as its strays.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -13,12 +13,8 @@ use crate::{
     fingerprint,
     messages::{Listing, Origin, Piece, Privacy, Strays, Task},
     recent::Recent,
+    tuning::worker::{LIST_WEIGHT, MOST_FINGERPRINTS, STRAYS_TIMEOUT},
 };
-
-const MOST_FINGERPRINTS: usize = 8 << 20;
-/// What a list weighs when it is empty.
-const LIST_WEIGHT: usize = 1024;
-const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A dictionary, its length at the time, and the strays as its numbers.
 type Numbered = (Arc<KeyDictionary>, usize, Arc<RoaringBitmap>);
@@ -96,7 +92,8 @@ impl StrayLists {
             return Ok(Arc::new(StraySet::new(known.list[..length].to_vec())));
         }
         let more = Strays { origin, directory, partition, from: known.list.len() as u32 };
-        let more = fingerprint::decode(&self.net.call(origin.gateway, &more, TIMEOUT).await?)?;
+        let more =
+            fingerprint::decode(&self.net.call(origin.gateway, &more, STRAYS_TIMEOUT).await?)?;
         let list: Vec<u32> = known.list.iter().copied().chain(more).take(length).collect();
         if list.len() < length {
             return Err(Error::corrupt("a gateway has fewer strays than it named"));

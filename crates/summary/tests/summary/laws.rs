@@ -41,6 +41,11 @@ macro_rules! laws {
             }
 
             #[test]
+            fn a_part_may_discard_what_is_known() {
+                check(Kind::$kind, $rows, discarding);
+            }
+
+            #[test]
             fn bytes_decode_to_the_same_state() {
                 check(Kind::$kind, usize::MAX, byte_round_trip);
             }
@@ -140,6 +145,20 @@ fn any_tree(case: &mut Case) -> States {
         *part = round_trip(part, case.values.data_type());
     }
     merge_in_any_tree(parts, &mut case.random)
+}
+
+/// The receiver has also taken in rows that the sender does not know of.
+fn discarding(case: &mut Case) -> States {
+    let rows = case.groups.len();
+    let mut cuts = [0; 2].map(|_| case.random.random_range(0..=rows));
+    cuts.sort_unstable();
+    let [known, received] = cuts;
+    let mut news = case.fold(received, rows);
+    let pairs = Vec::from_iter((0..GROUPS).map(|group| (group, group)));
+    news.discard_known(&case.fold(0, known), &pairs).unwrap();
+    let mut states = case.fold(0, received);
+    merge(&mut states, &round_trip(&news, case.values.data_type()));
+    states
 }
 
 fn byte_round_trip(case: &mut Case) -> States {

@@ -30,8 +30,12 @@ pub struct CachedPartial {
     pub sheet: Option<Arc<Sheet>>,
     /// Whether it keeps mergeable states, so that a refresh asks only for new batches.
     pub takes_deltas: bool,
-    /// Whether the fragments that it was made for are being asked again and again.
+    /// Whether it has been read more than once.
+    pub is_repeated: bool,
+    /// Whether, besides, a fragment that it was made for has read it just lately.
     pub is_popular: bool,
+    /// Whether its last refresh met an error in the rows, or too many groups.
+    pub has_failed: bool,
     /// The partitions that did not answer its last refresh.
     pub lacking: Vec<PartitionId>,
     /// What its rounds have learned, if it has run any.
@@ -46,7 +50,9 @@ impl CachedPartial {
             definition,
             sheet: None,
             takes_deltas: false,
+            is_repeated: false,
             is_popular: false,
+            has_failed: false,
             lacking: Vec::new(),
             history: None,
             extensions: Arc::default(),
@@ -138,8 +144,9 @@ impl Entry {
 
     pub(super) fn describe(&self, now: Instant) -> CachedPartial {
         let State { partial, usage, .. } = &*self.state.lock();
-        let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
-        CachedPartial { is_popular, ..partial.clone() }
+        let is_repeated = usage.reads > 1;
+        let is_popular = is_repeated && now - usage.last_own_read < POPULAR_FOR;
+        CachedPartial { is_repeated, is_popular, ..partial.clone() }
     }
 
     pub(super) fn usage(&self) -> Usage {

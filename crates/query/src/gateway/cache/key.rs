@@ -7,11 +7,12 @@ use std::{
 };
 
 use tallyfold_model::{ColumnType, PartitionId, Table, TimeSpan};
-use tallyfold_sql::Fragment;
+use tallyfold_sql::{Fragment, Shape, Sieve};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
     cell_shape::{Bucket, CellShape},
+    fold::identifying_column,
     grain::Grain,
     plan::{GroupPlan, Plan},
     region::{window, within},
@@ -37,6 +38,14 @@ pub struct Family {
     pub fragment: Fragment,
 }
 
+impl Family {
+    fn of(fragment: Fragment) -> Arc<Self> {
+        let mut hasher = Xxh3Default::new();
+        fragment.hash(&mut hasher);
+        Arc::new(Self { hash: hasher.finish(), fragment })
+    }
+}
+
 impl Key {
     pub fn new(table: &Arc<Table>, fragment: &Fragment, left_out: &BTreeSet<PartitionId>) -> Self {
         let mut fragment = fragment.clone();
@@ -44,10 +53,40 @@ impl Key {
         if let Some(column) = timestamp_column(table) {
             (times, fragment.filter) = window(&fragment.filter, column);
         }
-        let mut hasher = Xxh3Default::new();
-        fragment.hash(&mut hasher);
-        let family = Arc::new(Family { hash: hasher.finish(), fragment });
+        let family = Family::of(fragment);
         Self { family, window: times, table: table.clone(), left_out: left_out.clone() }
+    }
+
+    /// The same key with another fragment, which must have no window.
+    pub fn with_family(&self, fragment: Fragment) -> Self {
+        Self { family: Family::of(fragment), ..self.clone() }
+    }
+
+    /// The same groups keyed first by the start of their bucket of time, over whole buckets only.
+    /// Every way of writing the bucket then gives the same family.
+    pub fn by_bucket(&self) -> Option<Self> {
+        let spec = &self.table.spec;
+        let column = self.timestamp_column()?;
+        let mut fragment = self.family.fragment.clone();
+        let Shape::Groups { keys, .. } = &mut fragment.shape else { return None };
+        let (at, grain) =
+            (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, column)?)))?;
+        keys.remove(at);
+        // `HAVING` and `LIMIT` would keep the partial from sliding. They are left to the gateway
+        // if the groups are few, as they are by bucket and `cluster_by`.
+        let is_cluster_by =
+            |key| identifying_column(key, spec).is_some_and(|it| Some(it) == spec.cluster_by);
+        let has_few_groups = grain.width > 1 && keys.iter().all(is_cluster_by);
+        if !fragment.sieve.is_open() && !has_few_groups {
+            return None;
+        }
+        fragment.sieve = Sieve::default();
+        keys.insert(0, grain.start_of(column));
+        let key = self.with_family(fragment);
+        match self.window {
+            Some(times) => Some(key.during(grain.cut(times)?.0)),
+            None => Some(key),
+        }
     }
 
     /// The table's time column, if it is one that windows are cut from.

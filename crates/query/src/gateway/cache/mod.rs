@@ -109,12 +109,6 @@ impl Cache {
             entries.evict(self.budget_bytes);
         }
     }
-
-    /// Forgets an entry that could not be refreshed, and those that differ only in their window.
-    /// Their history might lead the planner straight back to it.
-    fn forget_family(&self, key: &Key) {
-        self.entries.lock().kept.retain(|entry| entry.definition.key.family != key.family);
-    }
 }
 
 impl Entries {

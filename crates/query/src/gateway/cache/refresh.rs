@@ -116,10 +116,13 @@ impl Refresher {
         gateway: &Shared,
         flight: &mut Flight,
     ) -> Attempt<Refreshed> {
+        // Rounds must not replace a sheet whose rows the merged states have numbered.
+        let wants_deltas = self.merged.is_some()
+            || flight.waiters.iter().any(|(it, _)| matches!(it.request.method, Method::Deltas));
         let Waiter { request, reply: oldest } = &mut flight.waiters[0].0;
         let partial = entry.state.lock().partial.clone();
         let history = match &request.method {
-            Method::Rounds(inherited) if !partial.takes_deltas => {
+            Method::Rounds(inherited) if !wants_deltas => {
                 Some(partial.history.or(inherited.clone()))
             }
             _ => None,
@@ -226,12 +229,20 @@ impl Refresher {
             Ok((sheet, _)) => {
                 state.partial.sheet = Some(sheet.clone());
                 state.partial.lacking.clear();
+                state.partial.has_failed = false;
+                state.partial.takes_deltas |= self.merged.is_some();
                 state.valid = (snapshot, snapshot);
             }
             Err(Stop::Unreachable(unreached)) => {
                 state.partial.lacking = unreached.iter().map(|(partition, _)| *partition).collect();
             }
-            Err(_) => {}
+            Err(Stop::GaveUp) => {}
+            Err(Stop::Failed(error)) if error.code.is_retryable() => {}
+            Err(Stop::Failed(_) | Stop::TooLarge(_)) => {
+                state.partial.sheet = None;
+                state.partial.takes_deltas = false;
+                state.partial.has_failed = true;
+            }
         }
         state.heap_bytes = entry.definition.plan.heap_bytes()
             + self.merged.as_ref().map_or(0, |(it, keys)| it.heap_bytes() + keys.heap_bytes())
@@ -240,15 +251,12 @@ impl Refresher {
         drop(state);
         gateway.cache.enforce_budget();
 
-        let stop = match outcome {
+        match outcome {
             // The fault may lie in rows or measures that a waiter does not ask about. If it does
             // ask about them, its fallback will meet the same error.
-            Err(Stop::Failed(error)) if !error.code.is_retryable() => Stop::GaveUp,
-            Err(stop @ Stop::TooLarge(_)) => stop,
-            outcome => return outcome,
-        };
-        gateway.cache.forget_family(&entry.definition.key);
-        Err(stop)
+            Err(Stop::Failed(error)) if !error.code.is_retryable() => Err(Stop::GaveUp),
+            outcome => outcome,
+        }
     }
 }
 

@@ -99,7 +99,13 @@ impl Projection {
         let measures = measures(plan).iter().map(column).collect::<Option<_>>()?;
         let onto = plan.groups()?.clone();
         let keys = &onto.grouping.keys;
-        let fit = source.shape.fit(planner, &plan.table, &plan.fragment.filter, keys)?;
+        let mut fit = source.shape.fit(planner, &plan.table, &plan.fragment.filter, keys)?;
+        // The fit has ignored an end of the window that the source has too.
+        let window = plan.region.times.unwrap_or(TimeSpan::ALL);
+        fit.edges.retain_mut(|edge| {
+            *edge = edge.intersection(window);
+            edge.first <= edge.last
+        });
         // Finished groups cannot be merged, so the rows of an edge must fall in groups of their own.
         let edges_are_apart = fit.edges.is_empty()
             || source.shape.bucket.as_ref().is_some_and(|bucket| {

@@ -41,18 +41,11 @@ use crate::{
     messages::{Census, Strays},
     plan::Plan,
     tree::{Tree, is_out_of_reach},
+    tuning::directory::{
+        CENSUSES_AT_ONCE, LARGE_CENSUS_BYTES, LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUESTION,
+        MOST_TRIED, TRIAL_FROM_ROWS,
+    },
 };
-
-const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
-const CENSUSES_AT_ONCE: usize = 32;
-/// Before a first census, a sample from so many partitions shows whether values are everywhere.
-const MOST_TRIED: usize = 16;
-/// A census of fewer costs little more than such a trial.
-const TRIAL_FROM_ROWS: u64 = 4096;
-const LARGE_CENSUS_BYTES: usize = 256 << 10;
-/// A directory is made for a question only if that spans this share of some partition's rows,
-/// since a census reads them all.
-const LEAST_SHARE_OF_ROWS: f64 = 0.2;
 
 pub struct Directory {
     pub id: u32,

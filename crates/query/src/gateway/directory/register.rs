@@ -5,14 +5,10 @@ use std::collections::BTreeMap;
 use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Snapshot};
 
-use crate::fingerprint::SAMPLED_ONE_IN;
-
-/// So few strays cost nothing to list, whatever share of the values they are.
-const FEW_STRAYS: u64 = 1000;
-/// About 2 B each in memory.
-const MOST_VALUES: u64 = 128 << 20;
-/// A register is stale once the partitions no longer hold one in this many of its values.
-const STALE_AT_ONE_IN: u64 = 8;
+use crate::{
+    fingerprint::SAMPLED_ONE_IN,
+    tuning::directory::{FEW_STRAYS, MOST_VALUES, STALE_AT_ONE_IN},
+};
 
 /// Fingerprints are only ever added, so a value that is a stray stays one.
 #[derive(Default)]

@@ -17,11 +17,10 @@ use super::Directory;
 use crate::{
     checkpoint::{BlobId, Checkpoint, Draft},
     fingerprint,
+    tuning::directory::REWRITE_AT_ONE_IN,
 };
 
 const ROOT: &str = "directories";
-/// A partition's keys are written again once they have grown by one in this many.
-const REWRITE_AT_ONE_IN: u64 = 32;
 
 /// What the disk has of one directory.
 pub type Manifest = BTreeMap<PartitionId, StoredHolder>;

@@ -1,7 +1,7 @@
 //! Keeps a directory ready for each column that a rollup counts, before anyone asks. It also saves
 //! all directories, and replaces those that are full of expired keys.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Result, Table, TableId, View};
@@ -10,19 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Directory, stored};
 use crate::{
     gateway::{Shared, Stats},
+    tuning::directory::{BUSY_PAUSE, CENSUS_TIMEOUT, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT},
     worker::RollupPlan,
 };
-
-/// The pause between censuses while they find new values, and while they do not. In between, a
-/// query that meets new values takes its own.
-const BUSY_PAUSE: Duration = Duration::from_secs(1);
-const QUIET_PAUSE: Duration = Duration::from_secs(30);
-const SAVE_PAUSE: Duration = Duration::from_secs(10);
-/// Queries wait for a census, and one of its calls may have been lost. The partitions that have
-/// answered by then stay registered.
-const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a start, the first censuses are waited for this long.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn run(gateway: Arc<Shared>) {
     // A gateway is no good to a dashboard until its directories have caught up.

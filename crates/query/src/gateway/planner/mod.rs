@@ -7,7 +7,11 @@
 //!    so that more queries ask for the same partial.
 //! 2. The [`RULES`] are tried in order, until one gives a step that does not usually give up.
 //! 3. The steps that can answer anything are added as fallbacks.
+//!
+//! Two statistics come from the data, and only when a rule could use them: see [`gap_probe`] and
+//! [`count_probe`]. Each is an ordinary cached partial, which the executor reads before it plans.
 
+mod constants;
 mod rules;
 mod step;
 #[cfg(test)]
@@ -21,6 +25,7 @@ use tallyfold_model::{PartitionId, Result, Table, TimeSpan};
 use tallyfold_sql::{Fragment, Planner as Compiler};
 
 pub use self::{
+    constants::count_probe,
     step::{Reason, Step},
     window::{gap_end, gap_probe},
 };
@@ -33,8 +38,9 @@ type Rule = fn(&Context) -> Result<Option<Step>>;
 
 const WINDOW_RULES: [WindowRule; 2] = [window::drop_idle_end, window::skip_gap];
 
-const RULES: [Rule; 6] = [
+const RULES: [Rule; 7] = [
     rules::split_every_set,
+    rules::group_by_constant,
     rules::reuse_partial,
     rules::use_rounds,
     rules::cache_by_bucket,

@@ -3,13 +3,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyfold_model::{Result, TimeSpan};
-use tallyfold_sql::{Shape, Sieve};
 
-use super::{Context, Step};
+use super::{Context, Step, constants::Varied};
 use crate::{
-    fold::identifying_column,
     gateway::cache::{CachedPartial, Definition, Key, Projection},
-    grain::Grain,
     tuning::cache::{ALIGNMENTS, EXTENSIONS_BEFORE_OWN_PARTIAL, LONGEST_FRAGMENT_BYTES},
 };
 
@@ -21,24 +18,37 @@ pub fn split_every_set(context: &Context) -> Result<Option<Step>> {
     Ok(applies.then_some(Step::CountByValue))
 }
 
+/// Serves many dashboards that differ in one constant from one partial that is grouped by it.
+pub fn group_by_constant(context: &Context) -> Result<Option<Step>> {
+    let Context { compiler, statistics, plan, key } = context;
+    let varied = Varied::find(key, statistics).filter(|it| it.is_worth_grouping(statistics));
+    let Some(Varied { grouped, .. }) = varied.filter(|_| context.may_cache()) else {
+        return Ok(None);
+    };
+    let is_usable = |cached: &&CachedPartial| context.can_wait_for(cached);
+    for cached in statistics.family_of(&grouped).filter(is_usable) {
+        if let Some(projection) = Projection::find(compiler, &cached.definition, plan) {
+            return context.project(cached.definition.clone(), projection, true).map(Some);
+        }
+    }
+    if statistics.cached_as(&grouped).is_some() { Ok(None) } else { context.project_from(&grouped) }
+}
+
 /// Reads a partial that the cache keeps up to date already. Of those that can serve, the one with
 /// the most values is chosen, so that as many queries as possible share its refreshes.
 pub fn reuse_partial(context: &Context) -> Result<Option<Step>> {
     if !context.may_cache() {
         return Ok(None);
     }
-    let by_bucket = context.key_by_bucket();
+    let by_bucket = context.key.by_bucket();
     let is_own = |key: &Key| match &by_bucket {
         Some(own) if own.family == key.family => true,
         _ => *key == context.key,
     };
-    let needs = |partition| {
-        context.statistics.shards_in(&context.plan.region).any(|it| it.partition == partition)
-    };
     let is_candidate = |cached: &&CachedPartial| {
         // The refreshes of a wider partial cost more, so it serves only while it is needed anyway.
         let is_wanted = cached.is_popular || is_own(&cached.definition.key);
-        cached.takes_deltas && is_wanted && cached.lacking.iter().copied().all(needs)
+        cached.takes_deltas && is_wanted && context.can_wait_for(cached)
     };
     let mut candidates = Vec::from_iter(context.statistics.cached.iter().filter(is_candidate));
     candidates.sort_by_key(|cached| Reverse(cached.sheet.as_ref().map_or(0, |it| it.values())));
@@ -71,7 +81,9 @@ pub fn use_rounds(context: &Context) -> Result<Option<Step>> {
     }
     let history = statistics.family_of(key).filter_map(|it| it.history.clone()).last();
     let is_merged = statistics.family_of(key).any(|it| it.takes_deltas && it.is_popular);
-    if is_merged || history.as_ref().is_some_and(|it| it.would_have_paid_for_a_merge()) {
+    let merge_is_due = history.as_ref().is_some_and(|it| it.would_have_paid_for_a_merge())
+        && statistics.family_of(key).all(|it| !it.has_failed);
+    if is_merged || merge_is_due {
         return Ok(None);
     }
     Ok(Some(Step::ReadRounds(context.own_definition(), history)))
@@ -79,12 +91,8 @@ pub fn use_rounds(context: &Context) -> Result<Option<Step>> {
 
 /// Caches a fragment that groups by time as whole buckets, which every later window can read.
 pub fn cache_by_bucket(context: &Context) -> Result<Option<Step>> {
-    let Some(key) = context.key_by_bucket().filter(|_| context.may_cache()) else {
-        return Ok(None);
-    };
-    let definition = context.statistics.definition(context.compiler, &key)?;
-    let projection = Projection::find(context.compiler, &definition, context.plan);
-    projection.map(|projection| context.project(definition, projection, true)).transpose()
+    let key = context.key.by_bucket().filter(|_| context.may_cache());
+    key.map_or(Ok(None), |key| context.project_from(&key))
 }
 
 /// Serves a sliding window from the partial of an aligned window just inside it.
@@ -108,31 +116,16 @@ impl Context<'_> {
         Definition::new(self.key.clone(), self.plan.clone())
     }
 
-    /// The fragment keyed first by the start of its bucket of time, over whole buckets only. Every
-    /// way of writing the bucket then gives the same family.
-    fn key_by_bucket(&self) -> Option<Key> {
-        let spec = &self.plan.table.spec;
-        let column = self.key.timestamp_column()?;
-        let mut fragment = self.plan.fragment.clone();
-        let Shape::Groups { keys, .. } = &mut fragment.shape else { return None };
-        let (at, grain) =
-            (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, column)?)))?;
-        keys.remove(at);
-        // `HAVING` and `LIMIT` would keep the partial from sliding. They are left to the gateway
-        // if the groups are few, as they are by bucket and `cluster_by`.
-        let is_cluster_by =
-            |key| identifying_column(key, spec).is_some_and(|it| Some(it) == spec.cluster_by);
-        let has_few_groups = grain.width > 1 && keys.iter().all(is_cluster_by);
-        if !fragment.sieve.is_open() && !has_few_groups {
-            return None;
-        }
-        fragment.sieve = Sieve::default();
-        keys.insert(0, grain.start_of(column));
-        let key = self.statistics.key_of(&fragment);
-        match key.window {
-            Some(times) => Some(key.during(grain.cut(times)?.0)),
-            None => Some(key),
-        }
+    /// Whether the fragment needs every partition that the partial's last refresh lacked.
+    fn can_wait_for(&self, cached: &CachedPartial) -> bool {
+        let needed = || self.statistics.shards_in(&self.plan.region);
+        cached.lacking.iter().all(|&lacking| needed().any(|shard| shard.partition == lacking))
+    }
+
+    fn project_from(&self, key: &Key) -> Result<Option<Step>> {
+        let definition = self.statistics.definition(self.compiler, key)?;
+        let projection = Projection::find(self.compiler, &definition, self.plan);
+        projection.map(|projection| self.project(definition, projection, true)).transpose()
     }
 
     /// Projects whole buckets from a partial. Each bucket that the window cuts is planned apart.

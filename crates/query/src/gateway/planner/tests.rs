@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `cached: SQL` | The cache has the partials that this query would read. |
 //! | `popular: SQL` | The same, and they are read again and again. |
+//! | `popular for each N: SQL` | The same for eight values of `$N`. |
 //! | `lacking: N` | Partition N did not answer their last refresh. |
 //! | `gap ends: TIME` | The probe has found no row from the window's start until then. |
 //! | `rows: N` | Each shard has so many rows. |
@@ -20,7 +21,7 @@ use tallyfold_model::{
 };
 use tallyfold_sql::{Fragment, Planner, Statement};
 
-use super::{FragmentPlan, Statistics, Step, gap_probe, plan};
+use super::{FragmentPlan, Statistics, Step, count_probe, gap_probe, plan};
 use crate::{
     RoundsConfig,
     fold::Keys,
@@ -94,6 +95,11 @@ impl Case {
                     self.statistics.cached.push(filled(definition, kind == "popular"));
                 }
             }
+            ("popular for each N", sql) => {
+                (0..8).for_each(|n| {
+                    self.assume(&format!("popular: {}", sql.replace("$N", &n.to_string())))
+                });
+            }
             ("lacking", number) => {
                 let lacking = vec![PartitionId(number.parse().unwrap())];
                 self.statistics.cached.iter_mut().for_each(|it| it.lacking.clone_from(&lacking));
@@ -108,8 +114,11 @@ impl Case {
     }
 
     fn describe(&self, sql: &str) -> String {
-        let probe = gap_probe(&self.planner, &self.fragment(sql), &self.statistics).unwrap();
-        let mut lines = Vec::from_iter(probe.map(|_| "(after a probe for a gap)".to_owned()));
+        let fragment = self.fragment(sql);
+        let count = count_probe(&self.planner, &fragment, &self.statistics).unwrap();
+        let gap = gap_probe(&self.planner, &fragment, &self.statistics).unwrap();
+        let mut lines = Vec::from_iter(count.map(|_| "(after a count of values)".to_owned()));
+        lines.extend(gap.map(|_| "(after a probe for a gap)".to_owned()));
         lines.extend(self.plan(sql).describe(&|_| String::new()));
         lines.join("\n")
     }
@@ -135,7 +144,13 @@ fn filled(definition: Arc<Definition>, is_popular: bool) -> CachedPartial {
     let mut keys = Keys::new(&definition.groups.types.keys).unwrap();
     let rows = RecordBatch::new_empty(definition.groups.finished.clone());
     let sheet = Some(Arc::new(Sheet::patched(None, &mut keys, &definition, &[rows]).unwrap()));
-    CachedPartial { sheet, takes_deltas: true, is_popular, ..CachedPartial::empty(definition) }
+    CachedPartial {
+        sheet,
+        takes_deltas: true,
+        is_repeated: is_popular,
+        is_popular,
+        ..CachedPartial::empty(definition)
+    }
 }
 
 #[test]

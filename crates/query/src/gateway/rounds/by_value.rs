@@ -23,12 +23,8 @@ use crate::{
         run::Run,
     },
     plan::Plan,
+    tuning::shuffle::{MOST_GROUPS, VALUE_BYTES},
 };
-
-/// More groups than this are left to a plain shuffle.
-const MOST_GROUPS: usize = 1 << 16;
-/// About what a value takes in a set.
-const VALUE_BYTES: usize = 16;
 
 impl Run<'_> {
     /// The fragment's groups. Gives up unless they are few, and some group's set may be larger than a slice.

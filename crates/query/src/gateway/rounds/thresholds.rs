@@ -33,10 +33,8 @@ use crate::{
         scores::{Bar, Bound, Goal, Scores, Wanted},
         write_keys,
     },
+    tuning::rounds::FLOORS_PER_MARK,
 };
-
-/// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
-const FLOORS_PER_MARK: f64 = 0.85;
 
 /// What one round of notes says of every group.
 struct Ceilings {

@@ -24,14 +24,10 @@ use crate::{
     plan::Plan,
     slice::{Sample, Slice},
     tree::is_out_of_reach,
+    tuning::shuffle::{FEWEST_SLICES, MOST_MERGERS},
 };
 
 pub use self::stream::Rows;
-
-/// Each merger is called by the gateway and calls every worker. A hundred get 1% of the bytes each.
-const MOST_MERGERS: usize = 100;
-/// The first slice shows where the others are best merged, and must be a small part of the whole.
-const FEWEST_SLICES: usize = 16;
 
 struct Shuffle {
     gateway: Arc<Shared>,

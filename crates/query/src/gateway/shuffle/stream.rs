@@ -27,12 +27,8 @@ use crate::{
     slice::Slice,
     tree::Tree,
     tuning::gateway::RETRY,
+    tuning::shuffle::{AHEAD_HERE, AHEAD_SPREAD, ROWS_PER_BATCH},
 };
-
-/// How many slices are under way at once, if mergers have them and if the gateway has.
-const AHEAD_SPREAD: usize = 32;
-const AHEAD_HERE: usize = 4;
-const ROWS_PER_BATCH: usize = 8192;
 
 /// A fragment's result. Dropping it ends the shuffle on every node.
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;

@@ -138,8 +138,10 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let live = tokio::spawn(feed.keep_sending(now_ms));
 
     let warm_up = Duration::from_secs(args.warm_up_seconds);
-    let lasts = Duration::from_secs(args.seconds.unwrap_or(20));
+    // An aligned window moves once a minute, and that must be part of its cost.
+    let lasts = Duration::from_secs(args.seconds.unwrap_or(60));
     let per_s = args.queries_per_s.map_or(100, |rate| rate.get());
+    // The producers first catch up with the clock.
     sleep(3 * warm_up).await;
     println!(
         "{:<20}{:>10}{:>10}{:>10}{:>10}{:>8}",
@@ -149,7 +151,7 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let is_chosen = |crowd: &&Crowd| names.iter().any(|name| crowd.name.starts_with(name));
     for crowd in crowds().iter().filter(is_chosen) {
         sleep(warm_up).await;
-        let ((), _, rows_cpu_s) = measure(&rig, sleep(lasts / 2)).await?;
+        let ((), _, rows_cpu_s) = measure(&rig, sleep(lasts / 4)).await?;
         ask(&gateways, crowd, per_s, warm_up).await?;
         let (asked, bytes, cpu_s) = measure(&rig, ask(&gateways, crowd, per_s, lasts)).await?;
         let mut asked = asked?;
@@ -157,7 +159,7 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
         asked.sort_by_key(|it| it.elapsed);
         let ms_at = |share: usize| asked[asked.len() * share / 100].elapsed.as_secs_f64() * 1e3;
         let bytes = bytes / asked.len() as f64;
-        let cpu_ms = (cpu_s - 2.0 * rows_cpu_s) * 1e3 / asked.len() as f64;
+        let cpu_ms = (cpu_s - 4.0 * rows_cpu_s) * 1e3 / asked.len() as f64;
         let failed = asked.iter().filter(|it| it.answer.is_none()).count();
         let Crowd { name, .. } = crowd;
         println!(
