@@ -1,6 +1,6 @@
 //! The finished groups of a cached partial, and how other fragments read them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::{
     array::{ArrayRef, BooleanArray, RecordBatch, UInt64Array},
@@ -22,8 +22,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Sheet {
     pub rows: RecordBatch,
-    /// The keys alone, as a projection reads them.
-    page: RecordBatch,
+    /// The keys alone, as a projection reads them. Sheets share it until a group is added.
+    page: Arc<RecordBatch>,
 }
 
 impl Sheet {
@@ -47,7 +47,11 @@ impl Sheet {
         }
         let batches: Vec<_> = changes.iter().chain(earlier.map(|sheet| &sheet.rows)).collect();
         let rows = interleave_record_batch(&batches, &sources).or_model()?;
-        Ok(Self { page: definition.shape.page(rows.columns()[..key_columns].to_vec(), 0)?, rows })
+        let page = match earlier.filter(|it| it.rows.num_rows() == rows.num_rows()) {
+            Some(earlier) => earlier.page.clone(),
+            None => Arc::new(definition.shape.page(rows.columns()[..key_columns].to_vec(), 0)?),
+        };
+        Ok(Self { rows, page })
     }
 
     /// The groups that `changes`, which name no group twice, would leave. The sheet stays as it is.
@@ -82,7 +86,12 @@ pub struct Projection {
     /// The sheet's column for each of the fragment's measures.
     measures: Vec<usize>,
     onto: Arc<GroupPlan>,
+    /// The planner's choice from a page, which the executor can nearly always use again.
+    chosen: OnceLock<(Arc<RecordBatch>, Chosen)>,
 }
+
+/// The sheet's rows that are wanted, and the fragment's key for each.
+type Chosen = (UInt64Array, Vec<ArrayRef>);
 
 impl Projection {
     pub fn find(planner: &Planner, source: &Definition, plan: &Plan) -> Option<Self> {
@@ -111,7 +120,7 @@ impl Projection {
             || source.shape.bucket.as_ref().is_some_and(|bucket| {
                 keys.iter().any(|key| Grain::naming(key, &bucket.column) == Some(bucket.grain))
             });
-        edges_are_apart.then_some(Self { fit, measures, onto })
+        edges_are_apart.then_some(Self { fit, measures, onto, chosen: OnceLock::new() })
     }
 
     /// The times that the fragment wants and that no whole bucket of the source covers.
@@ -126,19 +135,26 @@ impl Projection {
     /// The fragment's groups, unless two of the sheet's would have to be merged into one.
     pub fn apply(&self, sheet: &Sheet) -> Result<Option<RecordBatch>> {
         let Some((chosen, mut columns)) = self.choose(sheet)? else { return Ok(None) };
-        let chosen = UInt64Array::from_iter_values(chosen.into_iter().map(|row| row as u64));
         for &measure in &self.measures {
             columns.push(take(sheet.rows.column(measure), &chosen, None).or_model()?);
         }
         batch_of(&self.onto.finished, columns, chosen.len()).map(Some)
     }
 
-    /// The sheet's rows that are wanted and the fragment's key for each, if those keys all differ.
-    fn choose(&self, sheet: &Sheet) -> Result<Option<(Vec<usize>, Vec<ArrayRef>)>> {
-        let (chosen, keys) = self.fit.choose(&sheet.page)?;
+    /// Gives `None` unless the chosen keys all differ.
+    fn choose(&self, sheet: &Sheet) -> Result<Option<Chosen>> {
+        if let Some((_, chosen)) = self.chosen.get().filter(|it| Arc::ptr_eq(&it.0, &sheet.page)) {
+            return Ok(Some(chosen.clone()));
+        }
+        let (rows, keys) = self.fit.choose(&sheet.page)?;
         let mut distinct = Keys::new(&self.onto.types.keys)?;
         distinct.number(&keys)?;
-        Ok((distinct.len() == chosen.len()).then_some((chosen, keys)))
+        if distinct.len() < rows.len() {
+            return Ok(None);
+        }
+        let chosen = (UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64)), keys);
+        self.chosen.get_or_init(|| (sheet.page.clone(), chosen.clone()));
+        Ok(Some(chosen))
     }
 }
 
