@@ -17,14 +17,14 @@ use crate::client::Client;
 use crate::metrics::Metrics;
 
 /// IPv4 and TCP with timestamps, on every segment, a bare ACK too.
-const HEADER_BYTES: u64 = 20 + 20 + 12;
+pub const HEADER_BYTES: u64 = 20 + 20 + 12;
 
 /// A node that takes longer is left out, so that a dead one does not stall the measurement.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub const SENT: &str = "tallyfold_peer_sent_bytes_total";
-const KERNEL_SENT: &str = "tallyfold_peer_kernel_sent_bytes_total";
-const KERNEL_SEGMENTS: &str = "tallyfold_peer_kernel_sent_segments_total";
+pub const KERNEL_SENT: &str = "tallyfold_peer_kernel_sent_bytes_total";
+pub const KERNEL_SEGMENTS: &str = "tallyfold_peer_kernel_sent_segments_total";
 pub const KERNEL_RECEIVED: &str = "tallyfold_peer_kernel_received_bytes_total";
 const CPU: &str = "process_cpu_seconds_total";
 const SANDBOX_CPU: &str = "tallyfold_sandbox_cpu_seconds_total";

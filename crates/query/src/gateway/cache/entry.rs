@@ -30,9 +30,7 @@ pub struct CachedPartial {
     pub sheet: Option<Arc<Sheet>>,
     /// Whether it keeps mergeable states, so that a refresh asks only for new batches.
     pub takes_deltas: bool,
-    /// Whether it has been read more than once.
-    pub is_repeated: bool,
-    /// Whether, besides, a fragment that it was made for has read it just lately.
+    /// Whether the fragments that it was made for are being asked again and again.
     pub is_popular: bool,
     /// Whether its last refresh met an error in the rows, or too many groups.
     pub has_failed: bool,
@@ -50,7 +48,6 @@ impl CachedPartial {
             definition,
             sheet: None,
             takes_deltas: false,
-            is_repeated: false,
             is_popular: false,
             has_failed: false,
             lacking: Vec::new(),
@@ -144,9 +141,8 @@ impl Entry {
 
     pub(super) fn describe(&self, now: Instant) -> CachedPartial {
         let State { partial, usage, .. } = &*self.state.lock();
-        let is_repeated = usage.reads > 1;
-        let is_popular = is_repeated && now - usage.last_own_read < POPULAR_FOR;
-        CachedPartial { is_repeated, is_popular, ..partial.clone() }
+        let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
+        CachedPartial { is_popular, ..partial.clone() }
     }
 
     pub(super) fn usage(&self) -> Usage {

@@ -41,8 +41,7 @@ impl Varied {
             let is_sibling = |cached: &&CachedPartial| {
                 let Key { family, window, .. } = &cached.definition.key;
                 let other = &family.fragment;
-                cached.is_repeated
-                    && (by_bucket.is_some() || *window == own.window)
+                (by_bucket.is_some() || *window == own.window)
                     && other.filter.get(nth).and_then(tested_column) == Some(column)
                     && other.filter[..nth] == fragment.filter[..nth]
                     && other.filter[nth + 1..] == fragment.filter[nth + 1..]

@@ -144,13 +144,7 @@ fn filled(definition: Arc<Definition>, is_popular: bool) -> CachedPartial {
     let mut keys = Keys::new(&definition.groups.types.keys).unwrap();
     let rows = RecordBatch::new_empty(definition.groups.finished.clone());
     let sheet = Some(Arc::new(Sheet::patched(None, &mut keys, &definition, &[rows]).unwrap()));
-    CachedPartial {
-        sheet,
-        takes_deltas: true,
-        is_repeated: is_popular,
-        is_popular,
-        ..CachedPartial::empty(definition)
-    }
+    CachedPartial { sheet, takes_deltas: true, is_popular, ..CachedPartial::empty(definition) }
 }
 
 #[test]

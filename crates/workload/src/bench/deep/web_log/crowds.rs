@@ -1,9 +1,8 @@
 //! `tallyfold bench --crowds`: what a query costs when many clients ask nearly the same of a web
 //! log, while its rows keep coming.
 //!
-//! Each crowd runs alone. The cost of a query is its share of the payload that queries send between
-//! nodes, and of the CPU time beyond what the rows alone took just before.
-//! Some of its answers are compared with an uncached one afterwards.
+//! Each crowd runs alone. The cost of a query is its share of the bytes and the CPU time beyond what
+//! the rows alone took just before. Some answers are compared with uncached ones afterwards.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +18,7 @@ use super::TABLE;
 use super::rows::{BATCH_ROWS, DEFINITION, HOSTS_EACH, SERVICES, WebLog};
 use crate::bench::Args;
 use crate::bench::deep::rig::{PATIENCE, Rig, sent_bytes};
+use crate::bench::usage::{HEADER_BYTES, KERNEL_SEGMENTS, KERNEL_SENT};
 use crate::client::{Answer, OnUnreachable, Question, arrow_stream};
 use crate::gateways::Gateways;
 use crate::meters::IN_FLIGHT;
@@ -132,43 +132,38 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
         gateways.any().ask(&Question::new(format!("CREATE {sql}"))).await?;
     }
     let feed = Arc::new(Feed { log: WebLog::new(args.seed, 0, 1), gateways: gateways.clone() });
-    let now_ms = Utc::now().timestamp_millis();
-    feed.load_history(now_ms).await?;
+    feed.load_history(Utc::now().timestamp_millis()).await?;
     rig.come_to_rest().await?;
-    let live = tokio::spawn(feed.keep_sending(now_ms));
+    let live = tokio::spawn(feed.keep_sending(Utc::now().timestamp_millis()));
 
     let warm_up = Duration::from_secs(args.warm_up_seconds);
     // An aligned window moves once a minute, and that must be part of its cost.
     let lasts = Duration::from_secs(args.seconds.unwrap_or(60));
     let per_s = args.queries_per_s.map_or(100, |rate| rate.get());
-    // The producers first catch up with the clock.
-    sleep(3 * warm_up).await;
-    println!(
-        "{:<20}{:>10}{:>10}{:>10}{:>10}{:>8}",
-        "", "B", "CPU, ms", "p50, ms", "p99, ms", "failed"
-    );
+    println!("crowd                payload, B    all, B   CPU, ms   p50, ms   p99, ms  failed");
     let mut report = Vec::new();
     let is_chosen = |crowd: &&Crowd| names.iter().any(|name| crowd.name.starts_with(name));
     for crowd in crowds().iter().filter(is_chosen) {
         sleep(warm_up).await;
-        let ((), _, rows_cpu_s) = measure(&rig, sleep(lasts / 4)).await?;
+        let ((), rows_alone) = Rates::during(&rig, sleep(lasts / 3)).await?;
         ask(&gateways, crowd, per_s, warm_up).await?;
-        let (asked, bytes, cpu_s) = measure(&rig, ask(&gateways, crowd, per_s, lasts)).await?;
+        let (asked, rates) = Rates::during(&rig, ask(&gateways, crowd, per_s, lasts)).await?;
         let mut asked = asked?;
         check(&gateways, crowd, &asked).await?;
         asked.sort_by_key(|it| it.elapsed);
         let ms_at = |share: usize| asked[asked.len() * share / 100].elapsed.as_secs_f64() * 1e3;
-        let bytes = bytes / asked.len() as f64;
-        let cpu_ms = (cpu_s - 4.0 * rows_cpu_s) * 1e3 / asked.len() as f64;
+        let payload_bytes = rates.payload_bytes / f64::from(per_s);
+        let bytes = (rates.bytes - rows_alone.bytes) / f64::from(per_s);
+        let cpu_ms = (rates.cores - rows_alone.cores) * 1e3 / f64::from(per_s);
         let failed = asked.iter().filter(|it| it.answer.is_none()).count();
         let Crowd { name, .. } = crowd;
         println!(
-            "{name:<20}{bytes:>10.0}{cpu_ms:>10.2}{:>10.0}{:>10.0}{failed:>8}",
+            "{name:<21}{payload_bytes:>10.0}{bytes:>10.0}{cpu_ms:>10.2}{:>10.0}{:>10.0}{failed:>8}",
             ms_at(50),
             ms_at(99)
         );
         report.push(json!({
-            "crowd": name, "bytes": bytes, "cpu_ms": cpu_ms,
+            "crowd": name, "payload_bytes": payload_bytes, "bytes": bytes, "cpu_ms": cpu_ms,
             "p50_ms": ms_at(50), "p99_ms": ms_at(99), "failed": failed,
         }));
     }
@@ -177,12 +172,37 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     save(json!(report))
 }
 
-/// What `work` gives, and the payload of queries and the CPU time of all nodes meanwhile.
-async fn measure<T>(rig: &Rig, work: impl Future<Output = T>) -> Result<(T, f64, f64)> {
-    let nodes = rig.cluster.nodes()?;
-    let bytes_before = sent_bytes(&nodes, "query").await?;
-    let (outcome, cost) = rig.cost(async { Ok(work.await) }).await?;
-    Ok((outcome, sent_bytes(&nodes, "query").await? - bytes_before, cost.cpu_s))
+/// What all nodes use in a second.
+struct Rates {
+    /// Of the calls that queries make.
+    payload_bytes: f64,
+    /// All that they send each other, with the headers of TCP and IP.
+    bytes: f64,
+    cores: f64,
+}
+
+impl Rates {
+    async fn during<T>(rig: &Rig, work: impl Future<Output = T>) -> Result<(T, Self)> {
+        let nodes = rig.cluster.nodes()?;
+        let totals = async || {
+            let mut bytes = 0.0;
+            for node in &nodes {
+                let metrics = node.client().metrics().await?;
+                bytes += metrics.total(KERNEL_SENT)
+                    + metrics.total(KERNEL_SEGMENTS) * HEADER_BYTES as f64;
+            }
+            anyhow::Ok((sent_bytes(&nodes, "query").await?, bytes))
+        };
+        let (payload_before, bytes_before) = totals().await?;
+        let (outcome, cost) = rig.cost(async { Ok(work.await) }).await?;
+        let (payload_bytes, bytes) = totals().await?;
+        let rates = Self {
+            payload_bytes: (payload_bytes - payload_before) / cost.elapsed_s,
+            bytes: (bytes - bytes_before) / cost.elapsed_s,
+            cores: cost.cpu_s / cost.elapsed_s,
+        };
+        Ok((outcome, rates))
+    }
 }
 
 struct Asked {
