@@ -27,7 +27,7 @@ pub struct Args {
     /// What to measure, in order
     #[arg(long, value_delimiter = ',', default_value = "first,idle,ingest,rollup,everything")]
     pub phases: Vec<Phase>,
-    /// How long each phase under load is measured [default: 40], or each fault lasts [default: 3]
+    /// How long each phase under load is measured [default: 40], or each fault lasts [default: 3, or 5 with --differential]
     #[arg(long, value_parser = value_parser!(u64).range(1..=86_400))]
     pub seconds: Option<u64>,
     /// How long its load runs before that
@@ -130,7 +130,15 @@ pub struct Args {
 
     /// Instead of the benchmark, break the cluster in one way after another and check each promise
     #[arg(long, help_heading = FAULTS, conflicts_with_all = ["cluster", "gateways", "phases"])]
+    #[arg(group = "breaking")]
     pub faults: bool,
+    /// Instead of the benchmark, ask families of nearly identical queries for so long, with faults between, and recompute each answer
+    #[arg(long, help_heading = FAULTS, value_name = "SECONDS", group = "breaking")]
+    #[arg(conflicts_with_all = ["cluster", "gateways", "phases", "groups", "greedy", "web_log", "secure"])]
+    pub differential: Option<u64>,
+    /// Leave the faults out of that
+    #[arg(long, help_heading = FAULTS, requires = "differential", conflicts_with = "only")]
+    pub calm: bool,
     /// Which faults.
     #[command(flatten, next_help_heading = FAULTS)]
     #[serde(skip)]
