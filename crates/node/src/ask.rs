@@ -1,12 +1,15 @@
 //! A statement's way from any protocol to its answer: by the gateway, or from what this node knows.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::DataType};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tallyfold_host::aside;
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_query::{Answer, Question, Stats};
+use tallyfold_query::{Answer, CachedRows, EncodedRows, Question, Stats};
 use tallyfold_sql::{
     LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
 };
@@ -21,13 +24,26 @@ const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
 const QUICK_PIECE_BYTES: usize = 1 << 20;
 
-/// Writes a piece of an answer, without holding up other tasks if it is a very wide row.
-pub async fn written<T>(piece: &RecordBatch, write: impl FnOnce(&RecordBatch) -> T) -> T {
-    aside(batch_bytes(piece) > QUICK_PIECE_BYTES, async { write(piece) }).await
+/// An answer's rows in some format, piece by piece. Those that the result cache keeps come as one
+/// piece, and are written once for all the clients that name this format.
+pub fn encoded(
+    rows: BoxStream<'static, Result<RecordBatch>>,
+    cached: Option<CachedRows>,
+    format: Cow<'static, str>,
+    encode: impl Fn(&RecordBatch) -> Result<EncodedRows> + Clone + Send + Sync + 'static,
+) -> BoxStream<'static, Result<EncodedRows>> {
+    if let Some(cached) = cached {
+        return stream::once(async move { cached.encoded(&format, encode).await }).boxed();
+    }
+    let write = move |piece: RecordBatch| {
+        let encode = encode.clone();
+        aside(batch_bytes(&piece) > QUICK_PIECE_BYTES, async move { encode(&piece) })
+    };
+    in_pieces(rows).and_then(write).boxed()
 }
 
 /// The same rows, in batches that are quick to write out.
-pub fn in_pieces(
+pub(crate) fn in_pieces(
     rows: impl Stream<Item = Result<RecordBatch>> + Send,
 ) -> impl Stream<Item = Result<RecordBatch>> + Send {
     let pieces = |batch: RecordBatch| {
@@ -38,11 +54,18 @@ pub fn in_pieces(
 }
 
 /// Who asks.
-pub struct Caller {
+pub struct Caller<'a> {
     /// By what means.
     pub protocol: &'static str,
-    /// What `current_setting` gives.
-    pub settings: Vec<(String, String)>,
+    /// What `current_setting` gives. Only a query about the system calls this.
+    pub settings: &'a (dyn Fn() -> Vec<(String, String)> + Sync),
+}
+
+impl Caller<'_> {
+    /// One that has no settings.
+    pub fn plain(protocol: &'static str) -> Self {
+        Self { protocol, settings: &Vec::new }
+    }
 }
 
 async fn before<T>(deadline: Instant, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -53,7 +76,11 @@ async fn before<T>(deadline: Instant, work: impl Future<Output = Result<T>>) -> 
 impl Front {
     /// Runs one statement, which is listed in `system.queries` until its rows end or are dropped.
     /// An answer about the system rests on no batches, and so comes without facts.
-    pub async fn ask(&self, question: Question, caller: Caller) -> Result<(Answer, Option<Facts>)> {
+    pub async fn ask(
+        &self,
+        question: Question,
+        caller: Caller<'_>,
+    ) -> Result<(Answer, Option<Facts>)> {
         let listed =
             self.running.list(&question.sql, caller.protocol, self.host.wall_clock_micros());
         let deadline = question.deadline();
@@ -79,7 +106,11 @@ impl Front {
     }
 
     /// The columns that a question's answer would have.
-    pub async fn columns(&self, question: Question, caller: Caller) -> Result<Vec<OutputColumn>> {
+    pub async fn columns(
+        &self,
+        question: Question,
+        caller: Caller<'_>,
+    ) -> Result<Vec<OutputColumn>> {
         let planning = async {
             let sql = match self.subject(&question.sql).await? {
                 Subject::Data { sql, .. } => sql,
@@ -89,7 +120,7 @@ impl Front {
             };
             let catalog = question.catalog(self.catalog().await?)?;
             let now_micros = self.host.wall_clock_micros();
-            Ok(match self.sandboxed.plan(&sql, &catalog, None, now_micros).await? {
+            Ok(match self.sandboxed.plan(&sql, &catalog, now_micros, question.cache).await? {
                 Planned::Query(query) => query.columns,
                 Planned::Explain(..) => vec![OutputColumn::of_explain()],
                 Planned::Change(_) => Vec::new(),
@@ -109,7 +140,7 @@ impl Front {
     pub async fn warm_up(self) {
         let catalog = self.ledger.catalog();
         if let Ok(Planned::Query(query)) =
-            self.sandboxed.plan("SELECT count(*) ORDER BY 1", &catalog, None, 0).await
+            self.sandboxed.plan("SELECT count(*) ORDER BY 1", &catalog, 0, false).await
         {
             query.finish(Vec::new()).await.ok();
         }
@@ -126,7 +157,7 @@ impl Front {
     async fn of_system(
         &self,
         question: Question,
-        caller: Caller,
+        caller: Caller<'_>,
         named: BTreeSet<String>,
         deadline: Instant,
     ) -> Result<Answer> {
@@ -140,6 +171,7 @@ impl Front {
         Ok(Answer {
             columns: query.columns,
             rows: rows.boxed(),
+            cached: None,
             snapshot: self.ledger.applied(),
             missing: Vec::new(),
             session: question.session.unwrap_or_default(),
@@ -152,7 +184,7 @@ impl Front {
     async fn plan_system(
         &self,
         question: &Question,
-        caller: Caller,
+        caller: Caller<'_>,
         named: BTreeSet<String>,
     ) -> Result<PlannedQuery> {
         let catalog = match named.iter().all(|name| name.starts_with("system.")) {
@@ -164,10 +196,8 @@ impl Front {
         let now_micros = self.host.wall_clock_micros();
         let running = self.running.all();
         let tables = move || system::tables(status.as_ref(), &running, now_micros);
-        let system = System { tables: self.host.compute(tables).await?, settings: caller.settings };
-        match self.sandboxed.plan(&question.sql, &catalog, Some(&system), now_micros).await? {
-            Planned::Query(query) => Ok(query),
-            _ => Err(Error::met_a_bug()),
-        }
+        let system =
+            System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };
+        self.sandboxed.plan_system(&question.sql, &catalog, &system, now_micros).await
     }
 }

@@ -12,7 +12,7 @@ use tallyfold_query::{Answer, Missing, QueryId};
 use tallyfold_sql::{Accuracy, Fact, OutputColumn};
 use tallyfold_summary::Bound;
 
-use crate::json;
+use crate::{ask::in_pieces, json};
 
 /// An answer's snapshot, bounds and coverage.
 #[derive(Clone)]
@@ -58,7 +58,7 @@ impl Facts {
             ("complete", self.text(Fact::Complete)),
             ("session", self.session.clone()),
             ("query_id", self.query.to_string()),
-            ("columns", Value::from_iter(self.columns.iter().map(json::column)).to_string()),
+            ("columns", json::columns(&self.columns)),
             ("missing", self.text(Fact::Missing)),
         ]
     }
@@ -85,9 +85,9 @@ impl Facts {
                 RecordBatch::try_new(schema, columns)
             };
             let failed = |error: ArrowError| Error::new(Code::Internal, error.to_string());
+            answer.cached = None;
             let rows = std::mem::replace(&mut answer.rows, futures::stream::empty().boxed());
-            answer.rows =
-                crate::in_pieces(rows).map(move |batch| fill(batch?).map_err(failed)).boxed();
+            answer.rows = in_pieces(rows).map(move |batch| fill(batch?).map_err(failed)).boxed();
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
 
-pub use ask::{Caller, in_pieces, written};
+pub use ask::{Caller, encoded};
 pub use facts::Facts;
 pub use front::{Front, Listed};
 

@@ -10,33 +10,33 @@ use arrow::{
     datatypes::{Field, Schema},
     ipc::writer::StreamWriter,
 };
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tallyfold_model::Result;
-use tallyfold_query::Answer;
+use tallyfold_query::{Answer, EncodedRows};
 use tallyfold_sql::OutputColumn;
 
 use crate::{
-    Facts, in_pieces,
+    Facts, encoded,
     json::value::{unwritable, values},
-    written,
 };
 
 /// A header row, and values as in JSON. As in a batch, an unquoted empty field is NULL.
-pub fn csv(answer: Answer) -> impl Stream<Item = Result<Vec<u8>>> + Send {
+pub fn csv(answer: Answer) -> impl Stream<Item = Result<Bytes>> + Send {
     let names: Vec<Value> =
         answer.columns.iter().map(|column| column.name.clone().into()).collect();
-    let header = (!names.is_empty()).then(|| Ok(line(names.iter()).into_bytes()));
+    let header = (!names.is_empty()).then(|| Ok(line(names.iter()).into()));
     let lines = |batch: &RecordBatch| {
         let columns: Result<Vec<_>, _> = batch.columns().iter().map(values).collect();
         let columns = columns.map_err(unwritable)?;
-        let lines =
-            (0..batch.num_rows()).map(|row| line(columns.iter().map(|column| &column[row])));
-        Ok(lines.collect::<String>().into_bytes())
+        EncodedRows::write(batch.num_rows(), |row, out| {
+            out.extend(line(columns.iter().map(|column| &column[row])).bytes());
+            Ok(())
+        })
     };
-    stream::iter(header).chain(
-        in_pieces(answer.rows).and_then(move |batch| async move { written(&batch, lines).await }),
-    )
+    let rows = encoded(answer.rows, answer.cached, "csv".into(), lines);
+    stream::iter(header).chain(rows.map_ok(|rows| rows.all()))
 }
 
 /// One row of CSV. Empty text is quoted, which is all that tells it from NULL.
@@ -54,7 +54,7 @@ pub fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
 }
 
 /// The facts are in the schema's metadata, so that they stay with the rows if those are saved.
-pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Vec<u8>>> + Send> {
+pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Bytes>> + Send> {
     let field = |column: &OutputColumn| Field::new(&column.name, column.data_type.clone(), true);
     let facts =
         Facts::of(&answer).named().map(|(name, value)| (format!("tallyfold.{name}"), value));
@@ -67,6 +67,6 @@ pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Vec<u8>>> + Sen
             Some(batch) => writer.write(&batch).map_err(unwritable)?,
             None => writer.finish().map_err(unwritable)?,
         }
-        Ok(std::mem::take(writer.get_mut()))
+        Ok(std::mem::take(writer.get_mut()).into())
     }))
 }

@@ -114,6 +114,18 @@ impl Link {
         if self.outgoing.len() > FLUSH_BYTES { self.flush().await } else { Ok(()) }
     }
 
+    /// Sends messages that are encoded already. Long ones go to the socket without a copy.
+    pub async fn send_encoded(&mut self, messages: &[u8]) -> Result<()> {
+        if self.outgoing.len() + messages.len() <= FLUSH_BYTES {
+            self.outgoing.extend_from_slice(messages);
+            return Ok(());
+        }
+        let mut both = Buf::chain(&mut self.outgoing, messages);
+        Ok(timeout(DEPARTURE, self.socket.write_all_buf(&mut both))
+            .await
+            .map_err(io::Error::from)??)
+    }
+
     pub async fn flush(&mut self) -> Result<()> {
         let writing = async {
             self.socket.write_all_buf(&mut self.outgoing).await?;

@@ -2,7 +2,7 @@
 //!
 //! Only `CommandComplete` says that the rows have ended, and it is sent only if they ended well.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use futures::{
@@ -11,10 +11,11 @@ use futures::{
 };
 use pgwire::messages::{
     PgWireBackendMessage as Backend,
-    data::{DataRow, FieldDescription, RowDescription},
+    data::{FieldDescription, RowDescription},
     extendedquery::PortalSuspended,
     response::CommandComplete,
 };
+use tallyfold_query::{CachedRows, EncodedRows};
 use tallyfold_sql::{OutputColumn, postgres_type};
 use tokio::sync::watch;
 
@@ -65,8 +66,12 @@ impl Formats {
 
 pub struct Rows {
     pub columns: Vec<OutputColumn>,
-    batches: Batches,
-    encoded: VecDeque<DataRow>,
+    /// Until the client has named its formats.
+    source: Option<(Batches, Option<CachedRows>)>,
+    pieces: BoxStream<'static, tallyfold_model::Result<EncodedRows>>,
+    /// The piece in hand, and how many of its rows have been sent.
+    piece: EncodedRows,
+    piece_sent: usize,
     /// Goes before the first row, so that a client which stops early has it too.
     notice: Option<Report>,
     /// What the statement is called, if it is not a query.
@@ -74,13 +79,20 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn of(columns: Vec<OutputColumn>, batches: Batches) -> Self {
-        let batches = tallyfold_node::in_pieces(batches).boxed();
-        Self { columns, batches, encoded: VecDeque::new(), notice: None, tag: None }
+    pub fn of(columns: Vec<OutputColumn>, batches: Batches, cached: Option<CachedRows>) -> Self {
+        Self {
+            columns,
+            source: Some((batches, cached)),
+            pieces: stream::empty().boxed(),
+            piece: EncodedRows::default(),
+            piece_sent: 0,
+            notice: None,
+            tag: None,
+        }
     }
 
     pub fn none(tag: &str) -> Self {
-        Self { tag: Some(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed()) }
+        Self { tag: Some(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed(), None) }
     }
 
     /// The result of a `SHOW`.
@@ -90,8 +102,11 @@ impl Rows {
         };
         let batch = RecordBatch::try_from_iter(names.iter().zip((0..N).map(values)));
         let batch = batch.map_err(|error| Report::error("XX000", error.to_string()))?;
-        let rows =
-            Self::of(names.map(OutputColumn::of_text).into(), stream::iter([Ok(batch)]).boxed());
+        let rows = Self::of(
+            names.map(OutputColumn::of_text).into(),
+            stream::iter([Ok(batch)]).boxed(),
+            None,
+        );
         Ok(Self { tag: Some("SHOW".into()), ..rows })
     }
 
@@ -110,15 +125,23 @@ impl Rows {
         if let Some(notice) = self.notice.take() {
             link.send(notice.into()).await?;
         }
-        let are_binary = formats.are_binary(self.columns.len())?;
+        if let Some((batches, cached)) = self.source.take() {
+            let are_binary = formats.are_binary(self.columns.len())?;
+            let format = format!("postgres {:?}", formats.0).into();
+            let encode = move |rows: &RecordBatch| value::rows(rows, &are_binary);
+            self.pieces = tallyfold_node::encoded(batches, cached, format, encode);
+        }
         let mut sent = 0;
         while sent < most {
-            if let Some(row) = self.encoded.pop_front() {
-                link.send(Backend::DataRow(row)).await?;
-                sent += 1;
-            } else if let Some(batch) = cancel.or(link, self.batches.try_next()).await?? {
-                self.encoded =
-                    tallyfold_node::written(&batch, |rows| value::rows(rows, &are_binary)).await?;
+            let count = (self.piece.count() - self.piece_sent).min(most - sent);
+            if count > 0 {
+                link.send_encoded(self.piece.some(self.piece_sent..self.piece_sent + count))
+                    .await?;
+                self.piece_sent += count;
+                sent += count;
+            } else if let Some(piece) = cancel.or(link, self.pieces.try_next()).await?? {
+                self.piece = piece;
+                self.piece_sent = 0;
             } else {
                 let tag = self.tag.clone().unwrap_or_else(|| format!("SELECT {sent}"));
                 return link

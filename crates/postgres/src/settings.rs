@@ -16,6 +16,7 @@ const MOST_VALUE_BYTES: usize = 1024;
 const FREE: &[(&str, &str)] = &[
     ("as_of", "newest"),
     ("on_unreachable", "wait"),
+    ("cache", "on"),
     ("statement_timeout", "30s"),
     ("client_min_messages", "notice"),
     ("application_name", ""),
@@ -131,7 +132,8 @@ impl Settings {
         if value.len() > MOST_VALUE_BYTES {
             return Err(Report::error("54000", format!("the value of {name} is too long")));
         }
-        let value = if name.ends_with("read_only") { on_or_off(name, &value)? } else { value };
+        let is_switch = name == "cache" || name.ends_with("read_only");
+        let value = if is_switch { on_or_off(name, &value)? } else { value };
         let mut values = self.values.clone();
         let before = values.insert(name, value).unwrap_or_default();
         question(&values, "")?;
@@ -200,7 +202,8 @@ fn question(values: &Values, sql: &str) -> Result<Question> {
     let timeout = duration(&value("statement_timeout"));
     let timeout =
         timeout.ok_or_else(|| bad("statement_timeout", "milliseconds, or a time like '5s'"))?;
-    Ok(Question { as_of, on_unreachable, timeout, ..Question::new(sql) })
+    let cache = values["cache"] == "on";
+    Ok(Question { as_of, on_unreachable, timeout, cache, ..Question::new(sql) })
 }
 
 fn on_or_off(name: &str, value: &str) -> Result<String> {

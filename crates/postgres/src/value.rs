@@ -1,15 +1,14 @@
 //! Values in PostgreSQL's two forms, text and binary.
 
-use std::collections::VecDeque;
-
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::*,
     error::ArrowError,
 };
-use bytes::{BufMut, BytesMut};
-use pgwire::messages::data::DataRow;
+use bytes::BufMut;
+use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
+use tallyfold_query::EncodedRows;
 use tallyfold_sql::{output_text, postgres_type};
 
 /// PostgreSQL counts time from the start of 2000.
@@ -21,17 +20,22 @@ pub const NEGATIVE: u16 = 0x4000;
 /// A column's values. `None` is NULL.
 type Cells = Vec<Option<Vec<u8>>>;
 
-pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<VecDeque<DataRow>> {
+/// Each row as a whole `DataRow` message.
+pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<EncodedRows> {
     let encode = |(column, &is_binary)| if is_binary { binary(column) } else { text(column) };
     let columns: Result<Vec<_>, _> = batch.columns().iter().zip(are_binary).map(encode).collect();
     let unwritable = |why| Error::new(Code::Overflow, format!("a value cannot be written: {why}"));
     let columns = columns.map_err(unwritable)?;
-    let row = |at: usize| {
-        let mut data = BytesMut::new();
-        columns.iter().for_each(|cells| put(&mut data, &cells[at]));
-        DataRow::new(data, columns.len() as i16)
-    };
-    Ok((0..batch.num_rows()).map(row).collect())
+    EncodedRows::write(batch.num_rows(), |row, out| {
+        let values_bytes: usize =
+            columns.iter().map(|cells| 4 + cells[row].as_ref().map_or(0, Vec::len)).sum();
+        let too_long = |_| Error::new(Code::TooLarge, "a row is too long for a message");
+        out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
+        out.put_i32(i32::try_from(4 + 2 + values_bytes).map_err(too_long)?);
+        out.put_i16(columns.len() as i16);
+        columns.iter().for_each(|cells| put(out, &cells[row]));
+        Ok(())
+    })
 }
 
 fn put(out: &mut impl BufMut, cell: &Option<Vec<u8>>) {

@@ -31,7 +31,9 @@ mod slice;
 mod tree;
 mod worker;
 
-pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
+pub use gateway::{
+    Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+};
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;

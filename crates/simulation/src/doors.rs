@@ -64,7 +64,10 @@ impl Gateways for World {
         };
         let asking = async move |front: Front| {
             let now = Instant::now();
-            json::answer(front.gateway.ask(question).await?, now, false).try_concat().await
+            json::answer(front.gateway.ask(question).await?, now, false)
+                .map_ok(Vec::from)
+                .try_concat()
+                .await
         };
         let text = self.visit(gateway, asking).await?;
         serde_json::from_slice(&text).map_err(|error| Failure::Malformed(error.to_string()))

@@ -18,6 +18,9 @@
 //! `sandboxed`. Only fragments leave the sandbox, and `weight` bounds those. A worker runs their
 //! expressions as a `program`: by itself if `cost` finds a bound for them, and otherwise sandboxed too.
 //!
+//! A repeated query skips most of this. `template` plans a statement once for all its filters, `clock`
+//! says for how long a plan holds, and a `pipeline` stands in for step 7 where that is simple.
+//!
 //! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
 //!
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
@@ -26,6 +29,7 @@
 mod accumulator;
 mod accuracy;
 mod aggregate;
+mod clock;
 mod cost;
 mod cut;
 mod ddl;
@@ -34,6 +38,7 @@ mod expand;
 mod fragment;
 mod names;
 mod parameters;
+mod pipeline;
 mod planner;
 mod program;
 mod query;
@@ -48,6 +53,7 @@ mod steps;
 mod subquery;
 mod syntax;
 mod system;
+mod template;
 mod text;
 mod ties;
 mod types;
@@ -71,6 +77,8 @@ pub use steps::run_whole;
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::Statistic;
-pub use text::{LONG_TEXT_BYTES, bind, locate, parameter_count, quoted, statements, words};
+pub use text::{
+    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, statements, words,
+};
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

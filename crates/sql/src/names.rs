@@ -5,6 +5,7 @@
 
 use std::{
     borrow::Cow,
+    cell::RefCell,
     collections::BTreeMap,
     sync::{Arc, LazyLock},
 };
@@ -113,15 +114,24 @@ pub fn table_of(scan: &TableScan) -> Option<&Arc<Table>> {
 }
 
 /// What a query's names may stand for.
-#[derive(Clone, Copy)]
 pub(crate) struct Names<'a> {
     pub(crate) catalog: &'a Catalog,
     /// Given only to a query about the system.
     pub(crate) system: Option<&'a System>,
     pub(crate) now_micros: Option<i64>,
+    /// The arguments of the functions in `FROM`. They are evaluated at once, so the plan lacks them.
+    pub(crate) evaluated: RefCell<Vec<Expr>>,
 }
 
-impl Names<'_> {
+impl<'a> Names<'a> {
+    pub(crate) fn new(
+        catalog: &'a Catalog,
+        system: Option<&'a System>,
+        now_micros: Option<i64>,
+    ) -> Self {
+        Self { catalog, system, now_micros, evaluated: RefCell::default() }
+    }
+
     /// DataFusion's plan for a query, not yet typed by our rules.
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         if let Some(system) = self.system {
@@ -183,6 +193,7 @@ impl ContextProvider for Names<'_> {
         arguments: Vec<Expr>,
     ) -> Result<Arc<dyn TableSource>> {
         if name == "generate_series" {
+            self.evaluated.borrow_mut().extend(arguments.iter().cloned());
             let typer = Typer { schema: &DFSchema::empty(), now_micros: self.now_micros };
             return Ok(Arc::new(Expanded(series(arguments, &typer)?)));
         }

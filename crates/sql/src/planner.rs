@@ -16,7 +16,9 @@ use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Fragment, Program, Query, Subject, System, ddl,
+    Fragment, Program, Query, Subject, System,
+    clock::Readings,
+    ddl,
     error::unsupported,
     error_of,
     names::Names,
@@ -119,16 +121,14 @@ impl Planner {
         guarded(sql, || self.statement(syntax::parse(sql)?, catalog, now_micros))
     }
 
-    /// The first half of planning a query, which holds at any time of asking. `None` for another
-    /// kind of statement, for one that is wrong, and for one whose `FROM` reads the clock.
-    pub(crate) fn draft(&self, sql: &str, catalog: &Catalog) -> Option<LogicalPlan> {
-        let names = Names { catalog, system: None, now_micros: None };
-        guarded(sql, || names.plan(syntax::parse_query(sql)?)).ok()
-    }
-
-    /// The second half.
-    pub(crate) fn complete(&self, sql: &str, draft: LogicalPlan, now_micros: i64) -> Result<Query> {
-        guarded(sql, || self.query(typing::typed(draft, Some(now_micros))?))
+    /// Plans a query about data. Must be called within [`guarded`].
+    pub(crate) fn select(
+        &self,
+        select: Box<ast::Query>,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> datafusion::error::Result<Query> {
+        self.query(select, &Names::new(catalog, None, Some(now_micros)))
     }
 
     /// Whether a statement is for [`Self::plan`] or for [`Self::plan_system`].
@@ -144,10 +144,9 @@ impl Planner {
         system: &System,
         now_micros: i64,
     ) -> Result<Query> {
-        let names = Names { catalog, system: Some(system), now_micros: Some(now_micros) };
+        let names = Names::new(catalog, Some(system), Some(now_micros));
         guarded(sql, || {
-            let plan = names.plan(syntax::parse_query(sql)?)?;
-            let query = self.query(typing::typed(plan, names.now_micros)?)?;
+            let query = self.query(syntax::parse_query(sql)?, &names)?;
             match query.fragments.is_empty() {
                 true => Ok(query),
                 false => Err(unsupported("a query cannot read both a table and the system")),
@@ -160,7 +159,7 @@ impl Planner {
         let mut types = vec![None; parameter_count(sql)?];
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
-            let names = Names { catalog, system, now_micros: Some(0) };
+            let names = Names::new(catalog, system, Some(0));
             if guarded(sql, || parameters::infer(syntax::parse_query(sql)?, names, &mut types))
                 .is_ok()
             {
@@ -195,13 +194,17 @@ impl Planner {
         Program::new(exprs, schema, &self.sandboxed)
     }
 
-    fn query(&self, typed: LogicalPlan) -> datafusion::error::Result<Query> {
+    fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
+        let plan = names.plan(select)?;
+        let readings = Readings::of(&plan, &names.evaluated.take())?;
+        let typed = typing::typed(plan, names.now_micros)?;
         let start = || {
             session::start(self.memory_bytes, self.spill_dir.clone())
                 .map(Arc::new)
                 .map_err(error_of)
         };
-        Query::new(typed, self.session.get_or_init(start).clone().map_err(crate::error::carry)?)
+        let session = self.session.get_or_init(start).clone().map_err(crate::error::carry)?;
+        Query::new(typed, readings, session)
     }
 
     fn statement(
@@ -211,7 +214,7 @@ impl Planner {
         now_micros: i64,
     ) -> datafusion::error::Result<Statement> {
         use ast::ObjectType::{MaterializedView, Table, View};
-        let query = |query| self.query(typed(query, catalog, Some(now_micros))?);
+        let query = |query| self.select(query, catalog, now_micros);
         Ok(match statement {
             ast::Statement::Query(select) => Statement::Query(query(select)?),
             ast::Statement::Explain { analyze, statement, options, .. } => {
@@ -295,12 +298,15 @@ fn typed(
     catalog: &Catalog,
     now_micros: Option<i64>,
 ) -> datafusion::error::Result<LogicalPlan> {
-    typing::typed(Names { catalog, system: None, now_micros }.plan(query)?, now_micros)
+    typing::typed(Names::new(catalog, None, now_micros).plan(query)?, now_micros)
 }
 
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where
 /// in `sql` it failed.
-fn guarded<T>(sql: &str, plan: impl FnOnce() -> datafusion::error::Result<T>) -> Result<T> {
+pub(crate) fn guarded<T>(
+    sql: &str,
+    plan: impl FnOnce() -> datafusion::error::Result<T>,
+) -> Result<T> {
     stacker::maybe_grow(Planner::STACK_BYTES, Planner::STACK_BYTES, plan)
         .map_err(|error| syntax::place(error_of(error), sql))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, RecordBatch},
     compute::concat,
-    datatypes::{DataType, SchemaRef},
+    datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::{
     common::DFSchema,
@@ -56,6 +56,10 @@ impl Compiled {
         exprs.iter().map(compile).collect::<Result<_>>().map(Self)
     }
 
+    pub(crate) fn types(&self, schema: &Schema) -> datafusion::error::Result<Vec<DataType>> {
+        self.0.iter().map(|expr| expr.data_type(schema)).collect()
+    }
+
     pub(crate) fn evaluate(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let evaluate =
             |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(rows)?.into_array(rows.num_rows());
@@ -75,7 +79,7 @@ impl Program {
         let may_run_here = cost.is_some() || sandboxes.is_none();
         let compiled = may_run_here.then(|| Compiled::new(exprs, &columns)).transpose()?;
         let types: Result<_, _> = match &compiled {
-            Some(compiled) => compiled.0.iter().map(|expr| expr.data_type(schema)).collect(),
+            Some(compiled) => compiled.types(schema),
             None => exprs.iter().map(|expr| expr.get_type(&columns)).collect(),
         };
         Ok(Self {
@@ -112,7 +116,8 @@ fn is_affordable(cost: Cost, rows: &RecordBatch) -> bool {
             || cost.work.of_batch(1, text_bytes(rows, widest_bytes)) <= SLICE_BYTES)
 }
 
-fn text_bytes(rows: &RecordBatch, measure: fn(&dyn Array) -> usize) -> usize {
+/// The size of the columns whose values vary in length, by one measure or another.
+pub(crate) fn text_bytes(rows: &RecordBatch, measure: fn(&dyn Array) -> usize) -> usize {
     let varying = rows.columns().iter().filter(|column| !is_fixed(column.data_type()));
     varying.map(|column| measure(column)).sum()
 }

@@ -22,12 +22,15 @@ use tallyfold_model::{Code, Error, Result};
 use crate::{
     Accuracy, Fragment,
     accuracy::promises,
+    clock::Readings,
     cut::{Stage, cut},
     error_of,
     expand::expand,
+    pipeline::Pipeline,
     scalar,
     session::{self, Session},
     syntax::shown_name,
+    template::condition_name,
     ties::break_ties,
     type_name,
     types::canonical,
@@ -74,6 +77,8 @@ pub struct Query {
     pub fragments: Vec<Fragment>,
     /// Whether an estimate decides which rows the answer has.
     pub picked_by_estimate: bool,
+    /// How it depends on the time of asking.
+    pub(crate) readings: Readings,
     plan: LogicalPlan,
     prerequisites: VecDeque<Stage>,
     supplied: usize,
@@ -83,6 +88,7 @@ pub struct Query {
 impl Query {
     pub(crate) fn new(
         typed: LogicalPlan,
+        readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
         let plan = without_unread_columns(expand(break_ties(typed)?)?)?;
@@ -93,6 +99,7 @@ impl Query {
             column.bound = accuracy;
         }
         query.picked_by_estimate = promised.picked_by_estimate;
+        query.readings = readings;
         query.prerequisites = prerequisites.into();
         Ok(query)
     }
@@ -113,6 +120,7 @@ impl Query {
             columns,
             fragments,
             picked_by_estimate: false,
+            readings: Readings::default(),
             plan,
             prerequisites,
             supplied: 0,
@@ -143,6 +151,23 @@ impl Query {
             *expr = filled(expr.clone(), &name, &values).map_err(error_of)?;
         }
         Ok(())
+    }
+
+    /// Puts the filter of another query's only fragment wherever a template has this placeholder.
+    pub(crate) fn fill_condition(&mut self, placeholder: &str, source: Self) {
+        let conjuncts = &source.fragments[0].filter;
+        let earlier = self.prerequisites.iter_mut().flat_map(|stage| &mut stage.fragments);
+        for Fragment { filter, .. } in earlier.chain(&mut self.fragments) {
+            if let Some(at) = filter.iter().position(|it| condition_name(it) == Some(placeholder)) {
+                filter.splice(at..=at, conjuncts.iter().cloned());
+            }
+        }
+        self.readings.include(source.readings);
+    }
+
+    /// What follows its fragment, if it has only one and the steps are simple.
+    pub(crate) fn pipeline(&self) -> Option<Pipeline> {
+        Pipeline::of(&self.plan)
     }
 
     /// The prerequisites in their order, and then the query itself.

@@ -123,6 +123,11 @@ pub(crate) fn slot(fragment: usize, schema: SchemaRef) -> Result<LogicalPlan> {
     LogicalPlanBuilder::scan(format!("fragment_{fragment}"), source, None)?.build()
 }
 
+/// Whether a step is one that [`slot`] made.
+pub(crate) fn is_slot(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::TableScan(scan) if scan.source.downcast_ref::<Slot>().is_some())
+}
+
 struct Slot {
     fragment: usize,
     schema: SchemaRef,

@@ -36,8 +36,18 @@ fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
     Ok(placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))))
 }
 
+/// `select` or `with`, if the text plainly begins with one. This needs no tokens, and so is quick.
+pub fn query_keyword(sql: &str) -> Option<&'static str> {
+    let first = sql.split_ascii_whitespace().next()?;
+    ["select", "with"].into_iter().find(|keyword| first.eq_ignore_ascii_case(keyword))
+}
+
 /// Where the statements are that semicolons separate. None is empty.
 pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
+    let body = sql.trim_ascii_end().trim_end_matches(';');
+    if query_keyword(body).is_some() && !body.contains(';') {
+        return Ok(Vec::from_iter(std::iter::once(0..body.len())));
+    }
     let mut statements = Vec::new();
     let mut open: Option<Range<usize>> = None;
     for (token, bytes) in tokens(sql)? {
@@ -79,6 +89,9 @@ pub(crate) fn parameter_at(name: &str) -> Option<usize> {
 
 /// The highest n of any `$n`.
 pub fn parameter_count(sql: &str) -> Result<usize> {
+    if !sql.contains('$') {
+        return Ok(0);
+    }
     let numbers = tokens(sql)?.filter_map(|(token, _)| match token {
         Token::Placeholder(name) => parameter_at(&name),
         _ => None,
@@ -88,6 +101,9 @@ pub fn parameter_count(sql: &str) -> Result<usize> {
 
 /// The text with the nth of these expressions in the place of each `$n`.
 pub fn bind(sql: &str, expressions: &[String]) -> Result<String> {
+    if expressions.is_empty() {
+        return Ok(sql.into());
+    }
     let (mut bound, mut copied) = (String::new(), 0);
     for (token, bytes) in tokens(sql)? {
         if let Token::Placeholder(name) = token

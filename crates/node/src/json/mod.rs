@@ -5,79 +5,134 @@
 
 pub(crate) mod value;
 
-use futures::{Stream, StreamExt, stream};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Serialize;
 use serde_json::{Value, json};
-use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result};
+use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result, Snapshot};
 use tallyfold_query::{Answer, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
 use tokio::time::Instant;
 
-use crate::{in_pieces, written};
+use crate::encoded;
 
 /// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
 pub fn answer(
     answer: Answer,
     asked: Instant,
     trace: bool,
-) -> impl Stream<Item = Result<Vec<u8>>> + Send {
-    let Answer { columns, rows, snapshot, missing, session, stats, .. } = answer;
-    let columns = Value::from_iter(columns.iter().map(column));
-    let opening = format!(r#"{{"columns":{columns},"rows":["#);
-    let pieces = in_pieces(rows);
-    let rows = pieces.enumerate().then(async |(nth, rows): (_, Result<_>)| {
-        written(&rows?, |rows| value::rows(rows, nth == 0)).await
+) -> impl Stream<Item = Result<Bytes>> + Send {
+    let Answer { columns, rows, cached, snapshot, missing, session, stats, .. } = answer;
+    let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
+    let mut is_first = true;
+    let rows = encoded(rows, cached, "json".into(), value::rows).map_ok(move |rows| {
+        let has_spare_comma = rows.count() > 0 && std::mem::take(&mut is_first);
+        rows.all().slice(usize::from(has_spare_comma)..)
     });
     let closing = async move {
-        let rest = json!({
-            "snapshot": snapshot,
-            "complete": missing.is_empty(),
-            "missing": Value::from_iter(missing.iter().map(gap)),
-            "session": session,
-            "query_id": stats.query().to_string(),
-            "stats": costs(&stats, asked, trace),
-        });
-        Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())
+        let closing = Closing {
+            snapshot,
+            complete: missing.is_empty(),
+            missing: missing.iter().map(gap).collect(),
+            session,
+            query_id: stats.query().to_string(),
+            stats: Costs::of(&stats, asked, trace),
+        };
+        Ok(format!("],{}\n", &text(&closing)[1..]).into())
     };
-    let all = stream::iter([Ok(opening.into_bytes())]).chain(rows).chain(stream::once(closing));
+    let all = stream::iter([Ok(opening.into())]).chain(rows).chain(stream::once(closing));
     all.scan(true, |going_well, piece| {
         let was_going_well = std::mem::replace(going_well, piece.is_ok());
         std::future::ready(was_going_well.then_some(piece))
     })
 }
 
-/// What an answer has cost since it was `asked`.
-pub fn costs(stats: &Stats, asked: Instant, trace: bool) -> Value {
-    let mut costs = json!({
-        "bytes_moved": stats.bytes_moved(),
-        "elapsed_ms": asked.elapsed().as_micros() as f64 / 1000.0,
-        "rows_scanned": stats.rows_scanned(),
-        "rows_covered": stats.rows_covered(),
-        "row_bytes": stats.row_bytes(),
-    });
-    let edge = |Edge { level, parent, child, bytes }| json!({"level": level, "parent": parent.to_string(), "child": child.to_string(), "bytes": bytes});
-    if trace {
-        costs["tree"] = stats.tree().into_iter().map(edge).collect();
-    }
-    costs
+/// The fields that follow the rows.
+#[derive(Serialize)]
+struct Closing {
+    snapshot: Snapshot,
+    complete: bool,
+    missing: Vec<Value>,
+    session: String,
+    query_id: String,
+    stats: Costs,
 }
 
-pub(crate) fn column(column: &OutputColumn) -> Value {
-    let mut described = json!({"name": column.name, "type": column.type_name(), "exact": false});
-    match column.bound {
-        Accuracy::Exact => described["exact"] = true.into(),
-        Accuracy::Derived => described["bound"] = json!({"kind": "derived"}),
-        Accuracy::Within(bound) => {
-            let (kind, epsilon, confidence) = match bound {
-                Bound::Relative { epsilon, confidence } => ("relative", epsilon, confidence),
-                Bound::Rank { epsilon, confidence } => ("rank", epsilon, confidence),
-                Bound::Frequency { epsilon, confidence } => ("frequency", epsilon, confidence),
-            };
-            described["bound"] =
-                json!({"kind": kind, "epsilon": epsilon, "confidence": confidence});
+#[derive(Serialize)]
+struct Costs {
+    bytes_moved: u64,
+    elapsed_ms: f64,
+    rows_scanned: u64,
+    rows_covered: u64,
+    row_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tree: Option<Vec<Value>>,
+}
+
+impl Costs {
+    fn of(stats: &Stats, asked: Instant, trace: bool) -> Self {
+        let edge = |Edge { level, parent, child, bytes }| json!({"level": level, "parent": parent.to_string(), "child": child.to_string(), "bytes": bytes});
+        Self {
+            bytes_moved: stats.bytes_moved(),
+            elapsed_ms: asked.elapsed().as_micros() as f64 / 1000.0,
+            rows_scanned: stats.rows_scanned(),
+            rows_covered: stats.rows_covered(),
+            row_bytes: stats.row_bytes(),
+            tree: trace.then(|| stats.tree().into_iter().map(edge).collect()),
         }
     }
-    described
+}
+
+/// What an answer has cost since it was `asked`.
+pub fn costs(stats: &Stats, asked: Instant) -> String {
+    text(&Costs::of(stats, asked, false))
+}
+
+#[derive(Serialize)]
+struct Column<'a> {
+    name: &'a str,
+    r#type: String,
+    exact: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bound: Option<Promise>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+enum Promise {
+    Derived,
+    Relative { epsilon: f64, confidence: f64 },
+    Rank { epsilon: f64, confidence: f64 },
+    Frequency { epsilon: f64, confidence: f64 },
+}
+
+impl<'a> Column<'a> {
+    fn of(column: &'a OutputColumn) -> Self {
+        let bound = match column.bound {
+            Accuracy::Exact => None,
+            Accuracy::Derived => Some(Promise::Derived),
+            Accuracy::Within(bound) => Some(match bound {
+                Bound::Relative { epsilon, confidence } => {
+                    Promise::Relative { epsilon, confidence }
+                }
+                Bound::Rank { epsilon, confidence } => Promise::Rank { epsilon, confidence },
+                Bound::Frequency { epsilon, confidence } => {
+                    Promise::Frequency { epsilon, confidence }
+                }
+            }),
+        };
+        Self { name: &column.name, r#type: column.type_name(), exact: bound.is_none(), bound }
+    }
+}
+
+/// Each column's name, type and accuracy.
+pub(crate) fn columns(columns: &[OutputColumn]) -> String {
+    text(&Vec::from_iter(columns.iter().map(Column::of)))
+}
+
+fn text(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("it is plain data")
 }
 
 /// `cluster_by` is null if the values are too many to list, and `times` if there are none.

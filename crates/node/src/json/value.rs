@@ -12,27 +12,24 @@ use arrow::{
     error::ArrowError,
     util::display::{ArrayFormatter, FormatOptions},
 };
+use serde::Serializer;
 use serde_json::Value;
 use tallyfold_model::{ClusterKey, Code, ColumnType, Error, Result};
+use tallyfold_query::EncodedRows;
 
 const TEXT: FormatOptions = FormatOptions::new()
     .with_display_error(false)
     .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
 
-/// Each row as an array, with a comma before all but the answer's first.
-pub fn rows(batch: &RecordBatch, are_first: bool) -> Result<Vec<u8>> {
-    let columns = batch.columns().iter().map(|column| values(column).map(Vec::into_iter));
-    let mut columns = columns.collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
-    let (mut out, mut row) = (Vec::new(), Vec::new());
-    for nth in 0..batch.num_rows() {
-        if nth > 0 || !are_first {
-            out.push(b',');
-        }
-        row.clear();
-        row.extend(columns.iter_mut().filter_map(Iterator::next));
-        serde_json::to_writer(&mut out, &row).map_err(unwritable)?;
-    }
-    Ok(out)
+/// Each row as a comma and an array.
+pub fn rows(batch: &RecordBatch) -> Result<EncodedRows> {
+    let columns = batch.columns().iter().map(values);
+    let columns = columns.collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
+    EncodedRows::write(batch.num_rows(), |row, out| {
+        out.push(b',');
+        let values = columns.iter().map(|column| &column[row]);
+        serde_json::Serializer::new(out).collect_seq(values).map_err(unwritable)
+    })
 }
 
 pub fn unwritable(error: impl std::fmt::Display) -> Error {

@@ -104,8 +104,9 @@ impl Cluster {
     pub async fn ask(&self, sql: &str, session: Option<String>) -> Result<Vec<u8>> {
         let question = Question { session, timeout: PATIENCE / 4, ..Question::new(sql) };
         let asking = async {
-            let caller = Caller { protocol: "test", settings: Vec::new() };
+            let caller = Caller::plain("test");
             json::answer(self.front().ask(question, caller).await?.0, Instant::now(), false)
+                .map_ok(Vec::from)
                 .try_concat()
                 .await
         };

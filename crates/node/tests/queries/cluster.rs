@@ -212,7 +212,8 @@ impl Cluster {
 
     pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
         let answer = self.gateway(gateway).ask(question).await?;
-        let body: Vec<u8> = json::answer(answer, Instant::now(), false).try_concat().await?;
+        let body: Vec<u8> =
+            json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
     }
 

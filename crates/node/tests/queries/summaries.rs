@@ -111,7 +111,8 @@ impl Meters {
         let answer =
             self.cluster.gateway(0).ask(Question { cache: false, ..Question::new(&sql) }).await?;
         let stats = answer.stats.clone();
-        let body: Vec<u8> = json::answer(answer, Instant::now(), false).try_concat().await?;
+        let body: Vec<u8> =
+            json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
         let reply: Reply = serde_json::from_slice(&body)?;
 
         let wanted = self.sent.iter().filter(|(bucket, _)| *bucket >= first);

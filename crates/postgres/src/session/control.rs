@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Code, Error};
+use tallyfold_node::Caller;
 use tallyfold_query::Question;
 
 use super::Session;
@@ -127,7 +128,7 @@ impl Session {
     async fn commit_writes(&mut self, link: &mut Link, lone_write: Option<String>) -> Result<()> {
         let question = self.question("COMMIT").await?;
         let front = &self.door.front;
-        let caller = self.caller();
+        let caller = Caller::plain(super::PROTOCOL);
         let committing = async {
             match (front.gateway.commit(&question).await, lone_write) {
                 // The client has seen nothing that depends on the first try, so there can be another.

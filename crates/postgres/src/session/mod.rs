@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use tallyfold_model::{Code, Right};
 use tallyfold_node::{Caller, Facts};
 use tallyfold_query::Question;
-use tallyfold_sql::{Fact, OutputColumn, words};
+use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
 
 use crate::{
     Door,
@@ -19,6 +19,8 @@ use crate::{
     settings::Settings,
     transaction::{Control, Transaction},
 };
+
+const PROTOCOL: &str = "postgres";
 
 pub struct Session {
     door: Arc<Door>,
@@ -31,9 +33,17 @@ pub struct Session {
     transaction: Transaction,
 }
 
+/// A statement's words. Of a query only the first matters here, and finding the rest takes long.
+fn words_of_command(sql: &str) -> Result<Vec<String>> {
+    match query_keyword(sql) {
+        Some(keyword) => Ok(vec![keyword.into()]),
+        None => Ok(words(sql)?),
+    }
+}
+
 /// Whether a statement gives rows, and so changes nothing.
 pub fn is_question(sql: &str) -> Result<bool> {
-    let words = words(sql)?;
+    let words = words_of_command(sql)?;
     let first = words.first().map_or("", String::as_str);
     Ok(["select", "with", "values", "table", "(", "explain", "show"].contains(&first))
 }
@@ -58,7 +68,7 @@ impl Session {
     /// Runs `sql`, which was made from the client's `original`.
     pub async fn run(&mut self, link: &mut Link, sql: &str, original: &str) -> Result<Rows> {
         self.admit(sql)?;
-        let words = words(sql)?;
+        let words = words_of_command(sql)?;
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         if let Some(control) = Control::parse(&words)? {
             return self.control(link, control).await;
@@ -70,7 +80,8 @@ impl Session {
             let message = format!("cannot execute {} in a read-only transaction", tag_of(&words));
             return Err(Report::error("25006", message));
         }
-        let (question, caller) = (self.question(sql).await?, self.caller());
+        let question = self.question(sql).await?;
+        let caller = Caller { protocol: PROTOCOL, settings: &|| self.all_settings() };
         let asking = self.cancel.or(link, self.door.front.ask(question, caller));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
@@ -85,7 +96,8 @@ impl Session {
         let notice = facts.as_ref().map(notice);
         let is_wanted =
             |it: &Report| it.severity == Severity::Warning || self.settings.wants_notices();
-        let rows = Rows::of(answer.columns, answer.rows).with(notice.filter(is_wanted));
+        let rows =
+            Rows::of(answer.columns, answer.rows, answer.cached).with(notice.filter(is_wanted));
         self.last = facts.or(self.last.take());
         Ok(rows)
     }
@@ -97,11 +109,12 @@ impl Session {
         sql: &str,
         original: &str,
     ) -> Result<Vec<OutputColumn>> {
-        match words(sql)?.first().map(String::as_str) {
+        match words_of_command(sql)?.first().map(String::as_str) {
             Some("show") => Ok(self.run(link, sql, original).await?.columns),
             _ if !is_question(sql)? => Ok(Vec::new()),
             _ => {
-                let planning = self.door.front.columns(self.question(sql).await?, self.caller());
+                let caller = Caller { protocol: PROTOCOL, settings: &|| self.all_settings() };
+                let planning = self.door.front.columns(self.question(sql).await?, caller);
                 let columns = self.cancel.or(link, planning).await?;
                 columns.map_err(|error| Report::located(error, sql, original))
             }
@@ -129,12 +142,13 @@ impl Session {
         Ok(Question { session, rights, transaction, ..self.settings.question(sql)? })
     }
 
-    fn caller(&self) -> Caller {
+    /// With the facts of the last answer.
+    fn all_settings(&self) -> Vec<(String, String)> {
         let mut settings = self.settings.all();
         if let Some(last) = &self.last {
             settings.extend(Fact::ALL.map(|(fact, name, _)| (name.into(), last.text(fact))));
         }
-        Caller { protocol: "postgres", settings }
+        settings
     }
 
     /// `None` if the statement is for the gateway.

@@ -10,7 +10,6 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_host::Host;
 use tokio::time::{Instant, sleep_until};
 
 use super::Question;
@@ -138,9 +137,9 @@ impl Tick {
 
 impl Seat {
     /// The time that the question is planned at.
-    pub fn now_micros(&mut self, host: &Host) -> i64 {
+    pub fn now_micros(&mut self, shared_micros: i64) -> i64 {
         self.planned = Some(Instant::now());
-        *self.tick.micros.lock().get_or_insert_with(|| host.wall_clock_micros())
+        *self.tick.micros.lock().get_or_insert(shared_micros)
     }
 }
 

@@ -11,7 +11,7 @@ use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights,
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
-use super::pace::Pace;
+use super::{CachedRows, pace::Pace};
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -97,6 +97,8 @@ pub struct Answer {
     pub columns: Vec<OutputColumn>,
     /// The rows. They are the whole answer only if the stream ends without an error.
     pub rows: BoxStream<'static, Result<RecordBatch>>,
+    /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
+    pub cached: Option<CachedRows>,
     /// The answer covers every batch of this snapshot, less `missing`.
     pub snapshot: Snapshot,
     /// Empty in a complete answer.
@@ -115,6 +117,7 @@ impl Answer {
         Self {
             columns,
             rows: Box::pin(futures::stream::empty()),
+            cached: None,
             snapshot,
             missing,
             session,

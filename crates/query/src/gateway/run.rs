@@ -94,6 +94,7 @@ impl<'a> Run<'a> {
         Ok(Answer {
             columns: query.columns.clone(),
             rows,
+            cached: None,
             snapshot: self.snapshot,
             missing,
             session: session.to_string(),

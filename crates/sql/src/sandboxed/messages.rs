@@ -3,7 +3,7 @@
 //! Rows and types travel as Arrow IPC. A reply's rows come first in its bytes, where they are
 //! aligned, so the node reads them without a copy.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::RecordBatch,
@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Error, Result, TableId};
 
-use crate::{Accuracy, Statement, Subject, System};
+use crate::{Accuracy, Statement, Subject, System, pipeline::Pipeline};
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
 pub(super) const PIECE_BYTES: usize = 256 << 10;
@@ -31,6 +31,8 @@ pub(super) struct Source {
     pub(super) catalog: u64,
     pub(super) system: Option<SystemRows>,
     pub(super) now_micros: i64,
+    /// Whether it may be made from a template, and be kept for more than one run.
+    pub(super) may_cache: bool,
 }
 
 /// A [`System`].
@@ -112,6 +114,12 @@ pub(super) struct Outline {
     pub(super) prerequisites: usize,
     /// Those of the first stage.
     pub(super) fragments: Vec<Bytes>,
+    /// The tables that the other stages read.
+    pub(super) later_tables: BTreeSet<TableId>,
+    /// Its readings of the clock, encoded.
+    pub(super) readings: Bytes,
+    /// The rest of the last stage, if the node may run that itself.
+    pub(super) pipeline: Option<Pipeline>,
 }
 
 /// What `EXPLAIN` says of a plan.

@@ -74,13 +74,38 @@ impl Sandboxed {
         self.runtime.as_ref()
     }
 
-    /// As [`crate::Planner::plan`], or with a `system` as [`crate::Planner::plan_system`].
+    /// As [`crate::Planner::plan`]. If it `may_cache`, it starts from what was planned before.
     pub async fn plan(
+        self: &Arc<Self>,
+        sql: &str,
+        catalog: &Arc<Catalog>,
+        now_micros: i64,
+        may_cache: bool,
+    ) -> Result<Planned> {
+        self.plan_with(sql, catalog, None, now_micros, may_cache).await
+    }
+
+    /// As [`crate::Planner::plan_system`].
+    pub async fn plan_system(
+        self: &Arc<Self>,
+        sql: &str,
+        catalog: &Arc<Catalog>,
+        system: &System,
+        now_micros: i64,
+    ) -> Result<PlannedQuery> {
+        match self.plan_with(sql, catalog, Some(system), now_micros, false).await? {
+            Planned::Query(query) => Ok(query),
+            _ => Err(Error::met_a_bug()),
+        }
+    }
+
+    async fn plan_with(
         self: &Arc<Self>,
         sql: &str,
         catalog: &Arc<Catalog>,
         system: Option<&System>,
         now_micros: i64,
+        may_cache: bool,
     ) -> Result<Planned> {
         syntax::check_text(sql).map_err(error_of)?;
         let catalog = self.numbered(catalog);
@@ -90,6 +115,7 @@ impl Sandboxed {
             catalog: catalog.number,
             system: system.map(SystemRows::of).transpose()?,
             now_micros,
+            may_cache,
         });
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {

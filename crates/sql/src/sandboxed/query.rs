@@ -1,15 +1,18 @@
 //! The node's handle on a query whose plan is in a sandbox.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema, SchemaRef},
+};
 use bytes::Bytes;
 use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use tallyfold_host::aside;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Result, TableId};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
@@ -21,6 +24,8 @@ use super::{
 };
 use crate::{
     Fragment, OutputColumn,
+    clock::{Readings, Validity},
+    pipeline::Pipeline,
     query::check_listed,
     session::BATCH_ROWS,
     size::{batch_bytes, take_piece},
@@ -43,6 +48,11 @@ pub struct PlannedQuery {
     /// Where the plan was made.
     slot: Slot,
     prerequisites: usize,
+    later_tables: BTreeSet<TableId>,
+    validity: Arc<Validity>,
+    /// What follows the last stage's fragment, if that needs no sandbox.
+    pipeline: Option<Arc<Pipeline>>,
+    schema: SchemaRef,
     /// The results of the stages so far.
     supplied: Vec<Bytes>,
 }
@@ -53,25 +63,43 @@ impl PlannedQuery {
         source: Arc<Source>,
         catalog: NumberedCatalog,
         slot: Slot,
-        Outline { fingerprint, bounds, prerequisites, fragments }: Outline,
+        outline: Outline,
         schema: Bytes,
     ) -> Result<Self> {
         let (schema, _) = read_rows(schema)?;
-        let columns = schema.fields().iter().zip(bounds).map(|(field, bound)| OutputColumn {
-            name: field.name().clone(),
-            data_type: field.data_type().clone(),
-            bound,
+        let columns = schema.fields().iter().zip(outline.bounds).map(|(field, bound)| {
+            OutputColumn { name: field.name().clone(), data_type: field.data_type().clone(), bound }
         });
+        let validity = Readings::decode(&outline.readings)?.validity(source.now_micros)?;
         Ok(Self {
             columns: columns.collect(),
-            fragments: decoded(&fragments, &catalog).await?,
+            fragments: decoded(&outline.fragments, &catalog).await?,
             sandboxed,
-            plan: PlanRef { source, fingerprint },
+            plan: PlanRef { source, fingerprint: outline.fingerprint },
             catalog,
             slot,
-            prerequisites,
+            prerequisites: outline.prerequisites,
+            later_tables: outline.later_tables,
+            validity: Arc::new(validity),
+            pipeline: outline.pipeline.map(Arc::new),
+            schema,
             supplied: Vec::new(),
         })
+    }
+
+    /// Whether planning its statement at another time, with the same catalog, would give this plan.
+    pub fn holds_at(&self, now_micros: i64) -> bool {
+        self.validity.includes(now_micros)
+    }
+
+    /// The tables that are read by the stages after the first.
+    pub fn later_tables(&self) -> &BTreeSet<TableId> {
+        &self.later_tables
+    }
+
+    /// The shape of the answer's rows.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
     }
 
     /// Whether the rows of this stage are the answer, rather than for [`Self::supply`].
@@ -107,13 +135,31 @@ impl PlannedQuery {
     }
 
     /// The rows of this stage, from the result of each of its fragments.
-    pub async fn finish(&self, inputs: Vec<Rows>) -> Result<Rows> {
+    pub async fn finish(&self, mut inputs: Vec<Rows>) -> Result<Rows> {
+        if let Some(pipeline) = self.pipeline.as_ref().filter(|_| self.is_at_last_stage())
+            && let [input] = &mut inputs[..]
+            && is_in_memory(input)
+        {
+            let batches: Vec<_> = input.try_collect().await?;
+            if let Some(rows) = pipeline.run(&batches, self.schema.clone()) {
+                return Ok(stream::iter((rows.num_rows() > 0).then_some(Ok(rows))).boxed());
+            }
+            *input = stream::iter(batches).map(Ok).boxed();
+        }
+        self.finish_in_sandbox(inputs).await
+    }
+
+    async fn finish_in_sandbox(&self, inputs: Vec<Rows>) -> Result<Rows> {
         let mut inputs =
             Vec::from_iter(inputs.into_iter().map(|rows| Input { rows, left_over: None }));
         let mut at_hand = Vec::new();
         for input in &mut inputs {
             // Reading from a shuffle sets work going, which must wait until its rows are wanted.
-            at_hand.push(if input.is_in_memory() { input.next().await? } else { Piece::default() });
+            at_hand.push(if is_in_memory(&input.rows) {
+                input.next().await?
+            } else {
+                Piece::default()
+            });
         }
         let stage = self.supplied.len();
         let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
@@ -133,6 +179,10 @@ impl PlannedQuery {
     async fn lease(&self) -> Result<Sandbox> {
         self.sandboxed.pool.lease(Some(self.slot)).await
     }
+}
+
+fn is_in_memory(rows: &Rows) -> bool {
+    rows.size_hint().1.is_some()
 }
 
 async fn decoded(fragments: &[Bytes], catalog: &NumberedCatalog) -> Result<Vec<Fragment>> {
@@ -185,10 +235,6 @@ struct Input {
 }
 
 impl Input {
-    fn is_in_memory(&self) -> bool {
-        self.rows.size_hint().1.is_some()
-    }
-
     async fn next(&mut self) -> Result<Piece> {
         let mut batch = match self.left_over.take() {
             Some(batch) => batch,

@@ -14,7 +14,7 @@ use arrow::{
     datatypes::{DataType, Field, Schema},
 };
 use bytes::Bytes;
-use datafusion::{common::DFSchema, logical_expr::LogicalPlan};
+use datafusion::common::DFSchema;
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sandbox::Service;
@@ -26,20 +26,21 @@ use super::{
         write_batch, write_rows,
     },
 };
-use crate::{Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, wire};
+use crate::{
+    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, template::Templates,
+    wire,
+};
 
-/// So many plans wait for their fragments. Older ones are forgotten, and made again if need be.
-const MOST_KEPT: usize = 64;
-/// Dashboards repeat their texts, so the drafts of so many short ones are kept for a catalog.
-const MOST_DRAFTS: usize = 256;
-const LONGEST_DRAFTED_BYTES: usize = 2 << 10;
+/// So many plans wait for their fragments, or for their next run. Older ones are forgotten, and made again if need be.
+const MOST_KEPT: usize = 256;
 
 /// What runs in a node's sandboxes.
 pub struct SqlService {
     planner: Planner,
     catalog: Option<(u64, Arc<Catalog>)>,
-    /// By their text, the most recently used first.
-    drafts: VecDeque<(String, LogicalPlan)>,
+    /// For that catalog.
+    templates: Templates,
+    /// The most recently used first.
     kept: VecDeque<Arc<Plan>>,
     cursor: Option<Cursor>,
     /// The expressions that it last evaluated, since a scan sends the same with every batch.
@@ -52,6 +53,7 @@ struct Plan {
     query: Query,
     stages: Vec<Query>,
     fingerprint: u64,
+    may_run_again: bool,
 }
 
 /// A reply, and the rows that are attached to it.
@@ -70,7 +72,7 @@ impl SqlService {
         Self {
             planner: Planner::new(memory_bytes, spill_dir),
             catalog: None,
-            drafts: VecDeque::new(),
+            templates: Templates::default(),
             kept: VecDeque::new(),
             cursor: None,
             compiled: None,
@@ -84,7 +86,7 @@ impl SqlService {
         let reply = match request {
             Request::Catalog(number, catalog) => {
                 self.catalog = Some((number, catalog));
-                self.drafts.clear();
+                self.templates = Templates::default();
                 Reply::Done
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
@@ -123,31 +125,19 @@ impl SqlService {
         Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))
     }
 
-    fn statement(&mut self, source: &Source, catalog: &Catalog) -> Result<Statement> {
-        let Source { sql, system, now_micros, .. } = source;
-        match system {
-            None => match self.draft(sql, catalog) {
-                Some(draft) => self.planner.complete(sql, draft, *now_micros).map(Statement::Query),
-                None => self.planner.plan(sql, catalog, *now_micros),
-            },
-            Some(system) => self
-                .planner
-                .plan_system(sql, catalog, &system.read()?, *now_micros)
-                .map(Statement::Query),
-        }
-    }
-
     /// `catalog` must be the one that this sandbox was last sent.
-    fn draft(&mut self, sql: &str, catalog: &Catalog) -> Option<LogicalPlan> {
-        if sql.len() > LONGEST_DRAFTED_BYTES {
-            return None;
+    fn statement(&mut self, source: &Source, catalog: &Catalog) -> Result<Statement> {
+        let Source { sql, system, now_micros, may_cache, .. } = source;
+        if let Some(system) = system {
+            let query = self.planner.plan_system(sql, catalog, &system.read()?, *now_micros)?;
+            return Ok(Statement::Query(query));
         }
-        let draft = match self.drafts.iter().position(|(text, _)| text == sql) {
-            Some(at) => self.drafts.remove(at)?,
-            None => (sql.to_owned(), self.planner.draft(sql, catalog)?),
-        };
-        self.drafts.truncate(MOST_DRAFTS - 1);
-        Some(self.drafts.push_front_mut(draft).1.clone())
+        if *may_cache
+            && let Some(query) = self.templates.plan(&self.planner, sql, catalog, *now_micros)
+        {
+            return Ok(Statement::Query(query));
+        }
+        self.planner.plan(sql, catalog, *now_micros)
     }
 
     fn outline(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {
@@ -156,39 +146,41 @@ impl SqlService {
             Statement::Explain { analyze, query } => (query, Some(analyze)),
             change => return Ok((Reply::Change(change), Vec::new())),
         };
-        let plan = self.keep(source, catalog, query)?;
+        let plan = Plan::new(source, catalog, query)?;
+        let later_fragments = plan.stages[1..].iter().flat_map(|stage| &stage.fragments);
         let outline = Outline {
             fingerprint: plan.fingerprint,
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
+            later_tables: later_fragments.map(|fragment| fragment.table).collect(),
+            readings: plan.query.readings.encode()?,
+            pipeline: plan.query.pipeline(),
         };
         let explanation = analyze.map(|analyze| plan.explanation(analyze));
-        Ok((Reply::Query(outline, explanation), write_rows(&plan.query.schema(), &[])?))
+        let columns = write_rows(&plan.query.schema(), &[])?;
+        // The node is unlikely to come back for a plan that it can finish by itself.
+        if outline.pipeline.is_none() || outline.prerequisites > 0 {
+            self.keep(plan);
+        }
+        Ok((Reply::Query(outline, explanation), columns))
     }
 
-    fn keep(&mut self, source: &Source, catalog: Arc<Catalog>, query: Query) -> Result<Arc<Plan>> {
-        let stages = query.clone().stages();
-        let fragments = || stages.iter().flat_map(|stage| &stage.fragments);
-        Weight::of(fragments()).check()?;
-        let mut hasher = DefaultHasher::new();
-        fragments().for_each(|fragment| fragment.hash(&mut hasher));
-        let fingerprint = hasher.finish();
-        let plan = Arc::new(Plan { number: source.number, catalog, query, stages, fingerprint });
+    fn keep(&mut self, plan: Arc<Plan>) -> Arc<Plan> {
         self.kept.truncate(MOST_KEPT - 1);
-        self.kept.push_front(plan.clone());
-        Ok(plan)
+        self.kept.push_front_mut(plan).clone()
     }
 
     /// The plan, which is made again unless it has been kept. `None` if that needs its catalog.
     fn recall(&mut self, PlanRef { source, fingerprint }: &PlanRef) -> Result<Option<Arc<Plan>>> {
-        if let Some(plan) = self.kept.iter().find(|plan| plan.number == source.number) {
-            return Ok(Some(plan.clone()));
+        let known = self.kept.iter().position(|plan| plan.number == source.number);
+        if let Some(plan) = known.and_then(|at| self.kept.remove(at)) {
+            return Ok(Some(self.keep(plan)));
         }
         let Some(catalog) = self.catalog(source.catalog) else { return Ok(None) };
         let plan = match self.statement(source, &catalog)? {
             Statement::Query(query) | Statement::Explain { query, .. } => {
-                Some(self.keep(source, catalog, query)?)
+                Some(self.keep(Plan::new(source, catalog, query)?))
             }
             _ => None,
         };
@@ -196,7 +188,7 @@ impl SqlService {
     }
 
     async fn finish(&mut self, plan: &Plan, stage: usize, inputs: Vec<Piece>) -> Result<Answer> {
-        if stage + 1 == plan.stages.len() {
+        if stage + 1 == plan.stages.len() && !plan.may_run_again {
             self.kept.retain(|kept| kept.number != plan.number);
         }
         let query = &plan.stages[stage];
@@ -232,6 +224,18 @@ impl SqlService {
 }
 
 impl Plan {
+    fn new(source: &Source, catalog: Arc<Catalog>, query: Query) -> Result<Arc<Self>> {
+        let stages = query.clone().stages();
+        let fragments = || stages.iter().flat_map(|stage| &stage.fragments);
+        Weight::of(fragments()).check()?;
+        let mut hasher = DefaultHasher::new();
+        fragments().for_each(|fragment| fragment.hash(&mut hasher));
+        let fingerprint = hasher.finish();
+        let may_run_again = source.may_cache && fragments().next().is_some();
+        let number = source.number;
+        Ok(Arc::new(Self { number, catalog, query, stages, fingerprint, may_run_again }))
+    }
+
     fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {
         fragments.iter().map(|it| it.encode(&self.catalog.tables[&it.table])).collect()
     }

@@ -116,7 +116,8 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
         Field::new(shown_name(field.name()), types::canonical(field.data_type()), true)
     };
     for view in names.catalog.views.values() {
-        let plan = Names { system: None, ..*names }.plan(syntax::parse_query(&view.select)?)?;
+        let plan = Names::new(names.catalog, None, names.now_micros)
+            .plan(syntax::parse_query(&view.select)?)?;
         add(
             view_oid(view),
             typing::typed(plan, None)?.schema().fields().iter().map(shown).collect(),

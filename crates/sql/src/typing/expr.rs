@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
-    datatypes::{DataType, Schema},
+    datatypes::{DataType, Field, Schema},
 };
 use datafusion::{
     common::{
@@ -17,7 +17,9 @@ use datafusion::{
     execution::context::ExecutionProps,
     logical_expr::{
         BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, binary_expr,
-        expr::ScalarFunction, expr_rewriter::NamePreserver, lit, when,
+        expr::{Placeholder, ScalarFunction},
+        expr_rewriter::NamePreserver,
+        lit, when,
     },
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
@@ -30,6 +32,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     scalar,
     size::{constant_bytes, total_bytes},
+    template::condition_name,
     types::{
         MOST_DIGITS, TIMESTAMP, canonical, common, decimal, digits, holds, type_name, wall_clock,
     },
@@ -237,6 +240,10 @@ impl<'a> Typer<'a> {
                 Ok(lit(ScalarValue::Decimal128(Some(value.into()), 20, 0)))
             }
             Expr::Column(_) | Expr::Literal(..) | Expr::ScalarSubquery(_) => self.canonical(expr),
+            _ if let Some(name) = condition_name(&expr) => {
+                let boolean = Arc::new(Field::new("", DataType::Boolean, true));
+                Ok(Expr::Placeholder(Placeholder::new_with_field(name.into(), Some(boolean))))
+            }
             Expr::Placeholder(parameter) => {
                 Err(bad_sql(format!("the parameter \"{}\" has no value", parameter.id)))
             }
@@ -353,7 +360,7 @@ impl<'a> Typer<'a> {
         let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {
-            ("now" | "localtimestamp" | "current_date", _) => return self.clock(name),
+            _ if time::reads_clock(name) => return self.clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),

@@ -30,7 +30,7 @@ use datafusion::{
     },
 };
 pub(crate) use expr::{Typer, compile, fold};
-pub(crate) use time::are_wall_clock;
+pub(crate) use time::{are_wall_clock, reads_clock};
 
 use crate::error::{bad_sql, unsupported};
 

@@ -37,6 +37,11 @@ pub(crate) fn are_wall_clock(operands: &[DataType]) -> bool {
     operands.iter().any(is_wall_clock) && !operands.contains(&TIMESTAMP)
 }
 
+/// Whether the function with this name gives the time of asking.
+pub(crate) fn reads_clock(name: &str) -> bool {
+    matches!(name, "now" | "localtimestamp" | "current_date")
+}
+
 impl Typer<'_> {
     /// Whether [`Self::convert_time`] has to make this cast.
     pub(super) fn depends_on_kind(from: &DataType, to: &DataType) -> bool {

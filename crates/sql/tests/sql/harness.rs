@@ -90,7 +90,7 @@ impl Database {
     }
 
     async fn answer(&self, sql: &str) -> Result<String> {
-        let planned = self.planner.sandboxed().plan(sql, &self.catalog, None, NOW_MICROS).await?;
+        let planned = self.planner.sandboxed().plan(sql, &self.catalog, NOW_MICROS, true).await?;
         let Planned::Query(mut query) = planned else { return Ok("done".into()) };
         while !query.is_at_last_stage() {
             query.supply(self.run(&query).await?).await?;

@@ -76,7 +76,7 @@ pub async fn list(
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);
     let (snapshot, pages) = within(TIMEOUT, Error::NO_LEDGER, listing).await?;
     let line = |batch: &Listed| format!("{}\n", json!(batch));
-    let lines = pages.map_ok(move |page| page.iter().map(line).collect::<String>().into_bytes());
+    let lines = pages.map_ok(move |page| page.iter().map(line).collect::<String>().into());
     let response = body::respond("application/x-ndjson", lines).await?;
     Ok(([("tallyfold-snapshot", snapshot.to_string())], response).into_response())
 }

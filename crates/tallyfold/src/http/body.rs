@@ -1,6 +1,13 @@
 //! Bodies in both directions, never held in memory without bound.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
@@ -10,6 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
@@ -123,17 +131,54 @@ async fn discard(chunks: BodyDataStream) {
 /// breaks the connection, which no HTTP client takes for the end.
 pub async fn respond(
     content_type: &'static str,
-    pieces: impl Stream<Item = Result<Vec<u8>>> + Send + 'static,
+    pieces: impl Stream<Item = Result<Bytes>> + Send + 'static,
 ) -> Result<Response> {
-    let (mut pieces, mut opening) = (Box::pin(pieces), Vec::new());
+    let mut pieces = Box::pin(pieces);
+    let mut opening = Pieces::default();
     let body = loop {
         match pieces.try_next().await? {
-            Some(piece) => opening.extend(piece),
-            None => break Body::from(opening),
+            Some(piece) => opening.push(piece),
+            None => break Body::new(opening),
         }
-        if opening.len() > WHOLE_BYTES {
-            break Body::from_stream(stream::iter([Ok(opening)]).chain(pieces));
+        if opening.bytes > WHOLE_BYTES {
+            break Body::from_stream(stream::iter(opening.pieces).map(Ok).chain(pieces));
         }
     };
     Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}
+
+/// A body of a known length, whose pieces go to the socket without being copied together.
+#[derive(Default)]
+struct Pieces {
+    pieces: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Pieces {
+    fn push(&mut self, piece: Bytes) {
+        self.bytes += piece.len();
+        self.pieces.push_back(piece);
+    }
+}
+
+impl HttpBody for Pieces {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let piece = self.pieces.pop_front();
+        self.bytes -= piece.as_ref().map_or(0, Bytes::len);
+        Poll::Ready(piece.map(|piece| Ok(Frame::data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.bytes == 0
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.bytes as u64)
+    }
 }

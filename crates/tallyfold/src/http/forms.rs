@@ -57,7 +57,7 @@ impl Form {
             append(&mut head.headers, format!("tallyfold-{}", name.replace('_', "-")), &value);
         }
         let add_stats = move |headers: &mut HeaderMap| {
-            append(headers, STATS.to_string(), &json::costs(&stats, asked, false).to_string());
+            append(headers, STATS.to_string(), &json::costs(&stats, asked));
         };
         if rows.size_hint().exact().is_some() {
             add_stats(&mut head.headers);

@@ -49,8 +49,7 @@ pub async fn ask(
         rights,
         ..Question::new(asked.sql)
     };
-    let caller = Caller { protocol: "http", settings: Vec::new() };
-    let (answer, _) = app.node.front()?.ask(question, caller).await?;
+    let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
     Ok(form.respond(answer, arrived, asked.trace).await?)
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
+use super::dashboard::Protocol;
 use super::groups::Trial;
 use super::query::Mix;
 use crate::cluster::Spec;
@@ -61,6 +62,12 @@ pub struct Args {
     /// Forbid the load's queries to use what earlier ones left in any cache
     #[arg(long, help_heading = LOAD)]
     pub no_cache: bool,
+    /// What the dashboards of a peak speak
+    #[arg(long, help_heading = LOAD, default_value = "http")]
+    pub protocol: Protocol,
+    /// The clients at each step towards a peak [default: twice as many while that gains]
+    #[arg(long, help_heading = LOAD, value_delimiter = ',', value_name = "COUNTS")]
+    pub clients: Vec<usize>,
     /// How long the load waits for each attempt at a request
     #[arg(long, help_heading = LOAD, default_value_t = 10_000)]
     pub timeout_ms: u32,

@@ -9,11 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::dashboard::{Address, Dashboard};
 use super::latency::{Request, Timing};
 use super::query::{Mix, Query};
 use super::record::{Kept, Record};
@@ -23,6 +25,10 @@ use crate::meters::{Feed, now_s};
 
 /// How many of a stream's requests may be out at once.
 const IN_FLIGHT: usize = 512;
+
+/// A closed loop may be sent a gigabyte of answers a second. All are checked for staleness, and one
+/// in so many is kept to be recomputed.
+const ANSWERS_A_SAMPLE: usize = 32;
 
 /// Where a stream's requests come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +54,8 @@ pub struct Driver {
     pub feed: Arc<Feed>,
     pub mix: Mutex<Mix>,
     pub record: Mutex<Record>,
+    /// For the dashboards of a closed loop.
+    pub addresses: Vec<Address>,
     /// Whether the load's queries may use caches.
     pub cache: bool,
     /// For a request's wait for its turn, and for each attempt.
@@ -96,16 +104,52 @@ impl Driver {
         clients: usize,
         period: Range<Instant>,
     ) -> Vec<Timing> {
-        let client = |driver: Arc<Self>| async move {
-            let (turns, mut timings) = (Semaphore::new(1), Vec::new());
-            sleep_until(period.start).await;
-            while Instant::now() < period.end {
-                timings.push(driver.request(source, Instant::now(), &turns).await);
+        let client = |nth: usize| {
+            let driver = self.clone();
+            let address = &self.addresses[nth % self.addresses.len()];
+            let mut dashboard = (source == Source::Dashboards)
+                .then(|| Dashboard::new(address, self.cache, self.timeout));
+            async move {
+                let turns = Semaphore::new(1);
+                let mut timings = Vec::new();
+                sleep_until(period.start).await;
+                while Instant::now() < period.end {
+                    let is_sampled = (nth + timings.len()).is_multiple_of(ANSWERS_A_SAMPLE);
+                    timings.push(match &mut dashboard {
+                        Some(dashboard) => driver.refresh(dashboard, is_sampled).await,
+                        None => driver.request(source, Instant::now(), &turns).await,
+                    });
+                }
+                timings
             }
-            timings
         };
-        let clients: JoinSet<_> = std::iter::repeat_n(self, clients).map(client).collect();
+        let clients: JoinSet<_> = (0..clients).map(client).collect();
         clients.join_all().await.into_iter().flatten().collect()
+    }
+
+    /// Has a dashboard ask the next question of the mix.
+    async fn refresh(&self, dashboard: &mut Dashboard, is_sampled: bool) -> Timing {
+        let due = Instant::now();
+        let asked_s = now_s();
+        let query = self.mix.lock().dashboard(&self.feed.schedule(), asked_s);
+        let protocol = dashboard.protocol();
+        let seen_before = self.record.lock().newest_seen;
+        let reply = dashboard.ask(query.sql(self.feed.table())).await;
+        let ended = Instant::now();
+
+        let outcome = reply.and_then(|reply| {
+            let snapshot = protocol.snapshot_of(reply).context("the reply names no snapshot")?;
+            if is_sampled {
+                let during_s = asked_s..=now_s();
+                let kept = Kept { query, during_s, snapshot, protocol, reply: reply.into() };
+                self.record.lock().answered(kept, seen_before);
+            } else {
+                self.record.lock().note_snapshot(query.kind, snapshot, seen_before);
+            }
+            Ok(0)
+        });
+        let outcome = outcome.map_err(|failure| format!("{failure:#}"));
+        Timing { request: Request::Query(query.kind), due, ended, outcome, retries: 0 }
     }
 
     async fn request(&self, source: Source, due: Instant, turns: &Semaphore) -> Timing {

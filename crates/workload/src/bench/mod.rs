@@ -9,11 +9,13 @@
 
 mod args;
 mod check;
+mod dashboard;
 mod deep;
 mod groups;
 mod latency;
 mod load;
 mod phases;
+mod postgres;
 mod print;
 mod query;
 mod record;
@@ -88,6 +90,7 @@ async fn benchmark(args: &Args) -> Result<Report> {
         feed: feed.clone(),
         mix: Mix::new(args.seed).into(),
         record: Default::default(),
+        addresses: target.addresses(args.protocol)?,
         cache: !args.no_cache,
         timeout: Duration::from_millis(args.timeout_ms.into()),
     });

@@ -159,7 +159,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Doubles the number of clients until two steps on end bring no gain.
+    /// Unless the steps are given, doubles the number of clients until two on end bring no gain.
     async fn climb(
         &mut self,
         phase: Phase,
@@ -167,7 +167,9 @@ impl<'a> Run<'a> {
         beside: &[(Source, Pace)],
     ) -> Result<()> {
         let (mut best_per_s, mut steps_without_gain) = (0.0, 0);
-        for clients in (1..=11).map(|step| 1 << step) {
+        let doubling = Vec::from_iter((0..=11).map(|step| 1 << step));
+        let are_given = !self.args.clients.is_empty();
+        for &clients in if are_given { &self.args.clients } else { &doubling } {
             let streams = [beside, &[(source, Pace::Clients(clients))]].concat();
             let measured = self.measure(phase, &streams, 1, self.brief_s()).await?;
             let measured = Measured { clients: Some(clients), ..measured };
@@ -176,7 +178,7 @@ impl<'a> Run<'a> {
 
             steps_without_gain = if per_s > best_per_s * 1.05 { 0 } else { steps_without_gain + 1 };
             best_per_s = per_s.max(best_per_s);
-            if steps_without_gain == 2 {
+            if steps_without_gain == 2 && !are_given {
                 break;
             }
         }

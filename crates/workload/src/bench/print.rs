@@ -157,7 +157,9 @@ impl Report {
             let limits = if best.latency.shortfalls().is_empty() { "within" } else { "outside" };
             let (per_s, all) = (best.peak_per_s(), best.usage.bytes_per_s);
             let each = bytes(all / per_s);
-            writeln!(f, "{}: {per_s:.0} {unit}/s at {each} each, {limits} the limits.", name(best))
+            let cpu_us = best.usage.cores.total / per_s * 1e6;
+            let cost = format!("{each} and {cpu_us:.1} µs of the nodes' CPU each");
+            writeln!(f, "{}: {per_s:.0} {unit}/s at {cost}, {limits} the limits.", name(best))
         })
     }
 

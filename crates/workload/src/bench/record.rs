@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use serde::Deserialize;
-
+use super::dashboard::Protocol;
 use super::query::{Kind, Query};
 use crate::client::{Failure, Receipt};
 use crate::meters::Sent;
@@ -37,13 +36,16 @@ pub struct Kept {
     /// From asking to hearing. The gateway's `now()` lies within.
     pub during_s: RangeInclusive<i64>,
     pub snapshot: u64,
-    pub json: Box<[u8]>,
+    pub protocol: Protocol,
+    pub reply: Box<[u8]>,
 }
 
 /// Every answer of a kind while they fit, then every second one, every fourth, and so on.
 #[derive(Debug, Default)]
 pub struct Sample {
-    pub offered: u64,
+    /// With those that were never offered.
+    pub answers: u64,
+    offered: u64,
     pub kept: Vec<Kept>,
     halvings: u32,
     bytes: usize,
@@ -56,38 +58,40 @@ impl Record {
 
     /// `seen_before` is what `newest_seen` was before the question left.
     pub fn answered(&mut self, answer: Kept, seen_before: u64) {
-        if answer.snapshot < seen_before {
-            self.behind.insert(Behind { snapshot: answer.snapshot, seen_before });
-        }
-        self.newest_seen = self.newest_seen.max(answer.snapshot);
+        self.note_snapshot(answer.query.kind, answer.snapshot, seen_before);
         self.answers.entry(answer.query.kind).or_default().offer(answer, KEPT_BYTES);
+    }
+
+    /// The same for an answer that is checked only for staleness.
+    pub fn note_snapshot(&mut self, kind: Kind, snapshot: u64, seen_before: u64) {
+        if snapshot < seen_before {
+            self.behind.insert(Behind { snapshot, seen_before });
+        }
+        self.newest_seen = self.newest_seen.max(snapshot);
+        self.answers.entry(kind).or_default().answers += 1;
     }
 }
 
 impl Kept {
-    /// Reads only the snapshot; the rows can wait.
+    /// An answer over HTTP. Reads only the snapshot; the rows can wait.
     pub fn new(query: Query, during_s: RangeInclusive<i64>, json: &[u8]) -> Result<Self, Failure> {
-        #[derive(Deserialize)]
-        struct Head {
-            snapshot: u64,
-        }
-
-        let Head { snapshot } =
-            serde_json::from_slice(json).map_err(|error| Failure::Malformed(error.to_string()))?;
-        Ok(Self { query, during_s, snapshot, json: json.into() })
+        let protocol = Protocol::Http;
+        let nameless = || Failure::Malformed("it names no snapshot".into());
+        let snapshot = protocol.snapshot_of(json).ok_or_else(nameless)?;
+        Ok(Self { query, during_s, snapshot, protocol, reply: json.into() })
     }
 }
 
 impl Sample {
     fn offer(&mut self, answer: Kept, budget_bytes: usize) {
         if self.offered.trailing_zeros() >= self.halvings {
-            self.bytes += answer.json.len();
+            self.bytes += answer.reply.len();
             self.kept.push(answer);
         }
         self.offered += 1;
         if self.bytes > budget_bytes && self.kept.len() > 1 {
             self.kept = std::mem::take(&mut self.kept).into_iter().step_by(2).collect();
-            self.bytes = self.kept.iter().map(|kept| kept.json.len()).sum();
+            self.bytes = self.kept.iter().map(|kept| kept.reply.len()).sum();
             self.halvings += 1;
         }
     }
@@ -102,7 +106,16 @@ mod tests {
         let mut sample = Sample::default();
         for snapshot in 0..100 {
             let query = Query::first_askings()[0];
-            sample.offer(Kept { query, during_s: 0..=0, snapshot, json: [0; 10].into() }, 80);
+            sample.offer(
+                Kept {
+                    query,
+                    during_s: 0..=0,
+                    snapshot,
+                    protocol: Protocol::Http,
+                    reply: [0; 10].into(),
+                },
+                80,
+            );
         }
         let kept: Vec<_> = sample.kept.iter().map(|kept| kept.snapshot).collect();
         assert_eq!(kept, [0, 16, 32, 48, 64, 80, 96]);

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use super::Args;
+use super::dashboard::{Address, Protocol};
 use super::usage::{Kernel, Probe, Spread};
 use crate::client::{Client, Status};
 use crate::cluster::{DiskUsage, LocalCluster, Node, nodes_in};
@@ -63,6 +64,16 @@ impl Target {
             local_nodes: nodes,
             _started: started,
         })
+    }
+
+    /// Where dashboards that speak this protocol can connect.
+    pub fn addresses(&self, protocol: Protocol) -> Result<Vec<Address>> {
+        if self.local_nodes.is_empty() {
+            ensure!(protocol == Protocol::Http, "a cluster elsewhere is asked only over HTTP");
+            return Ok(self.gateways.iter().cloned().map(Address::Remote).collect());
+        }
+        let gateways = self.local_nodes.iter().filter(|node| node.is("gateway"));
+        Ok(gateways.map(|node| Address::Local(node.clone(), protocol)).collect())
     }
 
     pub fn storage(&self, status: &Status) -> Storage {

@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::recompute::{Group, GroupKey, Recomputation, tariff_rank};
 use crate::bench::query::{Key, Kind, Measure, TOP, kwh};
 use crate::bench::record::Kept;
-use crate::client::{Answer, Column};
+use crate::client::Column;
 use crate::meters::{DAY_S, HOUR_S, TARIFFS};
 
 const DISTINCT_ERROR: f64 = 0.02;
@@ -88,7 +88,7 @@ pub fn compare(kept: &Kept, truth: &Recomputation) -> Tally {
 }
 
 fn compare_answer(kept: &Kept, truth: &Recomputation, tally: &mut Tally) -> Result<()> {
-    let answer: Answer = serde_json::from_slice(&kept.json)?;
+    let answer = kept.protocol.parse(&kept.reply)?;
     ensure!(answer.complete && answer.missing.is_empty(), "it is partial, which was not allowed");
 
     let kind = kept.query.kind;

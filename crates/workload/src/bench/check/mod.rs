@@ -65,7 +65,7 @@ pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
         let most = if kind == Kind::Q5 { AD_HOC_ROWS / rows.max(1) + 1 } else { u64::MAX };
         let stride = (sample.kept.len() as u64).div_ceil(most).max(1) as usize;
         let answers: Vec<_> = sample.kept.iter().step_by(stride).collect();
-        (kind, Checked { answers: sample.offered, tally: check_answers(fleet, &log, &answers) })
+        (kind, Checked { answers: sample.answers, tally: check_answers(fleet, &log, &answers) })
     });
     for (kind, checked) in tallies.collect::<Vec<_>>() {
         broken.extend(checked.tally.broken().map(|what| format!("{kind:?}: {what}")));

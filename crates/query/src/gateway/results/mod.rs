@@ -1,0 +1,92 @@
+//! The result cache: for each text that was lately asked, its plan, its rows, and those rows as
+//! each protocol writes them.
+//!
+//! Every statement still makes its own linearizable read, and nothing here expires by time.
+//!
+//! | what is kept | is used only if | module |
+//! | --- | --- | --- |
+//! | a plan | the catalog is the very same, and `now()` would fold to the same constants | `entry` |
+//! | its rows | the ledger shows no new batch within the plan's footprints | `result` |
+//! | a row's bytes | that row has the same values | `encoding` |
+//!
+//! The text is the whole key, since nothing else can change a complete answer: every session is in
+//! UTC, no function is volatile, and a reader may read every table. A statement with `as_of`, with
+//! `cache` off or in a transaction that has written does not come here, and a partial answer is
+//! never kept.
+
+mod encoding;
+mod entry;
+mod result;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quick_cache::{Weighter, unsync::Cache};
+use tallyfold_sql::LONG_TEXT_BYTES;
+
+pub use self::encoding::{CachedRows, EncodedRows};
+use self::entry::Entry;
+use super::Question;
+
+/// About what a dashboard's entry takes. The cache sizes its tables by it.
+const USUAL_ENTRY_BYTES: usize = 16 << 10;
+/// Larger results are streamed to their clients, and not kept.
+const LARGEST_RESULT_BYTES: usize = 2 << 20;
+
+/// One gateway's entries. Texts that are asked only once are the first to be evicted.
+pub struct ResultCache {
+    entries: Mutex<Cache<Arc<str>, Weighed, ByBytes>>,
+    largest_result_bytes: usize,
+}
+
+struct Weighed {
+    entry: Arc<Entry>,
+    bytes: usize,
+}
+
+impl Weighed {
+    fn now(entry: &Arc<Entry>) -> Self {
+        Self { entry: entry.clone(), bytes: entry.bytes() }
+    }
+}
+
+struct ByBytes;
+
+impl Weighter<Arc<str>, Weighed> for ByBytes {
+    fn weight(&self, _: &Arc<str>, weighed: &Weighed) -> u64 {
+        weighed.bytes as u64
+    }
+}
+
+impl ResultCache {
+    pub fn new(budget_bytes: usize) -> Arc<Self> {
+        let count = (budget_bytes / USUAL_ENTRY_BYTES).max(1);
+        Arc::new(Self {
+            entries: Mutex::new(Cache::with_weighter(count, budget_bytes as u64, ByBytes)),
+            largest_result_bytes: LARGEST_RESULT_BYTES.min(budget_bytes / 16),
+        })
+    }
+
+    /// The entry for a question's text, which may be new. `None` if it must not use the cache.
+    pub fn entry(self: &Arc<Self>, question: &Question) -> Option<Arc<Entry>> {
+        let sql = question.sql.as_str();
+        if !question.may_cache() || sql.len() > LONG_TEXT_BYTES || self.largest_result_bytes == 0 {
+            return None;
+        }
+        let mut entries = self.entries.lock();
+        if let Some(known) = entries.get(sql) {
+            return Some(known.entry.clone());
+        }
+        let entry = Arc::new(Entry::new(sql.into(), Arc::downgrade(self)));
+        entries.insert(entry.sql.clone(), Weighed::now(&entry));
+        Some(entry)
+    }
+
+    /// Takes note that an entry has grown or shrunk, unless it has been evicted.
+    fn reweigh(&self, entry: &Arc<Entry>) {
+        let mut entries = self.entries.lock();
+        if entries.peek(&entry.sql).is_some_and(|known| Arc::ptr_eq(&known.entry, entry)) {
+            entries.insert(entry.sql.clone(), Weighed::now(entry));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The way of one statement through a gateway: admission, the linearizable read, planning, and then
+//! either the result cache or a run.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot};
+use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout_at},
+};
+
+use super::{Answer, Gateway, OnUnreachable, Question, Shared, Stats, run::Run, session::Session};
+use crate::log::QueryId;
+
+/// A gateway that has not reached most voters by then is cut off, and a client that asked not to
+/// wait is better served by another.
+const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+/// How long a statement waits for a place among the running ones before it is refused. Clients that
+/// are refused at once come back at once, and the refusals would crowd out the work.
+const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+        let query = QueryId { gateway: self.0.origin.gateway, serial };
+        let mut line = self.0.log.begin(query, "query", Some(&question.sql));
+        let stats = Stats::of(query, self.0.paces.of(&question));
+        let mut seat = stats.pace().wait(question.timeout).await;
+        let answering = async {
+            let mut statement = Statement::begin(&self.0, &question, stats).await?;
+            statement.now_micros = seat.now_micros(statement.now_micros);
+            statement.answer().await
+        };
+        let answer = line.note(answering.await)?;
+        Ok(Answer { rows: answer.rows.map(move |rows| line.note(rows)).boxed(), ..answer })
+    }
+}
+
+/// A statement that has learned how fresh its answer must be.
+pub struct Statement<'a> {
+    pub gateway: &'a Arc<Shared>,
+    pub question: &'a Question,
+    pub session: Session,
+    pub stats: Stats,
+    pub deadline: Instant,
+    pub catalog: Arc<Catalog>,
+    /// The oldest snapshot that it may be answered at.
+    pub required: Snapshot,
+    pub now_micros: i64,
+    /// Its place among the running statements. One that the result cache answers needs none.
+    place: Option<OwnedSemaphorePermit>,
+}
+
+impl<'a> Statement<'a> {
+    async fn begin(gateway: &'a Arc<Shared>, question: &'a Question, stats: Stats) -> Result<Self> {
+        question.rights.require(Right::Read)?;
+        let deadline = question.deadline();
+        let session: Session =
+            question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
+        // Only the places bound the memory that long texts take.
+        let place = (question.sql.len() > LONG_TEXT_BYTES)
+            .then(|| gateway.running.clone().try_acquire_owned().map_err(|_| overloaded()))
+            .transpose()?;
+        let arrival = gateway.clock.mark();
+
+        // Read only now, after the question has arrived: the answer must hold all that was
+        // acknowledged before then, and see every table that was made before then.
+        let may_give_up = question.on_unreachable != OnUnreachable::Wait;
+        let heard = tokio::select! {
+            biased;
+            newest = timeout_at(deadline, gateway.ledger.newest()) => newest.ok(),
+            () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
+        };
+        let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
+        let catalog = question.catalog(gateway.ledger.catalog())?;
+        if gateway.ledger.applied().max(catalog.version) < session.snapshot {
+            return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
+        }
+        Ok(Self {
+            required: heard.max(catalog.version).max(session.snapshot),
+            now_micros: gateway.clock.read_since(arrival, &gateway.tree.host),
+            gateway,
+            question,
+            session,
+            stats,
+            deadline,
+            catalog,
+            place,
+        })
+    }
+
+    async fn answer(mut self) -> Result<Answer> {
+        match self.gateway.results.entry(self.question) {
+            Some(entry) => entry.answer(self).await,
+            None => {
+                let planned = self.plan().await?;
+                self.execute(planned).await
+            }
+        }
+    }
+
+    /// The newest snapshot that this gateway has. It is never older than the required one.
+    pub fn newest(&self) -> Snapshot {
+        self.gateway.ledger.applied().max(self.required)
+    }
+
+    pub async fn plan(&mut self) -> Result<Planned> {
+        self.take_place().await?;
+        let Question { sql, .. } = self.question;
+        let sandboxed = self.gateway.planner.sandboxed();
+        let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.question.cache);
+        timeout_at(self.deadline, Box::pin(planning)).await.map_err(|_| self.question.too_late())?
+    }
+
+    pub async fn execute(mut self, planned: Planned) -> Result<Answer> {
+        let session = self.session.clone();
+        let answer = match planned {
+            Planned::Query(query) => return self.run(&query).await,
+            Planned::Explain(query, explanation) => {
+                let run = self.start()?;
+                Box::pin(run.explain(&query, &explanation, self.question, session)).await?
+            }
+            Planned::Change(change) => {
+                let changing = self.gateway.run_ddl(&change, self.question);
+                let outcome = timeout_at(self.deadline, Box::pin(changing)).await;
+                let (snapshot, uncommitted) = outcome.map_err(|_| self.question.too_late())??;
+                let stats = self.stats.clone();
+                Answer { uncommitted, ..Answer::without_rows(snapshot, session.to_string(), stats) }
+            }
+        };
+        Ok(self.hand_over(answer))
+    }
+
+    /// Answers a query from the tables, at the newest snapshot.
+    pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
+        self.take_place().await?;
+        // A run's future is large, and a statement that the result cache answers need not carry it.
+        let running = Box::pin(self.start()?.answer(query, self.question, self.session.clone()));
+        let answer = running.await?;
+        Ok(self.hand_over(answer))
+    }
+
+    fn start(&self) -> Result<Run<'a>> {
+        let catalog = self.catalog.clone();
+        let stats = self.stats.clone();
+        Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)
+    }
+
+    async fn take_place(&mut self) -> Result<()> {
+        if self.place.is_none() {
+            let until = self.deadline.min(Instant::now() + LONGEST_QUEUEING);
+            let place = timeout_at(until, self.gateway.running.clone().acquire_owned()).await;
+            self.place = Some(place.ok().and_then(Result::ok).ok_or_else(overloaded)?);
+        }
+        Ok(())
+    }
+
+    /// Lets others run while this statement waits for one of them.
+    pub fn leave_place(&mut self) {
+        self.place = None;
+    }
+
+    /// The statement keeps its place, and its deadline, until the last row has been taken.
+    fn hand_over(&mut self, answer: Answer) -> Answer {
+        let deadline = self.deadline;
+        let state = (answer.rows, self.place.take(), self.question.too_late());
+        let rows = stream::try_unfold(state, move |(mut rows, place, late)| async move {
+            let next = timeout_at(deadline, rows.try_next()).await.map_err(|_| late.clone())??;
+            Ok(next.map(|batch| (batch, (rows, place, late))))
+        });
+        Answer { rows: rows.boxed(), ..answer }
+    }
+}
+
+fn overloaded() -> Error {
+    Error::new(Code::Overloaded, "this gateway is running too many queries")
+}

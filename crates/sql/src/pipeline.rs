@@ -1,0 +1,189 @@
+//! Finishes the commonest queries without a sandbox.
+//!
+//! What follows a dashboard's aggregate is nearly always a straight line of projections, filters,
+//! sorts and limits over a few rows. To send those rows to a sandbox, have DataFusion build
+//! operators for them and send them back costs far more than the steps themselves. So the sandbox
+//! describes such a *pipeline* to the node, which runs it whenever its [`Cost`] on the rows at hand
+//! is small. Otherwise, and if a step fails, the sandbox finishes the query as it does any other.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::{
+    array::{ArrayRef, AsArray, RecordBatch},
+    compute::{
+        SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices,
+        take_record_batch,
+    },
+    datatypes::{DataType, Field, Schema, SchemaRef},
+};
+use bytes::Bytes;
+use datafusion::{
+    common::DFSchema,
+    logical_expr::{Expr, FetchType, LogicalPlan, SkipType, ident},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Weight, batch_bytes,
+    cost::Cost,
+    cut::inline,
+    program::{Compiled, text_bytes},
+    session::{BATCH_ROWS, is_slot},
+    size::total_bytes,
+    wire,
+};
+
+// A pipeline runs on a thread that serves sockets. These keep it to a few milliseconds at worst.
+const MOST_STEPS: usize = 8;
+const MOST_BYTES: usize = 1 << 20;
+const MOST_WORK_BYTES: usize = 512 << 10;
+
+/// The steps from a query's only fragment to its answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pipeline {
+    /// Each with its expressions, which name the columns of its input by position.
+    steps: Vec<(Operator, Bytes)>,
+    /// Made from the first rows that it is given. `None` if some expression has no bound.
+    #[serde(skip)]
+    compiled: OnceLock<Option<Vec<Step>>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Operator {
+    Project,
+    Filter,
+    /// For each key, whether it is descending, and whether NULL comes first.
+    Sort(Vec<(bool, bool)>),
+    Limit {
+        skip: usize,
+        fetch: Option<usize>,
+    },
+}
+
+struct Step {
+    operator: Operator,
+    exprs: Compiled,
+    /// That of the expressions other than bare columns, which are passed on without a copy.
+    cost: Cost,
+    output: SchemaRef,
+}
+
+impl Pipeline {
+    /// `None` unless the plan is a short line of simple steps above a fragment's result.
+    pub(crate) fn of(mut plan: &LogicalPlan) -> Option<Self> {
+        let mut steps = Vec::new();
+        let mut all_exprs = Vec::new();
+        while !is_slot(plan) {
+            let [input] = plan.inputs()[..] else { return None };
+            if !matches!(plan, LogicalPlan::SubqueryAlias(_)) {
+                let (operator, exprs) = operator_of(plan)?;
+                let by_position = |expr| inline(expr, input.schema(), |at| Some(ident(name(at))));
+                let exprs = exprs.into_iter().map(|expr| by_position(expr).ok().flatten());
+                let exprs = exprs.collect::<Option<Vec<_>>>()?;
+                let types = input.schema().fields().iter().map(|it| it.data_type().clone());
+                steps.push((operator, wire::encode_expressions(&exprs, &schema_of(types)).ok()?));
+                all_exprs.extend(exprs);
+            }
+            plan = input;
+        }
+        steps.reverse();
+        let is_small = steps.len() <= MOST_STEPS && !Weight::of_expressions(&all_exprs).is_heavy();
+        is_small.then(|| Self { steps, compiled: OnceLock::new() })
+    }
+
+    /// The answer's rows, from the fragment's. `None` if they would cost too much, or a step fails.
+    pub(crate) fn run(&self, batches: &[RecordBatch], answer: SchemaRef) -> Option<RecordBatch> {
+        if batches.iter().map(RecordBatch::num_rows).sum::<usize>() > BATCH_ROWS
+            || batches.iter().map(batch_bytes).sum::<usize>() > MOST_BYTES
+        {
+            return None;
+        }
+        let input = concat_batches(batches.first()?.schema_ref(), batches).ok()?;
+        let schema = schema_of(input.columns().iter().map(|column| column.data_type().clone()));
+        let steps = self.compiled.get_or_init(|| self.compile(schema.clone())).as_ref()?;
+        let mut rows = RecordBatch::try_new(schema, input.columns().to_vec()).ok()?;
+        let mut spare_bytes = MOST_WORK_BYTES;
+        for step in steps {
+            let work = step.cost.work.of_batch(rows.num_rows(), text_bytes(&rows, total_bytes));
+            spare_bytes = spare_bytes.checked_sub(work)?;
+            rows = step.apply(&rows).filter(|rows| batch_bytes(rows) <= MOST_BYTES)?;
+        }
+        RecordBatch::try_new(answer, rows.columns().to_vec()).ok()
+    }
+
+    fn compile(&self, mut input: SchemaRef) -> Option<Vec<Step>> {
+        let step = |(operator, encoded): &(Operator, Bytes)| {
+            let exprs = wire::decode_expressions(encoded, input.clone()).ok()?;
+            let computed = exprs.iter().filter(|expr| expr.try_as_col().is_none());
+            let cost = Cost::of(&Vec::from_iter(computed.cloned()), &input)
+                .filter(|cost| cost.work.of_batch(1, 0) <= MOST_WORK_BYTES)?;
+            let exprs = Compiled::new(&exprs, &DFSchema::try_from(input.clone()).ok()?).ok()?;
+            if let Operator::Project = operator {
+                input = schema_of(exprs.types(&input).ok()?);
+            }
+            Some(Step { operator: operator.clone(), exprs, cost, output: input.clone() })
+        };
+        self.steps.iter().map(step).collect()
+    }
+}
+
+impl Step {
+    fn apply(&self, rows: &RecordBatch) -> Option<RecordBatch> {
+        let values = self.exprs.evaluate(rows).ok()?;
+        match &self.operator {
+            Operator::Project => RecordBatch::try_new(self.output.clone(), values).ok(),
+            Operator::Filter => filter_record_batch(rows, values[0].as_boolean_opt()?).ok(),
+            Operator::Sort(directions) => sorted(rows, values, directions),
+            Operator::Limit { skip, fetch } => {
+                let skipped = rows.num_rows().min(*skip);
+                let left = rows.num_rows() - skipped;
+                Some(rows.slice(skipped, fetch.map_or(left, |fetch| fetch.min(left))))
+            }
+        }
+    }
+}
+
+fn sorted(
+    rows: &RecordBatch,
+    keys: Vec<ArrayRef>,
+    directions: &[(bool, bool)],
+) -> Option<RecordBatch> {
+    if keys.iter().map(|key| total_bytes(key)).sum::<usize>() > MOST_BYTES {
+        return None;
+    }
+    let column = |(values, &(descending, nulls_first))| SortColumn {
+        values,
+        options: Some(SortOptions { descending, nulls_first }),
+    };
+    let keys = Vec::from_iter(keys.into_iter().zip(directions).map(column));
+    take_record_batch(rows, &lexsort_to_indices(&keys, None).ok()?).ok()
+}
+
+fn operator_of(step: &LogicalPlan) -> Option<(Operator, Vec<&Expr>)> {
+    Some(match step {
+        LogicalPlan::Projection(projection) => {
+            (Operator::Project, projection.expr.iter().collect())
+        }
+        LogicalPlan::Filter(filter) => (Operator::Filter, vec![&filter.predicate]),
+        LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
+            let directions = sort.expr.iter().map(|key| (!key.asc, key.nulls_first));
+            (Operator::Sort(directions.collect()), sort.expr.iter().map(|key| &key.expr).collect())
+        }
+        LogicalPlan::Limit(limit) => match (limit.get_skip_type(), limit.get_fetch_type()) {
+            (Ok(SkipType::Literal(skip)), Ok(FetchType::Literal(fetch))) => {
+                (Operator::Limit { skip, fetch }, Vec::new())
+            }
+            _ => return None,
+        },
+        _ => return None,
+    })
+}
+
+fn name(position: usize) -> String {
+    format!("c{position}")
+}
+
+fn schema_of(types: impl IntoIterator<Item = DataType>) -> SchemaRef {
+    let field = |(at, data_type)| Field::new(name(at), data_type, true);
+    Arc::new(Schema::new(Vec::from_iter(types.into_iter().enumerate().map(field))))
+}

@@ -1,0 +1,160 @@
+//! Plans a statement once for all the filters that it is asked with.
+//!
+//! Dashboards send the same statement again and again with other constants: one district, one host,
+//! a window that slides. Those constants stand in the `WHERE` of a `SELECT` from one table. So each
+//! such condition is taken out whole, and what is left is planned as a *template*, with a
+//! placeholder in its place. A condition is planned by itself, which is much quicker, and put into
+//! the template's fragments.
+//!
+//! A constant's value may decide its own type, or the form of a comparison, as in `int_column > 1.5`.
+//! That cannot reach the template, which knows of a condition only that it is a boolean. Constants
+//! anywhere else may decide the columns' types, so they are part of the template.
+
+use std::{collections::VecDeque, ops::ControlFlow, sync::LazyLock};
+
+use datafusion::{
+    error::Result,
+    logical_expr::Expr,
+    sql::sqlparser::ast::{self, Visit, VisitMut, Visitor, VisitorMut},
+};
+use tallyfold_model::Catalog;
+
+use crate::{Planner, Query, clock::Validity, error::carry, planner::guarded, syntax};
+
+const MOST_TEMPLATES: usize = 256;
+/// With the number of templates, this bounds their memory.
+const LONGEST_STATEMENT_BYTES: usize = 4 << 10;
+/// How the name of a condition's placeholder begins. No parameter in a statement has a space.
+const PLACEHOLDER: &str = "$condition ";
+
+/// The templates that were lately used with one catalog, the most recent first.
+#[derive(Default)]
+pub(crate) struct Templates(VecDeque<Template>);
+
+struct Template {
+    statement: Box<ast::Query>,
+    query: Query,
+    validity: Validity,
+}
+
+impl Templates {
+    /// `None` for a statement that is long, wrong or not a query. [`Planner::plan`] takes those.
+    pub(crate) fn plan(
+        &mut self,
+        planner: &Planner,
+        sql: &str,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> Option<Query> {
+        if sql.len() > LONGEST_STATEMENT_BYTES {
+            return None;
+        }
+        let planning = || {
+            let mut statement = syntax::parse_query(sql)?;
+            let conditions = take_conditions(&mut statement, catalog);
+            let mut query = self.template(planner, statement, catalog, now_micros)?;
+            for (at, condition) in conditions.into_iter().enumerate() {
+                let planned = planner.select(Box::new(condition), catalog, now_micros)?;
+                query.fill_condition(&placeholder(at), planned);
+            }
+            Ok(query)
+        };
+        guarded(sql, planning).ok()
+    }
+
+    fn template(
+        &mut self,
+        planner: &Planner,
+        statement: Box<ast::Query>,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> Result<Query> {
+        let known = self.0.iter().position(|template| template.statement == statement);
+        let template = match known.and_then(|at| self.0.remove(at)) {
+            Some(template) if template.validity.includes(now_micros) => template,
+            _ => {
+                let query = planner.select(statement.clone(), catalog, now_micros)?;
+                let validity = query.readings.validity(now_micros).map_err(carry)?;
+                Template { statement, query, validity }
+            }
+        };
+        self.0.truncate(MOST_TEMPLATES - 1);
+        Ok(self.0.push_front_mut(template).query.clone())
+    }
+}
+
+fn placeholder(at: usize) -> String {
+    format!("{PLACEHOLDER}{at}")
+}
+
+/// The name of the placeholder, if the expression is one that stands for a condition.
+pub(crate) fn condition_name(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Placeholder(it) if it.id.starts_with(PLACEHOLDER) => Some(&it.id),
+        _ => None,
+    }
+}
+
+/// Replaces conditions by placeholders, and gives for each a query whose one fragment has it as its
+/// filter.
+fn take_conditions(statement: &mut ast::Query, catalog: &Catalog) -> Vec<ast::Query> {
+    let mut taker = Taker { catalog, with_queries: Vec::new(), conditions: Vec::new() };
+    let _ = VisitMut::visit(statement, &mut taker);
+    taker.conditions
+}
+
+struct Taker<'a> {
+    catalog: &'a Catalog,
+    /// The names of the `WITH` queries so far, which hide tables.
+    with_queries: Vec<String>,
+    conditions: Vec<ast::Query>,
+}
+
+impl Taker<'_> {
+    fn is_one_table(&self, from: &[ast::TableWithJoins]) -> bool {
+        let [ast::TableWithJoins { relation, joins }] = from else { return false };
+        let ast::TableFactor::Table { name, args: None, .. } = relation else { return false };
+        let is_table =
+            |name: &String| self.catalog.table(name).is_ok() && !self.with_queries.contains(name);
+        joins.is_empty() && syntax::parts_of(name).last().is_some_and(is_table)
+    }
+}
+
+impl VisitorMut for Taker<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let named = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.with_queries.extend(named.map(|it| syntax::name_of(&it.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        static FIRST_ROW: LazyLock<Box<ast::Query>> =
+            LazyLock::new(|| syntax::parse_query("SELECT true AS t LIMIT 1").expect("it is valid"));
+        if let Some(condition) = &mut select.selection
+            && self.is_one_table(&select.from)
+            && Visit::visit(condition, &mut FindSubquery).is_continue()
+        {
+            let name = ast::Value::Placeholder(placeholder(self.conditions.len()));
+            let mut query = (**FIRST_ROW).clone();
+            let ast::SetExpr::Select(own) = &mut *query.body else {
+                unreachable!("it is a SELECT")
+            };
+            own.from = select.from.clone();
+            own.selection = Some(std::mem::replace(condition, ast::Expr::value(name)));
+            self.conditions.push(query);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+struct FindSubquery;
+
+impl Visitor for FindSubquery {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        ControlFlow::Break(())
+    }
+}
