@@ -20,7 +20,7 @@ use crate::{
     retention,
     rules::{Change, Command, Done, Stream, founding_layout},
     storage::View,
-    ticks::{self, Ticks},
+    ticks::{self, Lane, Ticks},
 };
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -115,9 +115,12 @@ impl Ledger {
     /// A snapshot that holds all that was acknowledged anywhere before this call. This replica has
     /// applied it.
     pub async fn newest(&self) -> Result<Snapshot> {
-        let (snapshot, _) = self.0.submit(Vec::new()).await?;
-        self.reached(snapshot).await;
-        Ok(snapshot)
+        self.0.read(Lane::Regular).await
+    }
+
+    /// The same without waiting for the next tick, at the price of messages of its own.
+    pub async fn newest_at_once(&self) -> Result<Snapshot> {
+        self.0.read(Lane::Express).await
     }
 
     /// Returns once most voters have been out of reach, and not merely slow to agree. That is after

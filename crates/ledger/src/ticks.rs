@@ -6,7 +6,8 @@
 //! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
 //! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
-//! When a tick leaves is for the [`Metronome`] to say.
+//! When a tick leaves is for the [`Metronome`] to say. Reads that cannot wait for that have a second
+//! queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -44,11 +45,26 @@ type Reply = (Snapshot, Answers);
 
 #[derive(Serialize, Deserialize)]
 struct Submit {
-    /// Whether the sender is in haste for its own clients' sake.
-    is_hasty: bool,
+    urgency: Urgency,
     commands: Vec<Command>,
 }
 message!(Submit => Submitted, 6, Ledger);
+
+#[derive(Serialize, Deserialize)]
+enum Urgency {
+    OnTheBeat,
+    /// The sender is in haste for its own clients' sake.
+    Hasty,
+    Express,
+}
+
+/// Which queue a request takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Regular,
+    /// Only for reads.
+    Express,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Submitted {
@@ -66,11 +82,18 @@ pub(crate) struct Job {
 
 pub(crate) struct Ticks {
     queue: mpsc::Sender<Job>,
+    express: mpsc::Sender<Job>,
     waiting: Semaphore,
     pace: Mutex<Pace>,
     metronome: Mutex<Metronome>,
     /// Ends the wait for a beat.
     cut_short: Notify,
+}
+
+/// The far ends of the two queues, for [`run`].
+pub(crate) struct Queues {
+    regular: mpsc::Receiver<Job>,
+    express: mpsc::Receiver<Job>,
 }
 
 /// How long the last ticks took.
@@ -92,16 +115,18 @@ fn overloaded() -> Error {
 }
 
 impl Ticks {
-    pub fn new(tick: Duration) -> (Self, mpsc::Receiver<Job>) {
-        let (queue, jobs) = mpsc::channel(MOST_WAITING);
+    pub fn new(tick: Duration) -> (Self, Queues) {
+        let (queue, regular) = mpsc::channel(MOST_WAITING);
+        let (express, express_jobs) = mpsc::channel(MOST_WAITING);
         let ticks = Self {
             queue,
+            express,
             waiting: Semaphore::new(MOST_WAITING),
             pace: Mutex::default(),
             metronome: Metronome::new(tick, Instant::now()).into(),
             cut_short: Notify::new(),
         };
-        (ticks, jobs)
+        (ticks, Queues { regular, express: express_jobs })
     }
 
     /// Whether the last tick went unanswered, or nearly.
@@ -115,13 +140,16 @@ impl Ticks {
         self.cut_short.notify_waiters();
     }
 
-    async fn once(&self, commands: Vec<Command>) -> Result<Reply> {
+    async fn once(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
         let (reply, replied) = oneshot::channel();
-        self.queue.try_send(Job { commands, reply }).map_err(|full| match full {
+        let queue = if lane == Lane::Express { &self.express } else { &self.queue };
+        queue.try_send(Job { commands, reply }).map_err(|full| match full {
             mpsc::error::TrySendError::Full(_) => overloaded(),
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
-        self.metronome.lock().note_request(Instant::now());
+        if lane == Lane::Regular {
+            self.metronome.lock().note_request(Instant::now());
+        }
         replied.await.map_err(unavailable)?
     }
 }
@@ -129,13 +157,24 @@ impl Ticks {
 impl Node {
     /// Has the leader carry out commands, trying again through elections for as long as it takes.
     pub async fn submit(&self, commands: Vec<Command>) -> Result<Reply> {
+        self.submit_in(Lane::Regular, commands).await
+    }
+
+    /// A snapshot that holds all that was acknowledged before this call. This replica has applied it.
+    pub async fn read(&self, lane: Lane) -> Result<Snapshot> {
+        let (snapshot, _) = self.submit_in(lane, Vec::new()).await?;
+        self.reached(snapshot).await;
+        Ok(snapshot)
+    }
+
+    async fn submit_in(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
         let _waiting = self.ticks.waiting.try_acquire().map_err(|_| overloaded())?;
         loop {
             if let Some(refusal) = self.cluster.refusal.get() {
                 return Err(unavailable(refusal));
             }
             let tried = *self.leader.borrow();
-            match self.ticks.once(commands.clone()).await {
+            match self.ticks.once(lane, commands.clone()).await {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
                     if !self.ticks.queue.is_closed() =>
                 {
@@ -150,16 +189,19 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Submit { is_hasty, commands }| async move {
+    node.serve(|node, _, Submit { urgency, commands }| async move {
         if *node.leader.borrow() != Some(node.config.me.id) {
             return Err(unavailable("not the leader"));
         }
-        if is_hasty {
+        if let Urgency::Hasty = urgency {
             node.ticks.join_in();
         }
-        let wait = node.ticks.metronome.lock().wait(Instant::now());
+        let (lane, wait) = match urgency {
+            Urgency::Express if commands.is_empty() => (Lane::Express, None),
+            _ => (Lane::Regular, node.ticks.metronome.lock().wait(Instant::now())),
+        };
         // What ails this node need not end the sender's tries.
-        let reply = node.ticks.once(commands).await.map_err(|error| match error.code {
+        let reply = node.ticks.once(lane, commands).await.map_err(|error| match error.code {
             Code::Overloaded => error,
             _ => unavailable(error),
         })?;
@@ -169,7 +211,31 @@ pub(crate) fn serve(node: &Arc<Node>) {
     });
 }
 
-pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
+pub(crate) async fn run(node: Arc<Node>, queues: Queues) {
+    node.host.spawn(run_express(node.clone(), queues.express));
+    run_regular(node, queues.regular).await;
+}
+
+/// Sends one tick at a time, so that the more reads there are, the more share each. Over a slow link
+/// they overlap, so that no read waits longer here than it would have for the beat.
+async fn run_express(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
+    let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
+    while let Ok(permit) = in_flight.clone().acquire_owned().await {
+        let mut jobs = Vec::new();
+        if queue.recv_many(&mut jobs, MOST_WAITING).await == 0 {
+            return;
+        }
+        let (ending, ended) = oneshot::channel::<()>();
+        let sender = node.clone();
+        node.host.spawn(async move {
+            answer(jobs, send(&sender, Lane::Express, &[]).await);
+            drop((ending, permit));
+        });
+        let _ = timeout(node.config.tick / 2, ended).await;
+    }
+}
+
+async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
     let (Ticks { metronome, cut_short, .. }, mut was_full) = (&node.ticks, false);
     while let Some(first) = queue.recv().await {
@@ -205,10 +271,10 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
     let commands: Vec<_> = jobs.iter().flat_map(|job| job.commands.clone()).collect();
     let is_read = |job: &Job| job.commands.is_empty();
     let is_mixed = !commands.is_empty() && jobs.iter().any(is_read);
-    let mut whole = pin!(send(node, &commands));
+    let mut whole = pin!(send(node, Lane::Regular, &commands));
     let reads_alone = async {
         sleep(READ_PATIENCE).await;
-        send(node, &[]).await
+        send(node, Lane::Regular, &[]).await
     };
     let reply = tokio::select! {
         biased;
@@ -222,14 +288,14 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
     answer(jobs, reply);
 }
 
-async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
+async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
     let life = node.life()?;
     let mut leaders = node.leader.subscribe();
     let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
     let is_remote = leader != node.config.me.id;
     let attempt = || async {
         if is_remote {
-            hand_in(node, leader, commands.to_vec()).await
+            hand_in(node, leader, lane, commands.to_vec()).await
         } else if commands.is_empty() {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
@@ -268,9 +334,14 @@ async fn send(node: &Node, commands: &[Command]) -> Result<Reply> {
     Ok((snapshot, answers))
 }
 
-async fn hand_in(node: &Node, leader: NodeId, commands: Vec<Command>) -> Result<Reply> {
+async fn hand_in(node: &Node, leader: NodeId, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
     let (metronome, sent) = (&node.ticks.metronome, Instant::now());
-    let submit = Submit { is_hasty: metronome.lock().is_hasty(sent), commands };
+    let urgency = match lane {
+        Lane::Express => Urgency::Express,
+        Lane::Regular if metronome.lock().is_hasty(sent) => Urgency::Hasty,
+        Lane::Regular => Urgency::OnTheBeat,
+    };
+    let submit = Submit { urgency, commands };
     let Submitted { waited_ms, is_hasty, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
     if is_hasty {

@@ -10,6 +10,7 @@
 //! node that production does.
 
 mod ask;
+mod cadence;
 mod facts;
 mod front;
 pub mod json;
@@ -29,6 +30,7 @@ use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
 
 pub use ask::{Caller, encoded};
+pub use cadence::Cadence;
 pub use facts::Facts;
 pub use front::{Front, Listed};
 

@@ -14,7 +14,7 @@ use tallyfold_ingest::ClusterStatus;
 use tallyfold_model::{Code, Error, Result};
 
 /// Of a running query's text.
-const MOST_CHARACTERS: usize = 1024;
+const MOST_TEXT_BYTES: usize = 1024;
 
 /// The statements that this gateway is running.
 #[derive(Clone, Default)]
@@ -33,7 +33,7 @@ pub struct Listing(Running, u64);
 
 impl Running {
     pub fn list(&self, sql: &str, protocol: &'static str, started_micros: i64) -> Listing {
-        let sql = sql.chars().take(MOST_CHARACTERS).collect::<String>().into();
+        let sql = sql[..sql.floor_char_boundary(MOST_TEXT_BYTES)].into();
         let (last_id, queries) = &mut *self.0.lock();
         *last_id += 1;
         queries.insert(*last_id, Query { id: *last_id, protocol, started_micros, sql });

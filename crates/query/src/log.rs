@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 const SLOW: Duration = Duration::from_secs(1);
 const MOST_LINES_A_SECOND: u32 = 10;
-const LONGEST_SQL_CHARS: usize = 300;
+const LONGEST_SQL_BYTES: usize = 300;
 
 /// Counts a gateway's queries. Every call carries it, so it is short, and wraps after 16 million.
 pub type Serial = [u8; 3];
@@ -41,7 +41,7 @@ impl Log {
 
     /// `part` says what this node does for the query. Only its gateway knows the `sql`.
     pub fn begin(&self, query: QueryId, part: &'static str, sql: Option<&str>) -> Line {
-        let sql = sql.map(|sql| sql.chars().take(LONGEST_SQL_CHARS).collect());
+        let sql = sql.map(|sql| sql[..sql.floor_char_boundary(LONGEST_SQL_BYTES)].into());
         Line { log: self.clone(), query, part, sql, began: Instant::now(), outcome: None }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use tallyfold_model::{Code, Right};
-use tallyfold_node::{Caller, Facts};
+use tallyfold_node::{Cadence, Caller, Facts};
 use tallyfold_query::Question;
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
 
@@ -31,6 +31,7 @@ pub struct Session {
     /// The last answer about data, which the next must not go back on.
     last: Option<Facts>,
     transaction: Transaction,
+    cadence: Cadence,
 }
 
 /// A statement's words. Of a query only the first matters here, and finding the rest takes long.
@@ -57,7 +58,8 @@ impl Session {
     ) -> Self {
         let transaction = Transaction::implicit(&mut settings);
         let statements = Statements::new();
-        Self { door, token, settings, statements, cancel, last: None, transaction }
+        let cadence = Cadence::default();
+        Self { door, token, settings, statements, cancel, last: None, transaction, cadence }
     }
 
     /// Refuses a statement that an aborted transaction does not take.
@@ -80,11 +82,13 @@ impl Session {
             let message = format!("cannot execute {} in a read-only transaction", tag_of(&words));
             return Err(Report::error("25006", message));
         }
-        let question = self.question(sql).await?;
+        let is_looping = self.cadence.note_query();
+        let question = Question { is_looping, ..self.question(sql).await? };
         let caller = Caller { protocol: PROTOCOL, settings: &|| self.all_settings() };
         let asking = self.cancel.or(link, self.door.front.ask(question, caller));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
+        self.cadence.note_answer();
         self.transaction.statements_run += 1;
         if let Some(step) = answer.uncommitted {
             self.transaction.writes.push(step)?;

@@ -33,6 +33,8 @@ pub struct Question {
     /// Whether it may use what earlier questions left behind, and leave something for later ones.
     /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
     pub cache: bool,
+    /// Whether its client asks in a loop, and so should not be made to wait for the ledger's tick.
+    pub is_looping: bool,
     /// What its asker may do.
     pub rights: Rights,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
@@ -72,6 +74,7 @@ impl Question {
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
             cache: true,
+            is_looping: false,
             rights: Rights::ALL,
             transaction: None,
         }

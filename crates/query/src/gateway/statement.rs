@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot};
 use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::{
@@ -72,9 +72,13 @@ impl<'a> Statement<'a> {
         // Read only now, after the question has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
         let may_give_up = question.on_unreachable != OnUnreachable::Wait;
+        let reading = match question.is_looping {
+            true => gateway.ledger.newest_at_once().left_future(),
+            false => gateway.ledger.newest().right_future(),
+        };
         let heard = tokio::select! {
             biased;
-            newest = timeout_at(deadline, gateway.ledger.newest()) => newest.ok(),
+            newest = timeout_at(deadline, reading) => newest.ok(),
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;

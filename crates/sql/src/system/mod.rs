@@ -73,10 +73,11 @@ impl Fact {
 impl Subject {
     /// False for nearly every statement about data, at far less cost than parsing it.
     pub fn may_be_system(sql: &str) -> bool {
-        sql.split(|c: char| !c.is_alphanumeric() && c != '_').any(|word| {
-            let word = word.to_ascii_lowercase();
-            word == "system" || is_catalog_name(&word) || respell::is_function(&word)
-        })
+        let sql = sql.to_ascii_lowercase();
+        let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
+        words
+            .filter(|word| !word.is_empty())
+            .any(|word| word == "system" || is_catalog_name(word) || respell::is_function(word))
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {

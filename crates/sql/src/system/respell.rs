@@ -1,6 +1,6 @@
 //! Writes out the functions, casts and operators that only catalog queries use.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
+use std::{collections::HashMap, ops::ControlFlow, sync::LazyLock};
 
 use datafusion::{
     error::{DataFusionError, Result},
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// What each function stands for.
-static FUNCTIONS: LazyLock<BTreeMap<&str, String>> = LazyLock::new(|| {
+static FUNCTIONS: LazyLock<HashMap<&str, String>> = LazyLock::new(|| {
     let definitions = tables::definitions("CREATE FUNCTION ").map(|(name, is)| (name, is.into()));
     let version = format!("'PostgreSQL 14.0 (Tallyfold {})'", env!("CARGO_PKG_VERSION"));
     let facts = Fact::ALL.map(|(_, name, to)| (name, format!("current_setting('{name}')::{to}")));

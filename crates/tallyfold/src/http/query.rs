@@ -13,7 +13,7 @@ use tallyfold_node::Caller;
 use tallyfold_query::{OnUnreachable, Question};
 use tokio::time::Instant;
 
-use super::{Reply, Shared, TIMEOUT, forms::Form, within};
+use super::{Reply, Shared, TIMEOUT, forms::Form, server::SharedCadence, within};
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
 #[derive(Deserialize)]
@@ -35,6 +35,7 @@ struct Asked {
 pub async fn ask(
     State(app): Shared,
     Extension(rights): Extension<Rights>,
+    Extension(cadence): Extension<SharedCadence>,
     request: Request,
 ) -> Reply {
     let form = Form::wanted_by(&request);
@@ -46,11 +47,14 @@ pub async fn ask(
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
         timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
         cache: asked.cache.unwrap_or(true),
+        is_looping: cadence.lock().note_query(),
         rights,
         ..Question::new(asked.sql)
     };
     let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
-    Ok(form.respond(answer, arrived, asked.trace).await?)
+    let response = form.respond(answer, arrived, asked.trace).await?;
+    cadence.lock().note_answer();
+    Ok(response)
 }
 
 pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {

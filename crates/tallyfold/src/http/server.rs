@@ -3,12 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::graceful::GracefulShutdown,
     service::TowerToHyperService,
 };
+use parking_lot::Mutex;
+use tallyfold_node::Cadence;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
     net::{TcpListener, TcpStream},
@@ -27,6 +34,9 @@ const IDLE: Duration = Duration::from_secs(120);
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// What a connection may buffer, and so the most that a request's headers may take.
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// Each request has its connection's among its extensions.
+pub type SharedCadence = Arc<Mutex<Cadence>>;
 
 pub struct Server {
     closing: CancellationToken,
@@ -68,7 +78,12 @@ async fn accept(
             continue;
         };
         prepare(&stream).ok();
-        let service = TowerToHyperService::new(router.clone());
+        let routes = TowerToHyperService::new(router.clone());
+        let cadence = SharedCadence::default();
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(cadence.clone());
+            routes.call(request)
+        });
         let (http, tls, watcher) = (http.clone(), tls.clone(), connections.watcher());
         tokio::spawn(async move {
             let _place = place;
