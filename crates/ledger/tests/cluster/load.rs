@@ -83,6 +83,36 @@ async fn clients_that_wait_for_each_answer_are_not_held_to_the_tick() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn express_reads_skip_the_tick_among_writes_and_are_never_stale() {
+    for gateway in 0..3 {
+        let cluster = Cluster::new(1, 6, 6, |_| {}).await;
+        cluster.network.set_weather(Weather { delay: ms(0)..=ms(1), ..Weather::default() });
+        let writers = join_all((0..3).map(|i| Writer::open(cluster.ledger(i)))).await;
+        let acknowledged = std::cell::Cell::new(Snapshot::EMPTY);
+        let write = async |seq: u64| {
+            sleep(ms(seq * 10)).await;
+            let snapshot = writers[seq as usize % 3].save(seq).await.unwrap();
+            acknowledged.set(acknowledged.get().max(snapshot));
+        };
+        let start = Instant::now();
+        let read = async {
+            let mut reads = 0;
+            while start.elapsed() < ms(2000) {
+                let known = acknowledged.get();
+                assert!(cluster.ledger(gateway).newest_at_once().await.unwrap() >= known);
+                reads += 1;
+                sleep(ms(1)).await;
+            }
+            reads
+        };
+        let before = cluster.ledger(gateway).applied();
+        let (reads, _) = tokio::join!(read, join_all((0..200).map(write)));
+        let ticks = acknowledged.get().0 - before.0;
+        assert!(reads > 300 && ticks < 100, "at {gateway}: {reads} reads, {ticks} ticks");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_queue_refuses_and_recovers() {
     let cluster = Cluster::new(2, 3, 3, |_| {}).await;
     let ledger = cluster.ledger(1);

@@ -7,6 +7,7 @@
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
+//! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -30,6 +31,7 @@ mod leader_loss;
 mod medley;
 mod random;
 mod repeats;
+mod results;
 mod rounds;
 mod script;
 mod shortcuts;
@@ -60,6 +62,7 @@ fn main() {
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
+        ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),

@@ -18,7 +18,7 @@ use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, Stat
 use tallyfold_summary::States;
 
 /// 2027-01-01 12:30 UTC.
-const NOW_MICROS: i64 = 1_798_806_600_000_000;
+pub const NOW_MICROS: i64 = 1_798_806_600_000_000;
 
 const TABLE: &str = "CREATE TABLE r (id BIGINT NOT NULL, district TEXT, feeder INT, ts TIMESTAMP, \
     day DATE, kwh DECIMAL(12,3), volts DOUBLE PRECISION, ok BOOLEAN) WITH (time_column = 'ts')";
@@ -37,7 +37,9 @@ pub struct Database {
     pub planner: Planner,
     pub catalog: Arc<Catalog>,
     pub table: Arc<Table>,
-    rows: RecordBatch,
+    pub rows: RecordBatch,
+    /// Whether fragments' results come as they would from a shuffle, which only a sandbox takes.
+    pub streams_inputs: bool,
 }
 
 impl Database {
@@ -70,6 +72,7 @@ impl Database {
             catalog: Catalog { version: Snapshot(2), tables, views }.into(),
             table,
             rows,
+            streams_inputs: false,
         }
     }
 
@@ -91,7 +94,11 @@ impl Database {
 
     async fn answer(&self, sql: &str) -> Result<String> {
         let planned = self.planner.sandboxed().plan(sql, &self.catalog, NOW_MICROS, true).await?;
-        let Planned::Query(mut query) = planned else { return Ok("done".into()) };
+        let Planned::Query(query) = planned else { return Ok("done".into()) };
+        self.rows_of(query).await
+    }
+
+    pub async fn rows_of(&self, mut query: PlannedQuery) -> Result<String> {
         while !query.is_at_last_stage() {
             query.supply(self.run(&query).await?).await?;
         }
@@ -116,7 +123,11 @@ impl Database {
         for fragment in &query.fragments {
             let received = self.planner.decode(&fragment.encode(&self.table)?, &self.catalog)?;
             assert_eq!(&received, fragment);
-            inputs.push(stream::iter([Ok(self.fold(&received)?)]).boxed());
+            let mut rows = Some(Ok(self.fold(&received)?));
+            inputs.push(match self.streams_inputs {
+                true => stream::iter(std::iter::from_fn(move || rows.take())).boxed(),
+                false => stream::iter(rows).boxed(),
+            });
         }
         query.finish(inputs).await
     }

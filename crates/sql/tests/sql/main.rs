@@ -3,4 +3,5 @@
 mod answers;
 mod fragments;
 mod harness;
+mod reuse;
 mod statements;

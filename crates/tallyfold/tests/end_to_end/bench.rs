@@ -33,6 +33,27 @@ fn a_short_benchmark_checks_every_kind_of_answer_and_cleans_up() {
     assert_eq!(everything["latency"]["write"]["failed"], 0, "{printed}");
 }
 
+#[test]
+fn dashboards_in_a_loop_get_fresh_and_right_answers_over_both_protocols() {
+    for protocol in ["--protocol=http", "--protocol=postgres"] {
+        let folder = TempDir::new().unwrap();
+        let mut bench = Command::new(BINARY);
+        bench.args(["bench", protocol, "--seed=1", "--history-hours=2", "--json=report"]);
+        bench.args(["--phases=peak-queries-live", "--clients=32", "--seconds=2"]);
+        bench.args(["--nodes=3", "--timeout-ms=60000", "--dir=cluster"]);
+        let output = bench.current_dir(&folder).output().unwrap();
+        let printed = text(&output.stdout);
+        assert!(output.status.success(), "{printed}{}", text(&output.stderr));
+
+        let report = std::fs::read(folder.path().join("report")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let kinds = report["check"]["kinds"].as_object().unwrap();
+        assert!(kinds.values().any(|kind| kind["recomputed"] != 0), "{printed}");
+        let latencies = report["phases"][0]["latency"].as_object().unwrap();
+        assert!(latencies.values().all(|latency| latency["failed"] == 0), "{printed}");
+    }
+}
+
 /// Runs a benchmark that has checkpoints, with no DuckDB to be found, and returns its report.
 fn deep_report(arguments: &[&str]) -> Value {
     let folder = TempDir::new().unwrap();

@@ -151,6 +151,11 @@ impl CachedQuery {
         if !answer.missing.is_empty() {
             return Ok(answer);
         }
+        // A shuffle works only as fast as its client reads, so it must not be read ahead.
+        if answer.stats.costs().slices > 0 {
+            self.state.lock().is_too_large = true;
+            return Ok(answer);
+        }
         // With an empty batch among them, the others are always copied. Their own buffers may be
         // slices of much larger ones, or hold a reservation in the sandboxes' budget.
         let mut batches = vec![RecordBatch::new_empty(self.plan.schema().clone())];
