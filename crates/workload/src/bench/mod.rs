@@ -52,8 +52,19 @@ pub async fn run(args: Args) -> Result<()> {
         None => Ok(()),
     };
     if args.faults {
-        let (spec, lasts) = (args.cluster_spec(9)?, Duration::from_secs(args.seconds.unwrap_or(3)));
+        let lasts = Duration::from_secs(args.seconds.unwrap_or(3));
+        let spec = args.cluster_spec(9)?;
         return save(faults::run(&args.fault_run, spec, args.seed, lasts).await?);
+    }
+
+    if let Some(seconds) = args.differential {
+        let plan = faults::differential::Plan {
+            seed: args.seed,
+            lasts: Duration::from_secs(seconds),
+            faults: (!args.calm).then_some(&args.fault_run),
+            fault_lasts: Duration::from_secs(args.seconds.unwrap_or(5)),
+        };
+        return save(faults::differential::run(plan, args.cluster_spec(9)?).await?);
     }
 
     if let Some(count) = args.greedy {
