@@ -136,7 +136,9 @@ fn is_clock(node: &Expr) -> bool {
 fn as_reading(expr: &Expr) -> Option<Expr> {
     let is_arithmetic = |node: &Expr| match node {
         Expr::ScalarFunction(call) => ARITHMETIC.split(' ').any(|name| name == call.name()),
-        other => matches!(other, Expr::Literal(..) | Expr::Alias(_) | Expr::Cast(_) | Expr::Negative(_)),
+        other => {
+            matches!(other, Expr::Literal(..) | Expr::Alias(_) | Expr::Cast(_) | Expr::Negative(_))
+        }
     };
     if expr.exists(|node| Ok(!is_arithmetic(node))).ok()? {
         return None;

@@ -9,7 +9,7 @@ use fallible_iterator::FallibleIterator;
 use postgres_protocol::{
     IsNull,
     message::{
-        backend::{ErrorFields, Message},
+        backend::{DATA_ROW_TAG, ErrorFields, Header, Message, READY_FOR_QUERY_TAG},
         frontend,
     },
 };
@@ -19,12 +19,16 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::client::{Answer, Failure, Refusal, Stats};
+use crate::client::{Answer, Bound, Column, Failure, Refusal, Stats};
+
+/// The least room that a read from the socket is given.
+const READ_BYTES: usize = 64 << 10;
 
 /// One connection, which is one session. It is unusable after [`Failure::Unanswered`], or once the
 /// future of a request has been dropped.
 pub struct Connection {
     socket: TcpStream,
+    /// The last reply.
     received: BytesMut,
     /// The name of each statement that has been prepared, by its text.
     prepared: HashMap<String, String>,
@@ -44,12 +48,17 @@ impl Connection {
         let mut connection = Self { socket, received: BytesMut::new(), prepared: HashMap::new() };
         let mut request = BytesMut::new();
         frontend::startup_message([("user", "workload")], &mut request)?;
-        connection.exchange(&request).await?;
+        parse(connection.exchange(&request).await?)?;
         Ok(connection)
     }
 
-    /// Runs statements by the simple protocol. The answer has no `columns`, `session` or `stats`.
+    /// Runs statements by the simple protocol. The answer has no `session` or `stats`.
     pub async fn ask(&mut self, sql: &str) -> Result<Answer, Failure> {
+        parse(self.ask_unparsed(sql).await?)
+    }
+
+    /// The same, but leaves the reply's messages to be [`parse`]d when no clock is running.
+    pub async fn ask_unparsed(&mut self, sql: &str) -> Result<&[u8], Failure> {
         let mut request = BytesMut::new();
         frontend::query(sql, &mut request)?;
         self.exchange(&request).await
@@ -62,7 +71,7 @@ impl Connection {
             let name = format!("s{}", self.prepared.len());
             frontend::parse(&name, sql, [], &mut request)?;
             frontend::sync(&mut request);
-            self.exchange(&request.split()).await?;
+            parse(self.exchange(&request.split()).await?)?;
             self.prepared.insert(sql.into(), name);
         }
         let write = |text: &String, to: &mut BytesMut| {
@@ -75,56 +84,80 @@ impl Connection {
         frontend::describe(b'P', "", &mut request)?;
         frontend::execute("", 0, &mut request)?;
         frontend::sync(&mut request);
-        self.exchange(&request).await
+        parse(self.exchange(&request).await?)
     }
 
     /// Sends a request, and reads until the gateway is ready for the next.
-    async fn exchange(&mut self, request: &[u8]) -> Result<Answer, Failure> {
+    async fn exchange(&mut self, request: &[u8]) -> Result<&[u8], Failure> {
         self.socket.write_all(request).await?;
-        let mut answer = Answer {
-            columns: Vec::new(),
-            rows: Vec::new(),
-            snapshot: 0,
-            complete: true,
-            missing: Vec::new(),
-            session: String::new(),
-            stats: Stats::default(),
-        };
-        let mut types = Vec::new();
-        let mut failure = None;
+        self.received.clear();
+        let mut seen_bytes = 0;
         loop {
-            match self.receive().await? {
-                Message::RowDescription(body) => {
-                    types = body.fields().map(|field| Ok(field.type_oid())).collect()?;
-                }
-                Message::DataRow(body) => {
-                    let cells: Vec<_> = body.ranges().collect()?;
-                    let row = cells.into_iter().zip(&types).map(|(cell, &oid)| match cell {
-                        Some(range) => value(oid, &String::from_utf8_lossy(&body.buffer()[range])),
-                        None => Value::Null,
-                    });
-                    answer.rows.push(row.collect());
-                }
-                Message::NoticeResponse(body) => {
-                    failure = failure.or(Report::read(body.fields())?.describe(&mut answer).err());
-                }
-                Message::ErrorResponse(body) => failure = Some(Report::read(body.fields())?.into()),
-                Message::ReadyForQuery(_) => return failure.map_or(Ok(answer), Err),
-                _ => {}
-            }
-        }
-    }
-
-    async fn receive(&mut self) -> io::Result<Message> {
-        loop {
-            if let Some(message) = Message::parse(&mut self.received)? {
-                return Ok(message);
-            }
+            self.received.reserve(READ_BYTES);
             if self.socket.read_buf(&mut self.received).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+            for message in messages(&self.received[seen_bytes..]) {
+                seen_bytes += message.len();
+                if message[0] == READY_FOR_QUERY_TAG {
+                    return Ok(&self.received);
+                }
             }
         }
     }
+}
+
+/// The bytes of each whole message.
+fn messages(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let header = Header::parse(bytes).ok()??;
+        bytes.split_off(..1 + header.len() as usize)
+    })
+}
+
+/// The snapshot that a reply names, without a look at its rows. Fails if the reply is an error.
+pub fn snapshot_of(reply: &[u8]) -> Result<u64, Failure> {
+    let others = messages(reply).filter(|message| message[0] != DATA_ROW_TAG);
+    Ok(parse(&Vec::from_iter(others).concat())?.snapshot)
+}
+
+/// The answer in a reply's messages.
+pub fn parse(reply: &[u8]) -> Result<Answer, Failure> {
+    let mut answer = Answer {
+        columns: Vec::new(),
+        rows: Vec::new(),
+        snapshot: 0,
+        complete: true,
+        missing: Vec::new(),
+        session: String::new(),
+        stats: Stats::default(),
+    };
+    let mut reply = BytesMut::from(reply);
+    let mut types = Vec::new();
+    while let Some(message) = Message::parse(&mut reply)? {
+        match message {
+            Message::RowDescription(body) => {
+                types = body.fields().map(|field| Ok(field.type_oid())).collect()?;
+                let columns = body.fields().map(|field| {
+                    let sql_type = field.type_oid().to_string();
+                    Ok(Column { name: field.name().into(), sql_type, exact: true, bound: None })
+                });
+                answer.columns = columns.collect()?;
+            }
+            Message::DataRow(body) => {
+                let cells: Vec<_> = body.ranges().collect()?;
+                let row = cells.into_iter().zip(&types).map(|(cell, &oid)| match cell {
+                    Some(range) => value(oid, &String::from_utf8_lossy(&body.buffer()[range])),
+                    None => Value::Null,
+                });
+                answer.rows.push(row.collect());
+            }
+            Message::NoticeResponse(body) => Report::read(body.fields())?.describe(&mut answer)?,
+            Message::ErrorResponse(body) => return Err(Report::read(body.fields())?.into()),
+            _ => {}
+        }
+    }
+    Ok(answer)
 }
 
 /// An error or a notice.
@@ -150,18 +183,39 @@ impl Report {
         Ok(report)
     }
 
-    /// Gives an answer the snapshot and the gaps that its notice names.
+    /// Gives an answer the snapshot, the bounds and the gaps that its notice names.
     fn describe(self, answer: &mut Answer) -> Result<(), Failure> {
         let Some((_, rest)) = self.message.split_once("snapshot ") else { return Ok(()) };
         let malformed = || Failure::Malformed(format!("the notice {:?}", self.message));
         let digits = rest.split([',', ' ']).next().unwrap_or_default();
         answer.snapshot = digits.parse().map_err(|_| malformed())?;
         answer.complete = !self.message.starts_with("PARTIAL");
+        for column in &mut answer.columns {
+            column.bound = rest.split("; ").find_map(|part| bound_of(&column.name, part));
+            column.exact = column.bound.is_none();
+        }
         if let Some(missing) = &self.detail {
             answer.missing = serde_json::from_str(missing).map_err(|_| malformed())?;
         }
         Ok(())
     }
+}
+
+/// Reads "p50 within 1% of rank at 99% confidence", if that is about the column with this name.
+fn bound_of(name: &str, text: &str) -> Option<Bound> {
+    let promise = text.strip_prefix(name)?;
+    if promise.starts_with(" comes from estimates") {
+        return Some(Bound { kind: "derived".into(), epsilon: None, confidence: None });
+    }
+    let (epsilon, rest) = promise.strip_prefix(" within ")?.split_once('%')?;
+    let (of, confidence) = rest.strip_suffix("% confidence")?.split_once(" at ")?;
+    let share = |percent: &str| percent.parse::<f64>().ok().map(|percent| percent / 100.0);
+    let kind = match of {
+        " of rank" => "rank",
+        " of the rows" => "frequency",
+        _ => "relative",
+    };
+    Some(Bound { kind: kind.into(), epsilon: share(epsilon), confidence: share(confidence) })
 }
 
 impl From<Report> for Failure {

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use clap::ValueEnum;
 use serde::Serialize;
 
 use super::load::question;
-use super::postgres;
-use crate::client::{Answer, Client};
+use crate::client::{Answer, Client, Failure};
 use crate::cluster::Node;
+use crate::postgres;
 
 /// How a client speaks to a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -24,16 +23,10 @@ pub enum Protocol {
 
 impl Protocol {
     /// The snapshot that a reply names. This does not read the rows.
-    pub fn snapshot_of(self, reply: &[u8]) -> Option<u64> {
+    pub fn snapshot_of(self, reply: &[u8]) -> Result<u64, Failure> {
+        let nameless = || Failure::Malformed("it names no snapshot".into());
         match self {
-            Self::Http => {
-                // The field follows the rows, in which every quote within a text is escaped.
-                const FIELD: &[u8] = br#""snapshot":"#;
-                let at = reply.windows(FIELD.len()).rposition(|window| window == FIELD)?;
-                let rest = &reply[at + FIELD.len()..];
-                let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
-                str::from_utf8(&rest[..digits]).ok()?.parse().ok()
-            }
+            Self::Http => snapshot_in_json(reply).ok_or_else(nameless),
             Self::Postgres => postgres::snapshot_of(reply),
         }
     }
@@ -41,9 +34,18 @@ impl Protocol {
     pub fn parse(self, reply: &[u8]) -> Result<Answer> {
         match self {
             Self::Http => Ok(serde_json::from_slice(reply)?),
-            Self::Postgres => postgres::parse(reply),
+            Self::Postgres => Ok(postgres::parse(reply)?),
         }
     }
+}
+
+/// The field follows the rows, so the last one with its name is the answer's own.
+fn snapshot_in_json(reply: &[u8]) -> Option<u64> {
+    const FIELD: &[u8] = br#""snapshot":"#;
+    let at = reply.windows(FIELD.len()).rposition(|window| window == FIELD)?;
+    let rest = &reply[at + FIELD.len()..];
+    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    str::from_utf8(&rest[..digits]).ok()?.parse().ok()
 }
 
 /// Where a dashboard connects.
@@ -59,8 +61,6 @@ pub struct Dashboard {
     connection: Connection,
     cache: bool,
     timeout: Duration,
-    /// The last reply over HTTP.
-    reply: Bytes,
 }
 
 enum Connection {
@@ -76,7 +76,7 @@ impl Dashboard {
             Address::Local(node, Protocol::Http) => Connection::Http(node.client()),
             Address::Local(node, Protocol::Postgres) => Connection::Postgres(node.pg, None),
         };
-        Self { connection, cache, timeout, reply: Bytes::new() }
+        Self { connection, cache, timeout }
     }
 
     pub fn protocol(&self) -> Protocol {
@@ -86,25 +86,27 @@ impl Dashboard {
         }
     }
 
-    /// The reply, as it came.
-    pub async fn ask(&mut self, sql: String) -> Result<&[u8]> {
+    /// Asks, and gives `read` the reply as it came.
+    pub async fn ask<T>(&mut self, sql: String, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
         match &mut self.connection {
             Connection::Http(client) => {
-                self.reply = client.ask_unparsed(&question(sql, self.cache, self.timeout)).await?;
-                Ok(&self.reply)
+                Ok(read(&client.ask_unparsed(&question(sql, self.cache, self.timeout)).await?))
             }
             Connection::Postgres(address, session) => {
                 let asking = async {
                     let mut open = match session.take() {
                         Some(open) => open,
-                        None => postgres::Connection::open(*address, self.cache).await?,
+                        None => {
+                            let mut open = postgres::Connection::open(*address).await?;
+                            open.ask(&format!("SET cache = {}", self.cache)).await?;
+                            open
+                        }
                     };
-                    open.ask(&sql).await?;
-                    anyhow::Ok(open)
+                    let outcome = read(open.ask_unparsed(&sql).await?);
+                    *session = Some(open);
+                    Ok(outcome)
                 };
-                let open =
-                    tokio::time::timeout(self.timeout, asking).await.context("no reply")??;
-                Ok(session.insert(open).reply())
+                tokio::time::timeout(self.timeout, asking).await.context("no reply in time")?
             }
         }
     }

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -134,11 +133,8 @@ impl Driver {
         let query = self.mix.lock().dashboard(&self.feed.schedule(), asked_s);
         let protocol = dashboard.protocol();
         let seen_before = self.record.lock().newest_seen;
-        let reply = dashboard.ask(query.sql(self.feed.table())).await;
-        let ended = Instant::now();
-
-        let outcome = reply.and_then(|reply| {
-            let snapshot = protocol.snapshot_of(reply).context("the reply names no snapshot")?;
+        let record = |reply: &[u8]| {
+            let snapshot = protocol.snapshot_of(reply)?;
             if is_sampled {
                 let during_s = asked_s..=now_s();
                 let kept = Kept { query, during_s, snapshot, protocol, reply: reply.into() };
@@ -146,9 +142,11 @@ impl Driver {
             } else {
                 self.record.lock().note_snapshot(query.kind, snapshot, seen_before);
             }
-            Ok(0)
-        });
+            anyhow::Ok(0)
+        };
+        let outcome = dashboard.ask(query.sql(self.feed.table()), record).await.flatten();
         let outcome = outcome.map_err(|failure| format!("{failure:#}"));
+        let ended = Instant::now();
         Timing { request: Request::Query(query.kind), due, ended, outcome, retries: 0 }
     }
 

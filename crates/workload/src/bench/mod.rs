@@ -15,7 +15,6 @@ mod groups;
 mod latency;
 mod load;
 mod phases;
-mod postgres;
 mod print;
 mod query;
 mod record;

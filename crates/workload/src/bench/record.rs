@@ -76,8 +76,7 @@ impl Kept {
     /// An answer over HTTP. Reads only the snapshot; the rows can wait.
     pub fn new(query: Query, during_s: RangeInclusive<i64>, json: &[u8]) -> Result<Self, Failure> {
         let protocol = Protocol::Http;
-        let nameless = || Failure::Malformed("it names no snapshot".into());
-        let snapshot = protocol.snapshot_of(json).ok_or_else(nameless)?;
+        let snapshot = protocol.snapshot_of(json)?;
         Ok(Self { query, during_s, snapshot, protocol, reply: json.into() })
     }
 }
