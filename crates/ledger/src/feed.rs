@@ -7,7 +7,11 @@
 //! the very gateway that is polled. So a page lingers until something else goes to the worker, and
 //! the next poll leaves with the worker's answer: the feed then sends no packets of its own.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,7 +20,7 @@ use tallyfold_model::{
 };
 use tallyfold_net::Linger;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, timeout, timeout_at},
 };
 
@@ -32,6 +36,8 @@ use crate::{
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
+/// The longest that a question waits for pages to be made, so as to leave in one packet with them.
+const PAGE_WAIT: Duration = Duration::from_millis(5);
 /// The entries of a page, which must arrive within a second even over a slow link. Each partition has
 /// an equal share, and exceeds it only to finish a snapshot.
 const PAGE_BYTES: usize = 256 << 10;
@@ -78,18 +84,57 @@ pub(crate) struct News {
     pub entries: Vec<(TableId, Entry)>,
 }
 
-/// One bell for each worker, so that a commit wakes only the polls that it concerns.
+/// One bell for each poll that is held, so that a commit wakes only the polls that it concerns.
 #[derive(Default)]
-pub(crate) struct Bells(Mutex<BTreeMap<NodeId, Arc<Notify>>>);
+pub(crate) struct Bells {
+    by_worker: Mutex<BTreeMap<NodeId, Arc<Notify>>>,
+    /// The workers whose bells have rung, and whose pages are not yet on their way.
+    rung: watch::Sender<BTreeSet<NodeId>>,
+}
+
+/// A poll's bell, until this is dropped.
+struct Bell<'a> {
+    bells: &'a Bells,
+    worker: NodeId,
+    notify: Arc<Notify>,
+}
 
 impl Bells {
     pub fn ring(&self, workers: impl Iterator<Item = NodeId>) {
-        let bells = self.0.lock();
-        workers.filter_map(|worker| bells.get(&worker)).for_each(|bell| bell.notify_waiters());
+        let bells = self.by_worker.lock();
+        for (worker, bell) in workers.filter_map(|worker| Some((worker, bells.get(&worker)?))) {
+            self.rung.send_if_modified(|rung| rung.insert(worker));
+            bell.notify_one();
+        }
     }
 
     pub fn ring_all(&self) {
-        self.0.lock().values().for_each(|bell| bell.notify_waiters());
+        let workers = Vec::from_iter(self.by_worker.lock().keys().copied());
+        self.ring(workers.into_iter());
+    }
+
+    /// Returns once every poll that has been woken has its page, or soon anyhow.
+    pub async fn answered(&self) {
+        if !self.rung.borrow().is_empty() {
+            let _ = timeout(PAGE_WAIT, self.rung.subscribe().wait_for(BTreeSet::is_empty)).await;
+        }
+    }
+
+    /// A worker polls once at a time, so its new bell takes the place of any other.
+    fn hang(&self, worker: NodeId) -> Bell<'_> {
+        let notify = Arc::new(Notify::new());
+        self.by_worker.lock().insert(worker, notify.clone());
+        Bell { bells: self, worker, notify }
+    }
+}
+
+impl Drop for Bell<'_> {
+    fn drop(&mut self) {
+        let mut bells = self.bells.by_worker.lock();
+        if bells.get(&self.worker).is_some_and(|it| Arc::ptr_eq(it, &self.notify)) {
+            bells.remove(&self.worker);
+        }
+        self.bells.rung.send_if_modified(|rung| rung.remove(&self.worker));
     }
 }
 
@@ -114,9 +159,9 @@ pub(crate) fn serve(node: &Arc<Node>) {
         let needed = follow.cursor.values().copied().fold(seen, Snapshot::max);
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
 
-        let bell = node.bells.0.lock().entry(worker).or_default().clone();
+        let bell = node.bells.hang(worker);
         let view = loop {
-            let (rung, view) = (bell.notified(), node.view()?);
+            let view = node.view()?;
             if view.head.snapshot() < needed || !node.life()?.is_in_touch() {
                 return Err(Error::unavailable("this replica of the ledger is behind"));
             }
@@ -124,7 +169,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
                 break view;
             }
             drop(view);
-            let _ = timeout_at(deadline, rung).await;
+            let _ = timeout_at(deadline, bell.notify.notified()).await;
         };
         let page = node.host.io(move || page(&view, worker, &follow)).await;
         let page = node.suspect_index(page)?;

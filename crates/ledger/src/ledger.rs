@@ -123,6 +123,12 @@ impl Ledger {
         self.0.read(Lane::Express).await
     }
 
+    /// Returns once the workers that follow this replica have been sent what it has applied, or soon
+    /// anyhow. A question that overtook that news would make each of them ask for it.
+    pub async fn news_sent(&self) {
+        self.0.bells.answered().await;
+    }
+
     /// Returns once most voters have been out of reach, and not merely slow to agree. That is after
     /// `patience` at the earliest.
     pub async fn cut_off(&self, patience: Duration) {

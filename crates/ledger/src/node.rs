@@ -126,7 +126,7 @@ impl Node {
             *furthest = (snapshot, state.clone());
         }
         drop(furthest);
-        self.applied.send_replace(snapshot);
+        // The bells come first, so that whoever finds the snapshot applied can wait for its pages.
         match grown.filter(|_| !reshaped) {
             Some(grown) => {
                 let partitions = grown.iter().filter_map(|id| state.layout.partitions.get(id));
@@ -134,6 +134,7 @@ impl Node {
             }
             None => self.bells.ring_all(),
         }
+        self.applied.send_replace(snapshot);
     }
 
     pub async fn reached(&self, snapshot: Snapshot) {

@@ -1,6 +1,6 @@
 //! What planning and finishing a dashboard's query cost, with and without each shortcut.
 //!
-//! `cargo run --release --workspace --example repeating`. The sandbox is within this process, so
+//! `cargo run --release --example repeating`. The sandbox is within this process, so
 //! a real one adds a round trip over a pipe to every line but those of `holds_at` and the pipeline.
 
 use std::{

@@ -63,8 +63,8 @@ impl<'a> Statement<'a> {
         let deadline = question.deadline();
         let session: Session =
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
-        // Only the places bound the memory that long texts take.
-        let place = (question.sql.len() > LONG_TEXT_BYTES)
+        // Only the places bound the memory of long texts, and the pile that grows in an outage.
+        let place = (question.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
             .then(|| gateway.running.clone().try_acquire_owned().map_err(|_| overloaded()))
             .transpose()?;
         let arrival = gateway.clock.mark();
@@ -144,6 +144,7 @@ impl<'a> Statement<'a> {
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
         self.take_place().await?;
+        self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
         let running = Box::pin(self.start()?.answer(query, self.question, self.session.clone()));
         let answer = running.await?;
