@@ -230,3 +230,21 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
     }
     Ok(news)
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_waits_only_for_the_pages_that_are_being_made() {
+        let bells = Bells::default();
+        let _idle = bells.hang(NodeId(1));
+        let woken = bells.hang(NodeId(2));
+        bells.ring([NodeId(2), NodeId(3)].into_iter());
+        assert!(bells.answered().now_or_never().is_none());
+        drop(woken);
+        assert!(bells.answered().now_or_never().is_some());
+    }
+}
