@@ -10,6 +10,7 @@
 //! node that production does.
 
 mod ask;
+mod cadence;
 mod facts;
 mod front;
 pub mod json;
@@ -28,7 +29,8 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
 
-pub use ask::{Caller, in_pieces, written};
+pub use ask::{Caller, encoded};
+pub use cadence::Cadence;
 pub use facts::Facts;
 pub use front::{Front, Listed};
 

@@ -33,7 +33,9 @@ mod tree;
 mod tuning;
 mod worker;
 
-pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
+pub use gateway::{
+    Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+};
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;

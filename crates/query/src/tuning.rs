@@ -12,6 +12,9 @@ pub mod gateway {
     /// A gateway that has not reached most voters by then is cut off, and a client that asked not to
     /// wait is better served by another.
     pub const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+    /// How long a statement waits for a place among the running ones before it is refused. Clients
+    /// that are refused at once come back at once, and the refusals would crowd out the work.
+    pub const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
     /// The pause before a partition that was out of reach is tried again.
     pub const RETRY: Duration = Duration::from_millis(100);
     /// What a value of text is taken to weigh, in a query's statistics.

@@ -8,6 +8,7 @@
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
+//! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -31,6 +32,7 @@ mod leader_loss;
 mod medley;
 mod random;
 mod repeats;
+mod results;
 mod rounds;
 mod script;
 mod shortcuts;
@@ -63,6 +65,7 @@ fn main() {
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
         ("windows", windows::STORIES),
+        ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),

@@ -11,6 +11,7 @@ use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights,
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
+use super::CachedRows;
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -32,6 +33,8 @@ pub struct Question {
     /// Whether it may use what earlier questions left behind, and leave something for later ones.
     /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
     pub cache: bool,
+    /// Whether its client asks in a loop, and so should not be made to wait for the ledger's tick.
+    pub is_looping: bool,
     /// What its asker may do.
     pub rights: Rights,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
@@ -71,6 +74,7 @@ impl Question {
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
             cache: true,
+            is_looping: false,
             rights: Rights::ALL,
             transaction: None,
         }
@@ -96,6 +100,8 @@ pub struct Answer {
     pub columns: Vec<OutputColumn>,
     /// The rows. They are the whole answer only if the stream ends without an error.
     pub rows: BoxStream<'static, Result<RecordBatch>>,
+    /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
+    pub cached: Option<CachedRows>,
     /// The answer covers every batch of this snapshot, less `missing`.
     pub snapshot: Snapshot,
     /// Empty in a complete answer.
@@ -114,6 +120,7 @@ impl Answer {
         Self {
             columns,
             rows: Box::pin(futures::stream::empty()),
+            cached: None,
             snapshot,
             missing,
             session,
