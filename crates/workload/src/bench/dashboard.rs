@@ -53,7 +53,7 @@ fn snapshot_in_json(reply: &[u8]) -> Option<u64> {
 pub enum Address {
     /// A gateway of a cluster elsewhere. Its dashboards share this client's pool of connections.
     Remote(Client),
-    Local(Node, Protocol),
+    Local(Box<Node>, Protocol),
 }
 
 /// One client.

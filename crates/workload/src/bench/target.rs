@@ -73,7 +73,7 @@ impl Target {
             return Ok(self.gateways.iter().cloned().map(Address::Remote).collect());
         }
         let gateways = self.local_nodes.iter().filter(|node| node.is("gateway"));
-        Ok(gateways.map(|node| Address::Local(node.clone(), protocol)).collect())
+        Ok(gateways.map(|node| Address::Local(Box::new(node.clone()), protocol)).collect())
     }
 
     pub fn storage(&self, status: &Status) -> Storage {
