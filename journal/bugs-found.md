@@ -323,3 +323,8 @@ appends never overlapped, and nothing counted elections. Appends that overlap no
 
 **A log took 18 µs a row to save, where 54f7501 took 11.** Its rows seldom repeat a series, so a delta context grew to 24,000 slots, and was packed again with pco at every batch on four nodes.
 A collector's 2,000 meters are too few for pco to be tried, so the benchmark never showed it. A context now uses only the quick codings, and the log takes 8 µs.
+
+## By making repeated queries quick
+
+**The feed's saving rested on slow planning.** A page of the ledger's news lingers so as to leave with the query that needs it, but nothing made the query wait for the page. Planning happened to take longer.
+With a cached plan the query came first, the worker asked for the page, and the main number rose by 7%. No test could see it, since planning takes no time on a simulated clock. A run now [waits for the pages](repeated-queries.md#what-went-wrong) that are being made.

@@ -21,6 +21,18 @@ pub mod gateway {
     pub const TEXT_BYTES: usize = 8;
 }
 
+pub mod results {
+    use super::*;
+
+    /// Larger results are streamed to their clients, and not kept.
+    pub const LARGEST_RESULT_BYTES: usize = 2 << 20;
+    /// A refresh that takes this long may be waiting for a partition, or for a call that was lost. The
+    /// statements behind it then run by themselves, each with its own timeout and `on_unreachable`.
+    pub const LONGEST_SHARED: Duration = Duration::from_secs(2);
+    /// An entry keeps its rows in so many formats at most.
+    pub const MOST_FORMATS: usize = 4;
+}
+
 pub mod cache {
     use super::*;
 

@@ -17,10 +17,8 @@ use tallyfold_model::Result;
 use tokio::sync::OnceCell;
 
 use super::entry::Entry;
-use crate::error::OrModelError;
+use crate::{error::OrModelError, tuning::results::MOST_FORMATS};
 
-/// An entry keeps its rows in so many formats at most.
-const MOST_FORMATS: usize = 4;
 /// Other tasks get a turn after every so many rows.
 const ROWS_A_TURN: usize = 1024;
 

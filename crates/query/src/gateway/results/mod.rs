@@ -27,11 +27,10 @@ use tallyfold_sql::LONG_TEXT_BYTES;
 pub use self::encoding::{CachedRows, EncodedRows};
 use self::entry::Entry;
 use super::Question;
+use crate::tuning::results::LARGEST_RESULT_BYTES;
 
 /// About what a dashboard's entry takes. The cache sizes its tables by it.
 const USUAL_ENTRY_BYTES: usize = 16 << 10;
-/// Larger results are streamed to their clients, and not kept.
-const LARGEST_RESULT_BYTES: usize = 2 << 20;
 
 /// One gateway's entries. Texts that are asked only once are the first to be evicted.
 pub struct ResultCache {

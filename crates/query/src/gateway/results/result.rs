@@ -4,7 +4,7 @@
 //! changed, and runs the plan if so. The others wait for that. So a text runs once at a time, at the
 //! newest snapshot, and the more clients ask it, the more each run answers.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{StreamExt, stream};
@@ -21,11 +21,9 @@ use crate::{
     error::OrModelError,
     gateway::{Answer, statement::Statement, validity::Footprint},
     region::Region,
+    tuning::results::LONGEST_SHARED,
 };
 
-/// A refresh that takes this long may be waiting for a partition, or for a call that was lost. The
-/// statements behind it then run by themselves, each with its own timeout and `on_unreachable`.
-const LONGEST_SHARED: Duration = Duration::from_secs(2);
 /// About what a column takes in a plan and in a batch, besides its name and values.
 const COLUMN_BYTES: usize = 512;
 
