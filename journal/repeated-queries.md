@@ -18,7 +18,8 @@ These are single steps of 4 s on a quiet machine: 6069ae0 before, and 79dc1eb af
 | 3,000 | | 46,468, with a p99 of 140 ms | **42,018**, at 0.16 ms each | |
 
 The main number went from 0.233 to 0.229 MB/s, and its CPU from 2.47 cores to 1.75. A query costs under 0.2 ms only where many share a tick's read and its runs.
-One client alone pays for a read of its own each time, and for each change that it sees: about 1.6 ms over all nodes.
+One client alone pays for a round of the ledger each time, which is mostly the waking of threads on three nodes: 0.67 ms at the deep scale (`--measure dashboards`, where it was 2.7),
+and about 1.6 ms here. Only a lease would spare that round, and a lease trusts clocks.
 
 ## What is kept, and why there
 
