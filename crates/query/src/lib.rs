@@ -5,7 +5,8 @@
 //! from a rollup if one fits and from rows if not. The partials merge on their way up a tree, each
 //! carrying its coverage, and the gateway finishes the result only if the coverage is whole.
 //! Groups that are too many for that are shuffled instead: spilled, and merged a slice at a time.
-//! Where few of them matter, as to a `LIMIT` or a median, rounds find out which.
+//! Where few of them matter, as to a `LIMIT` or a median, rounds find out which. The gateway's
+//! planner chooses among these steps, and among the partials in its cache.
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
@@ -29,9 +30,12 @@ mod rounds;
 mod sieve;
 mod slice;
 mod tree;
+mod tuning;
 mod worker;
 
-pub use gateway::{Answer, Gateway, Missing, OnUnreachable, Question, Stats};
+pub use gateway::{
+    Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+};
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
@@ -57,7 +61,7 @@ pub struct QueryConfig {
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's key dictionaries take.
     pub dictionaries_budget_bytes: usize,
-    /// The most memory that standing questions take, on a gateway and on a worker. 0 keeps none.
+    /// The most memory that cached partials take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,

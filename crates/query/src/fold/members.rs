@@ -122,6 +122,12 @@ impl Members {
         self.change(group, |set| *set |= more);
     }
 
+    pub fn exclude(&mut self, group: usize, known: &RoaringBitmap) {
+        self.last_groups.clear();
+        // To subtract a large set directly would visit each of its runs.
+        self.change(group, |set| *set -= &*set & known);
+    }
+
     fn change(&mut self, group: usize, change: impl FnOnce(&mut RoaringBitmap)) {
         let set = &mut self.sets[group];
         let before = owned_bytes(set);
