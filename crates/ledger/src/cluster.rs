@@ -259,6 +259,22 @@ impl Cluster {
         self.replicas.lock().extend(replicas.map(|member| (member.id, member.clone())));
     }
 
+    /// Answers one kind of message, from nodes of this cluster only.
+    pub fn serve<S: Send + Sync + 'static, M: Message, F>(
+        self: &Arc<Self>,
+        server: &Arc<S>,
+        handler: fn(Arc<S>, NodeId, M) -> F,
+    ) where
+        F: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        let cluster = self.clone();
+        let server = server.clone();
+        self.net.serve(move |from, Stamped(id, message)| {
+            let work = cluster.check(id).map(|()| handler(server.clone(), from, message));
+            async move { work?.await }
+        });
+    }
+
     pub async fn call<M: Message>(
         &self,
         to: NodeId,

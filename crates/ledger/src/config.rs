@@ -22,11 +22,18 @@ pub struct Config {
     /// How many log entries lie between two checkpoints of the state. Twice as many are kept for
     /// replicas that lag; one that lags by more is sent the whole state.
     pub checkpoint_entries: u64,
+    /// About how many batches an epoch has. Between a half and one and a half times as many of each
+    /// shard's newest batches keep their records in the ledger.
+    pub epoch_batches: u64,
+    /// How long a worker is silent before epochs are sealed without it.
+    pub seal_without_after: Duration,
 }
 
 impl Config {
     /// The default for [`Self::tick`].
     pub const USUAL_TICK: Duration = Duration::from_millis(35);
+    /// The default for [`Self::epoch_batches`].
+    pub const USUAL_EPOCH_BATCHES: u64 = 8192;
 
     /// The usual settings.
     pub fn new(me: Member, seeds: Vec<String>) -> Self {
@@ -37,6 +44,8 @@ impl Config {
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),
             checkpoint_entries: 4096,
+            epoch_batches: Self::USUAL_EPOCH_BATCHES,
+            seal_without_after: Duration::from_secs(60),
         }
     }
 }
@@ -45,7 +54,7 @@ impl Config {
 #[derive(Clone, Debug)]
 pub enum Storage {
     /// In a log-structured tree under this folder, which must be the root of the host's disk.
-    Fjall(PathBuf),
+    Lsm(PathBuf),
     /// In memory, and written whole to the host's disk at each checkpoint: for simulations.
     Plain,
 }

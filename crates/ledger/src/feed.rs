@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot, Span, TableId,
+    Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_net::Linger;
 use tokio::{
@@ -25,6 +25,7 @@ use crate::{
     cluster::message,
     node::Node,
     rules::Amendment,
+    sealing::Epochs,
     storage::{View, encode},
 };
 
@@ -35,6 +36,8 @@ const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
 /// The entries of a page, which must arrive within a second even over a slow link. Each partition has
 /// an equal share, and exceeds it only to finish a snapshot.
 const PAGE_BYTES: usize = 256 << 10;
+/// The epochs of one shard in a page, at about 70 bytes each.
+const PAGE_EPOCHS: usize = 512;
 /// After 40 ms a packet would leave anyway, to acknowledge the page. A page's lingering is how much
 /// later a replica may learn that it has missed a copy.
 const LINGER: Linger =
@@ -45,6 +48,8 @@ pub(crate) struct Follow {
     /// The snapshot of the last page, or none since the worker started.
     pub seen: Option<Snapshot>,
     pub cursor: Cursor,
+    /// How far the worker knows the epochs of each shard.
+    pub listed: BTreeMap<Shard, Snapshot>,
     /// Whether to wait for news.
     pub hold: bool,
     /// Whether this poll and its page may wait for a lift.
@@ -56,7 +61,8 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
     }
 
     fn is_pressing(page: &Page) -> bool {
-        page.catalog.is_some() || page.layout.is_some() || page.news.values().any(|news| news.cut.is_some())
+        page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
+            || page.news.values().any(|news| news.cut.is_some())
     }
 });
 
@@ -69,6 +75,8 @@ pub(crate) struct Page {
     pub fences: Option<Arc<Fences>>,
     /// Only the partitions with news.
     pub news: BTreeMap<PartitionId, News>,
+    /// Only the shards with new epochs.
+    pub epochs: Vec<Epochs>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -76,6 +84,8 @@ pub(crate) struct News {
     /// Where the entries end, if the page filled up before its own snapshot.
     pub cut: Option<Snapshot>,
     pub entries: Vec<(TableId, Entry)>,
+    /// See [`crate::Progress::sealed`].
+    pub sealed: BTreeMap<TableId, Snapshot>,
 }
 
 /// One bell for each worker, so that a commit wakes only the polls that it concerns.
@@ -115,24 +125,19 @@ pub(crate) fn serve(node: &Arc<Node>) {
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
 
         let bell = node.bells.0.lock().entry(worker).or_default().clone();
-        let view = loop {
+        loop {
             let (rung, view) = (bell.notified(), node.view()?);
             if view.head.snapshot() < needed || !node.life()?.is_in_touch() {
                 return Err(Error::unavailable("this replica of the ledger is behind"));
             }
             if has_news(&view, worker, &follow) || Instant::now() >= deadline {
-                break view;
+                break;
             }
             drop(view);
             let _ = timeout_at(deadline, rung).await;
-        };
-        let page = node.host.io(move || page(&view, worker, &follow)).await;
-        let page = node.suspect_index(page)?;
-        // A sweep may have left holes that the page's own catalog does not account for.
-        if node.state(|state| state.last_discard) > page.through {
-            return Err(Error::unavailable("batches expired while they were being listed"));
         }
-        Ok(page)
+        let host = node.host.clone();
+        host.io(move || node.read(needed, |view| page(view, worker, &follow))).await
     });
 }
 
@@ -141,6 +146,27 @@ fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     Some(state.catalog.version.max(state.layout.version)) > follow.seen
         || held(&state.layout, worker, &follow.cursor)
             .any(|(partition, after)| state.changed_shards(partition, after).next().is_some())
+        || unlisted(view, worker, follow).next().is_some()
+}
+
+/// The shards that have closed epochs of which a worker has not heard, each with their span.
+fn unlisted(view: &View, worker: NodeId, follow: &Follow) -> impl Iterator<Item = (Shard, Span)> {
+    let state = &view.head.state;
+    let shards = held(&state.layout, worker, &follow.cursor).flat_map(|(id, _)| state.seals_in(id));
+    let spans = shards.map(|(shard, seals)| {
+        let after = follow.listed.get(&shard).copied().unwrap_or_default();
+        (shard, Span { after, through: seals.closed })
+    });
+    spans.filter(|(_, span)| !span.is_empty())
+}
+
+fn epochs(view: &View, shard: Shard, mut span: Span) -> Result<Epochs> {
+    let epochs = view.with_manifests(shard, view.epochs(shard, span)).take(PAGE_EPOCHS + 1);
+    let mut epochs: Vec<_> = epochs.collect::<Result<_>>()?;
+    let beyond = epochs.drain(PAGE_EPOCHS.min(epochs.len())..).next();
+    span.through = beyond.map_or(span.through, |next| next.span.after);
+    let sealed = view.head.state.seals(shard).sealed;
+    Ok(Epochs { shard, span, epochs, sealed, is_cut: beyond.is_some() })
 }
 
 fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
@@ -149,7 +175,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let mut all_news = BTreeMap::new();
     for &(partition, after) in &held {
         let news = news(view, partition, after, PAGE_BYTES.div_ceil(held.len()))?;
-        if !news.entries.is_empty() {
+        if !news.entries.is_empty() || !news.sealed.is_empty() {
             all_news.insert(partition, news);
         }
     }
@@ -161,6 +187,9 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
             .then(|| Amendment::since(follow.seen, &state.layout, &state.stamps)),
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         news: all_news,
+        epochs: unlisted(view, worker, follow)
+            .map(|(shard, span)| epochs(view, shard, span))
+            .collect::<Result<_>>()?,
     })
 }
 
@@ -169,6 +198,8 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
     let bytes_of = |entry: &Entry| encode(entry).len();
     let mut news = News::default();
     for shard in view.head.state.changed_shards(partition, after) {
+        let sealed = view.head.state.seals(shard).sealed;
+        news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
         let span = Span { after, through: news.cut.unwrap_or(view.head.snapshot()) };
         let entries = view.entries(shard, span, limit_bytes, bytes_of)?;
         news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Snapshot, Span, TableId,
+    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_net::Net;
 use tokio::{
@@ -24,6 +24,7 @@ use crate::{
     Config, Fences,
     cluster::{Cluster, Hello},
     feed::{Follow, HOLD, Page, held},
+    sealing::Archive,
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,8 +63,11 @@ pub struct Progress {
     pub partition: PartitionId,
     /// From the cursor on. It ends early if there is too much for one update.
     pub span: Span,
-    /// Every batch committed in the span, of every table that still exists, in order.
+    /// Every batch committed in the span, of every table that still exists, in order, unless it is sealed.
     pub entries: Vec<(TableId, Entry)>,
+    /// The tables whose entries begin only after a later snapshot than the span does, since those
+    /// through it are sealed. [`Follower::replay`] gives them.
+    pub sealed: BTreeMap<TableId, Snapshot>,
 }
 
 /// Follows the ledger for one worker. Cheap to clone.
@@ -72,6 +76,7 @@ pub struct Follower(Arc<Inner>);
 
 struct Inner {
     cluster: Arc<Cluster>,
+    archive: Arc<Archive>,
     known: Mutex<Known>,
     changed: Notify,
     expected: watch::Sender<Snapshot>,
@@ -110,6 +115,7 @@ impl Follower {
             cluster.serve_hello();
         }
         Ok(Self(Arc::new(Inner {
+            archive: Archive::start(cluster.clone()),
             cluster,
             known: Mutex::default(),
             changed: Notify::new(),
@@ -132,6 +138,19 @@ impl Follower {
     /// Completes at the first change of catalog or layout after this call.
     pub fn changed(&self) -> impl Future<Output = ()> + Send {
         self.0.changed.notified()
+    }
+
+    /// The next entries of a shard, from the manifest of the first epoch that ends after a snapshot.
+    /// They are all those of the span that is returned, except for some that [`Self::catalog`] shows
+    /// not to count. Waits until the manifest is here, and fails if the shard is no longer held.
+    pub async fn replay(&self, shard: Shard, after: Snapshot) -> Result<(Span, Vec<Entry>)> {
+        self.0.archive.replay(shard, after).await
+    }
+
+    /// How many batches are in the manifests that this worker lacks of a partition, as of the last
+    /// update. It is `None` until the feed has named them all.
+    pub fn lacking_in_manifests(&self, partition: PartitionId) -> Option<u64> {
+        self.0.archive.lacking(partition)
     }
 
     /// Returns only if this node can never take part, with the reason.
@@ -219,7 +238,8 @@ impl Follower {
         }
         let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
         let may_linger = hold && is_level && self.can_wait(source, seen);
-        let follow = Follow { seen, cursor: cursor.clone(), hold, may_linger };
+        let listed = self.0.archive.listed();
+        let follow = Follow { seen, cursor: cursor.clone(), listed, hold, may_linger };
         let mut was_hurried = false;
         let limit = REPLY_TIMEOUT + if hold { HOLD } else { Duration::ZERO };
         let overdue = async {
@@ -250,7 +270,7 @@ impl Follower {
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {
-        let Page { through, catalog, layout, fences, mut news } = page;
+        let Page { through, catalog, layout, fences, mut news, epochs } = page;
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {
@@ -260,6 +280,7 @@ impl Follower {
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.seen = Some(through);
+        self.0.archive.learn(&known.catalog, &known.layout, epochs);
         if changed {
             self.0.changed.notify_waiters();
         }
@@ -267,7 +288,7 @@ impl Follower {
         let progress = |(partition, after)| {
             let news = news.remove(&partition).unwrap_or_default();
             let span = Span { after, through: news.cut.unwrap_or(through) };
-            Progress { partition, span, entries: news.entries }
+            Progress { partition, span, entries: news.entries, sealed: news.sealed }
         };
         let partitions: Vec<_> =
             held(&known.layout, self.0.cluster.me.id, cursor).map(progress).collect();

@@ -6,20 +6,20 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Member, NodeId, PartitionId,
-    Result, Shard, Snapshot, Span, TableId, Token, TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId, PartitionId,
+    Result, Shard, Snapshot, Span, Table, TableId, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Outcome, ShardStatus, Step, Storage, Transaction,
+    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Step, Storage, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
     retention,
-    rules::{Change, Command, Done, Stream, founding_layout},
-    storage::View,
+    rules::{Change, Command, Done, State, Stream, founding_layout, unexpected},
+    sealing,
     ticks::{self, Ticks},
 };
 
@@ -49,6 +49,7 @@ impl Ledger {
         ticks::serve(&node);
         feed::serve(&node);
         retention::start(&node);
+        sealing::start(&node);
         node.serve(|node, _, Join(member)| async move { Self(node).admit(member).await });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
@@ -195,36 +196,66 @@ impl Ledger {
     /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
     /// have changed since. Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.read(at.max(self.catalog().version), |view| view.shards(table, at))
+        self.0.read(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
-    /// Outlines of the batches in a span that counted at its end, and have expired since. If there
-    /// are none, all that was read of that span before this call was whole.
+    /// Outlines of the batches in a span that counted at its end, and have expired or been given up
+    /// since. If there are none, all that was read of that span before this call was whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<Extent>> {
-        self.0.state(|state| Ok(state.statuses(table)?.filter_map(|it| it.lost(span)).collect()))
-    }
-
-    /// The batch with this identity, and its partition.
-    pub fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
-        check_producer(batch)?;
-        self.read(self.0.furthest(), |view| view.find(table, batch, view.head.state.floor(table)))
-    }
-
-    /// The first `limit` batches of a span, in order, and any more that share the last one's snapshot.
-    pub fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
-        self.read(span.through.max(self.catalog().version), |view| {
-            let entries = view.entries(shard, span, limit, |_| 1)?;
-            // Checked last: the records of a dropped table go only after it has left the catalog.
-            self.0.state(|state| state.statuses(shard.table).map(|_| entries))
+        self.0.state(|state| {
+            let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
+            Ok(expired.chain(state.given_up_since(table, span)).collect())
         })
     }
 
-    fn read<T>(&self, at: Snapshot, read: impl FnOnce(&View) -> Result<T>) -> Result<T> {
-        let view = self.0.view()?;
-        if view.head.snapshot() < at {
-            return Err(Error::unavailable(format!("this node has not reached snapshot {at}")));
-        }
-        self.0.suspect_index(read(&view))
+    /// Outlines of a span's batches, oldest first and at most `limit`: one for each batch, or for each
+    /// sealed epoch that has some. Given-up batches may be among them.
+    pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
+        self.0.read(span.through.max(self.catalog().version), |view| {
+            view.head.state.statuses(shard.table).map(drop)?;
+            view.extents(shard, span, limit)
+        })
+    }
+
+    /// The batch with this identity, and its partition. If that may be sealed its partition is asked,
+    /// and it is `Unavailable` if the partition is out of reach.
+    pub async fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
+        check_producer(batch)?;
+        self.0.find(table, batch).await
+    }
+
+    /// The first batches of a span, in order and through the end of some snapshot: about `limit`, or
+    /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
+    pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
+        self.0.entries(shard, span, limit).await
+    }
+
+    /// The snapshot at which an epoch of a partition was last closed.
+    pub fn last_closing(&self, partition: PartitionId) -> Snapshot {
+        let last = |state: &State| state.seals_in(partition).map(|(_, it)| it.closed_at).max();
+        self.0.state(last).unwrap_or_default()
+    }
+
+    /// The snapshot through which a shard's batches are sealed.
+    pub fn sealed(&self, shard: Shard) -> Snapshot {
+        self.0.state(|state| state.seals(shard).sealed)
+    }
+
+    /// The batches of a shard of which no holder has a copy. Fails unless every holder gives an
+    /// inventory of each span that it is asked about.
+    pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        table: &Table,
+        partition: PartitionId,
+        take_inventory: impl Fn(NodeId, Span) -> Taking,
+    ) -> Result<Lost> {
+        self.0.find_lost(table, Shard { table: table.id, partition }, take_inventory).await
+    }
+
+    /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had
+    /// other losses since it was as given here.
+    pub async fn give_up(&self, table: &Table, losses: Vec<Loss>) -> Result<Snapshot> {
+        self.change(Change::GiveUp { table: table.id, known: table.losses.len(), losses }).await
     }
 
     /// The partition that a batch should go to, if there is any. Only a producer's first batch with
@@ -246,13 +277,10 @@ impl Ledger {
         }
     }
 
-    /// Asks that a batch count.
+    /// Asks that a batch count. `Unavailable` if its identity may be sealed in a partition that is out of reach.
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
         check_producer(&commit.batch)?;
-        match self.command(Command::Commit(commit)).await? {
-            Done::Commit(outcome) => Ok(outcome),
-            other => Err(unexpected(other)),
-        }
+        self.0.commit(commit).await
     }
 
     /// A name for this node's attempts from now on. Fences its earlier ones.
@@ -373,10 +401,6 @@ fn check_producer(batch: &BatchId) -> Result<()> {
     }
     let message = format!("a producer's name has at most {LONGEST_PRODUCER_BYTES} bytes");
     Err(Error::new(Code::BadRequest, message))
-}
-
-fn unexpected(done: Done) -> Error {
-    Error::new(Code::Internal, format!("the ledger answered {done:?} to another kind of command"))
 }
 
 /// Joins once, and again whenever the leader falls silent, which may mean that this node was removed.

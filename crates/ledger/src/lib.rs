@@ -2,12 +2,13 @@
 //!
 //! The ledger is a Raft log, and a snapshot is a position in it. Voters and gateways each keep a
 //! whole replica and use it through a [`Ledger`]. Workers keep none: a [`Follower`] tells them of
-//! the batches in their own partitions.
+//! the batches in their own partitions, and keeps the records of the old ones in the ledger's stead.
 //!
 //! From the inside out: `rules` says what each command does, as plain functions; `storage` keeps
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
-//! at the pace of a `metronome`; `feed` answers the followers; and `retention` has old batches expire.
+//! at the pace of a `metronome`; `feed` answers the followers; `sealing` moves old records to the workers;
+//! and `retention` has old batches expire.
 //!
 //! This crate must not know about rows.
 
@@ -21,10 +22,12 @@ mod metronome;
 mod node;
 mod retention;
 mod rules;
+mod sealing;
 mod storage;
 mod ticks;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{Commit, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
+pub use sealing::{Inventory, Lost};
+pub use rules::{Commit, Epoch, Fences, Outcome, ShardStatus, Step, Transaction, too_old};

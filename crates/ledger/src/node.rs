@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     Config, Storage,
-    cluster::{Cluster, Message, Stamped},
+    cluster::{Cluster, Message},
     consensus::{Life, Rivals},
     feed::Bells,
     rules::State,
@@ -69,11 +69,7 @@ impl Node {
     where
         F: Future<Output = Result<M::Reply>> + Send + 'static,
     {
-        let node = self.clone();
-        self.cluster.net.serve(move |from, Stamped(cluster, message)| {
-            let work = node.cluster.check(cluster).map(|()| handler(node.clone(), from, message));
-            async move { work?.await }
-        });
+        self.cluster.serve(self, handler);
     }
 
     pub fn begin(&self, life: Arc<Life>, view: Arc<View>) -> Living<'_> {
@@ -97,6 +93,21 @@ impl Node {
 
     pub fn view(&self) -> Result<Arc<View>> {
         self.current.lock().as_ref().map(|(_, view)| view.clone()).map_err(Error::clone)
+    }
+
+    /// Reads a view that has reached a snapshot. The read is repeated if a sweep may have taken
+    /// records that the view still counts on.
+    pub fn read<T>(&self, at: Snapshot, read: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
+        loop {
+            let view = self.view()?;
+            if view.head.snapshot() < at {
+                return Err(Error::unavailable(format!("this node has not reached snapshot {at}")));
+            }
+            let result = read(&view);
+            if self.view()?.head.state.last_discard <= view.head.snapshot() {
+                return self.suspect_index(result);
+            }
+        }
     }
 
     pub fn furthest(&self) -> Snapshot {

@@ -81,16 +81,16 @@ async fn raise_floors(node: Arc<Node>) {
     }
 }
 
-/// An idle cluster makes no checkpoints of its own accord, and a busy one too few. Only a checkpoint
-/// frees records and shortens a restart.
+/// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes
+/// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
     loop {
         sleep(SWEEP_PAUSE).await;
         let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
         let replica = life.replica.clone();
         drop(life);
-        if replica.needs_checkpoint(&view) {
-            let swept = node.host.io(move || replica.checkpoint(&view)).await;
+        if replica.needs_sweep(&view) {
+            let swept = node.host.io(move || replica.sweep(&view)).await;
             if let Err(error) = node.suspect_index(swept) {
                 tracing::debug!(%error, "a sweep of the ledger failed");
             }

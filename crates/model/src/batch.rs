@@ -37,7 +37,7 @@ pub struct Attempt {
 }
 
 /// A hash of a batch's values in their order, whatever format carried them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
 /// A committed batch.

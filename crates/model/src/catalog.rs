@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, Floor, Result, Snapshot, TableId, TableSpec, ViewId};
+use crate::{Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId};
 
 /// A table that the ledger has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,27 @@ pub struct Table {
     pub spec: TableSpec,
     /// How far its retention has come.
     pub floor: Floor,
+    /// The batches that have been given up, oldest loss first. The list only grows.
+    pub losses: Vec<Arc<Loss>>,
+}
+
+impl Table {
+    /// Its losses in one partition.
+    pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<Loss>> {
+        self.losses.iter().filter(move |loss| loss.partition == partition)
+    }
+
+    /// Whether a committed batch has neither expired nor been given up.
+    pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
+        !self.floor.is_above(entry.extent.times)
+            && !self.losses_in(partition).any(|loss| loss.has(entry.snapshot, entry.attempt))
+    }
+
+    /// The highest floor that this table can have without a batch expiring.
+    pub fn last_floor_of(&self, entry: &Entry) -> Floor {
+        let limited = self.spec.retention.zip(entry.extent.times);
+        limited.map_or(Floor(i64::MAX), |(retention, times)| Floor::under(times.last, retention))
+    }
 }
 
 /// A materialized view: a standing request that each partition keep some states ready.

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, PartitionId, Snapshot};
 
 /// The batches first held by a snapshot in `(after, through]`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
 pub struct Span {
     /// The last snapshot that is left out.
     pub after: Snapshot,

@@ -10,6 +10,7 @@ mod error;
 mod floor;
 mod ids;
 mod layout;
+mod loss;
 mod schema;
 
 pub use access::{Right, Rights, Token, TokenHash};
@@ -20,4 +21,5 @@ pub use error::{Code, Error, Result};
 pub use floor::Floor;
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
+pub use loss::{Amount, Loss};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

@@ -118,13 +118,15 @@ async fn serve(settings: &Settings) -> Result<()> {
 }
 
 fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
-    let storage = Storage::Fjall(settings.data_dir.clone());
+    let storage = Storage::Lsm(settings.data_dir.clone());
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
     config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.unpacked_bytes = settings.max_batch_bytes.max(settings.memory_bytes / 16);
     config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
+    config.ledger.epoch_batches = settings.epoch_batches.get();
+    config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.repair_bytes_per_second = settings.repair_bytes_per_second;
     config.store = StoreConfig::within(settings.memory_bytes);

@@ -117,6 +117,8 @@ pub struct Settings {
     pub repair_bytes_per_second: u64,
     /// How long requests gather before they go to the ledger.
     pub ledger_tick_ms: u64,
+    /// How many batches of one table in one partition are sealed together.
+    pub epoch_batches: NonZeroU64,
     /// The most partials that this node merges for one question.
     pub fan_in: usize,
     /// This and the next four are explained in [`QueryConfig`].
@@ -158,6 +160,8 @@ impl Default for Settings {
             memory_bytes: DEFAULT_MEMORY_BYTES,
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
+            epoch_batches: NonZeroU64::new(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES)
+                .expect("the default is not zero"),
             replace_after_ms: ingest.replace_after.as_millis() as u64,
             repair_bytes_per_second: ingest.repair_bytes_per_second,
             fan_in: query.fan_in,

@@ -112,7 +112,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         let incoming = slot.as_mut().filter(|at| at.transfer == transfer && number <= at.pages);
         let incoming = incoming.ok_or_else(|| Error::unavailable("that transfer was given up"))?;
         let index = incoming.view.index.clone();
-        node.host.io(move || index.insert(records)).await?;
+        let writes = records.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        node.host.io(move || index.write(writes)).await?;
         incoming.pages = incoming.pages.max(number + 1);
 
         let Some(head) = head else { return Ok(None) };

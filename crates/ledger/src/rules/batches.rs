@@ -7,14 +7,14 @@ use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, TableId,
 };
 
-use super::{State, Stream, catalog::dropped, expiry::Ages, too_old};
+use super::{Closing, Done, State, Stream, catalog::dropped, expiry::Ages, too_old};
 
 /// A request that a batch count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// Where the copies are.
     pub shard: Shard,
-    /// The partition's epoch when its replicas were chosen.
+    /// The partition's own `epoch` when its replicas were chosen.
     pub epoch: Snapshot,
     /// The batch's identity.
     pub batch: BatchId,
@@ -48,9 +48,9 @@ pub enum Outcome {
 pub struct ShardStatus {
     /// The partition.
     pub partition: PartitionId,
-    /// The snapshot of its last commit.
+    /// The snapshot of its last commit or loss.
     pub changed: Snapshot,
-    /// How many batches it has, not counting the expired.
+    /// How many batches it has, not counting those that have expired or been given up.
     pub batches: u64,
     /// How many rows.
     pub rows: u64,
@@ -68,40 +68,66 @@ pub(crate) struct Record {
     pub rows: u64,
 }
 
-/// The records of all batches so far, which are too many for memory.
+/// The records of batches and epochs, which are too many for memory.
 pub(crate) trait Records {
-    /// The batch with this identity, unless it lies below the floor.
-    fn find(&self, table: TableId, batch: &BatchId, floor: Floor) -> Result<Option<Entry>>;
+    /// The batch with this identity that `counts`.
+    fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &Entry) -> bool,
+    ) -> Result<Option<Entry>>;
     fn add(&mut self, shard: Shard, record: Record);
+    fn close(&mut self, closing: Closing);
+}
+
+impl Commit {
+    /// The verdict on this commit, given the batch that has its identity.
+    pub(crate) fn verdict_beside(&self, saved: &Entry) -> Outcome {
+        if saved.digest != self.digest {
+            Outcome::Conflict
+        } else if saved.attempt == self.attempt {
+            Outcome::Saved(saved.snapshot)
+        } else {
+            Outcome::Duplicate(saved.snapshot)
+        }
+    }
 }
 
 impl State {
+    /// The sender answers for the batches through `checked`, and the records for all later ones.
     pub(super) fn commit(
         &mut self,
         at: Snapshot,
         commit: Commit,
+        checked: Snapshot,
         records: &mut impl Records,
-    ) -> Result<Result<Outcome>> {
-        let Commit { shard, epoch, batch, attempt, digest, rows, extent } = commit;
+    ) -> Result<Result<Done>> {
+        let shard = commit.shard;
         let Some(table) = self.catalog.tables.get(&shard.table) else {
             return Ok(Err(dropped(shard.table)));
         };
+        // Replicas sweep sealed records at different times, so none may go by those that it still has.
+        let counts = |partition, entry: &Entry| {
+            self.seals(Shard { partition, ..shard }).sealed < entry.snapshot
+                && table.counts(partition, entry)
+        };
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
-        let refusal = match records.find(shard.table, &batch, table.floor)? {
-            Some(saved) if saved.digest != digest => Some(Outcome::Conflict),
-            Some(saved) if saved.attempt == attempt => Some(Outcome::Saved(saved.snapshot)),
-            Some(saved) => Some(Outcome::Duplicate(saved.snapshot)),
-            None if table.floor.is_above(extent.times) => return Ok(Err(too_old(table))),
-            None if !self.fences.admits(attempt) => Some(Outcome::Fenced),
+        let refusal = match records.find(shard.table, &commit.batch, counts)? {
+            Some(saved) => Some(commit.verdict_beside(&saved)),
+            None if checked < self.horizon(shard.table) => return Ok(Ok(Done::CheckAgain)),
+            None if table.floor.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
+            None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
             None => {
                 let partition = self.layout.partitions.get(&shard.partition);
-                partition.is_none_or(|now| now.epoch != epoch).then_some(Outcome::Stale)
+                partition.is_none_or(|now| now.epoch != commit.epoch).then_some(Outcome::Stale)
             }
         };
         if let Some(outcome) = refusal {
-            return Ok(Ok(outcome));
+            return Ok(Ok(Done::Commit(outcome)));
         }
 
+        let Commit { batch, attempt, digest, rows, extent, .. } = commit;
         if let Some(homes) = self.homes.get_mut(&shard.table) {
             homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
         }
@@ -120,7 +146,7 @@ impl State {
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         records.add(shard, Record { entry, batches, rows });
-        Ok(Ok(Outcome::Saved(at)))
+        Ok(Ok(Done::Commit(Outcome::Saved(at))))
     }
 
     /// The shards of one partition that have a commit after a snapshot.
@@ -132,6 +158,11 @@ impl State {
         self.shards.iter().filter_map(move |(&table, statuses)| {
             (statuses.get(&partition)?.changed > after).then_some(Shard { table, partition })
         })
+    }
+
+    /// The newest status of a shard that has ever held anything. It counts given-up batches too.
+    pub fn status(&self, shard: Shard) -> Option<&ShardStatus> {
+        self.shards.get(&shard.table)?.get(&shard.partition)
     }
 
     /// The newest status of each of a table's shards that has ever held anything.

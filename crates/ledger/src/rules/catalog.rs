@@ -23,7 +23,7 @@ impl State {
         if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
             self.catalog_mut(at)
                 .tables
-                .insert(id, Arc::new(Table { id, created: at, spec, floor }));
+                .insert(id, Arc::new(Table { id, created: at, spec, floor, losses: Vec::new() }));
         }
         Ok(())
     }
@@ -34,6 +34,7 @@ impl State {
         catalog.views.retain(|_, view| view.table != table);
         self.shards.remove(&table);
         self.homes.remove(&table);
+        self.seals.remove(&table);
         self.last_discard = at;
     }
 

@@ -1,18 +1,20 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, fences and floors only ever rise, and a home is
+//! commit is recognised by its batch's identity, fences, floors and seals only ever rise, and a home is
 //! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
 mod amendment;
 mod batches;
 mod catalog;
+mod epochs;
 mod expiry;
 mod fences;
 mod founding;
 mod homes;
 mod layout;
+mod losses;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -26,13 +28,15 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Error, Floor, Layout, Member, NodeId, PartitionId, Result, Snapshot, TableId,
+    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
     TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub(crate) use amendment::{Amendment, Stamps};
 pub use batches::{Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
+pub use epochs::Epoch;
+pub(crate) use epochs::{Closing, TableSeals};
 pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
@@ -43,9 +47,10 @@ pub use transaction::{Step, Transaction};
 /// How many changes may pass between a change's first try and its last.
 const REMEMBERED_CHANGES: usize = 1024;
 
-/// What the log is made of.
+/// What the log is made of. It stores these by position, so a new variant goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
+    /// This is only read, from logs that were written before there were epochs.
     Commit(Commit),
     FenceBelow(Attempt),
     FenceWriter(WriterId),
@@ -65,6 +70,14 @@ pub(crate) enum Command {
         seq: u64,
         rows: u32,
     },
+    /// The sender has found no batch with this identity that counts, through the snapshot `checked`.
+    CheckedCommit {
+        commit: Commit,
+        checked: Snapshot,
+    },
+    Close(Closing),
+    /// Seals a shard's closed epochs through a snapshot.
+    Seal(Shard, Snapshot),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -87,6 +100,7 @@ pub(crate) enum Change {
     Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
     Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
     Transact { steps: Vec<Step>, now_micros: Option<i64> },
+    GiveUp { table: TableId, known: usize, losses: Vec<Loss> },
 }
 
 /// What a command answers.
@@ -96,6 +110,12 @@ pub(crate) enum Done {
     Changed(Snapshot),
     Writer(WriterId),
     Home(Option<PartitionId>),
+    /// Batches have been sealed that the commit's sender did not check.
+    CheckAgain,
+}
+
+pub(crate) fn unexpected(done: Done) -> Error {
+    Error::new(Code::Internal, format!("the ledger answered {done:?} to another kind of command"))
 }
 
 /// All that the ledger knows, apart from its records of single batches. Cheap to clone.
@@ -108,7 +128,7 @@ pub(crate) struct State {
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
     pub homes: BTreeMap<TableId, Homes>,
-    /// The last snapshot that made records useless, by a drop or an expiry.
+    /// The last snapshot that made records useless, by a drop, an expiry or a seal.
     pub last_discard: Snapshot,
     /// How many tables and views were ever made: the next one's id.
     names_made: u32,
@@ -117,6 +137,7 @@ pub(crate) struct State {
     answers: Arc<VecDeque<Answer>>,
     /// The newest snapshot with a change that `answers` no longer holds.
     forgotten: Snapshot,
+    seals: BTreeMap<TableId, Arc<TableSeals>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,9 +157,12 @@ impl State {
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
         match command {
-            Command::Commit(commit) => {
-                return Ok(self.commit(at, commit, records)?.map(Done::Commit));
+            Command::Commit(commit) => return self.commit(at, commit, Snapshot::EMPTY, records),
+            Command::CheckedCommit { commit, checked } => {
+                return self.commit(at, commit, checked, records);
             }
+            Command::Close(closing) => self.close(at, closing, records),
+            Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {
                 return Ok(self.once(at, nonce, basis, change));
             }
@@ -199,6 +223,7 @@ impl State {
                 self.release(at, partition, epoch, node)?
             }
             Change::Transact { steps, now_micros } => self.transact(at, &steps, now_micros)?,
+            Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
         }
         Ok(Done::Changed(at))
     }

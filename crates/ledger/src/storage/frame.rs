@@ -10,7 +10,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// That of version 0.1. Only its checkpoints are laid out otherwise.
+pub(super) const LEGACY_FORMAT: u8 = 2;
 const HEADER_BYTES: usize = 12;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -22,19 +24,24 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         .map_err(|error| Error::corrupt(format!("a ledger record cannot be read: {error}")))
 }
 
-pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     let body = encode(&(FORMAT, value));
     let length = u32::try_from(body.len()).expect("a frame is under 4 GiB").to_le_bytes();
     [&length[..], &crc32c(&length).to_le_bytes(), &crc32c(&body).to_le_bytes(), &body].concat()
 }
 
-/// Every frame that is whole. Fails only on a format that a later version wrote.
-pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<T>> {
-    let mut values = Vec::new();
+/// The value of every frame that is whole. Fails only on a format that a later version wrote.
+pub(super) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>> {
+    Ok(bodies(bytes)?.into_iter().filter_map(|(_, value)| decode(value).ok()).collect())
+}
+
+/// The format and the encoded value of every frame that is whole.
+pub(super) fn bodies(mut bytes: &[u8]) -> Result<Vec<(u8, &[u8])>> {
+    let mut bodies = Vec::new();
     while !bytes.is_empty() {
         match first_body(bytes) {
-            Some(body @ [FORMAT, value @ ..]) => {
-                values.extend(decode(value).ok());
+            Some(body @ [format @ (LEGACY_FORMAT | FORMAT), value @ ..]) => {
+                bodies.push((*format, value));
                 bytes = &bytes[HEADER_BYTES + body.len()..];
             }
             Some([format, ..]) => {
@@ -44,7 +51,7 @@ pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<Vec<T>> {
             _ => bytes = &bytes[1..],
         }
     }
-    Ok(values)
+    Ok(bodies)
 }
 
 fn first_body(bytes: &[u8]) -> Option<&[u8]> {
@@ -57,10 +64,14 @@ fn first_body(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// The value in a file of one frame, unless the file is missing or damaged.
-pub(super) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Option<T>> {
-    let bytes = match host.read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Bytes::new(),
-        bytes => bytes?,
-    };
-    Ok(unseal(&bytes)?.pop())
+pub(crate) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Option<T>> {
+    Ok(unseal(&read(host, path)?)?.pop())
+}
+
+/// All of a file, or nothing if it is missing.
+pub(super) fn read(host: &Host, path: &str) -> Result<Bytes> {
+    match host.read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
+        bytes => Ok(bytes?),
+    }
 }

@@ -1,23 +1,25 @@
 //! The little that the ledger asks of an ordered store of keys and values. Every call may block.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::{fjall_index::FjallIndex, plain_index::PlainIndex};
+use super::{lsm_index::LsmIndex, plain_index::PlainIndex};
 use crate::Storage;
 
 pub(crate) type Pair = (Bytes, Bytes);
 pub(crate) type Pairs = Box<dyn DoubleEndedIterator<Item = Result<Pair>> + Send>;
+/// The new value of each key, or `None` to delete it.
+pub(crate) type Writes = BTreeMap<Bytes, Option<Bytes>>;
 
 pub(crate) trait Index: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
     /// The pairs in a range, as they are now, whatever is written later.
     fn range(&self, keys: Range<Bytes>) -> Pairs;
-    fn insert(&self, pairs: Vec<Pair>) -> Result<()>;
-    fn remove(&self, keys: Vec<Bytes>) -> Result<()>;
+    /// Readers, and the next life, see all of the writes or none.
+    fn write(&self, writes: Writes) -> Result<()>;
     /// Makes all earlier writes durable.
     fn sync(&self) -> Result<()>;
 }
@@ -25,7 +27,7 @@ pub(crate) trait Index: Send + Sync {
 /// Opens the index at `path`, or makes an empty one.
 pub(super) fn open(storage: &Storage, host: &Host, path: String) -> Result<Arc<dyn Index>> {
     Ok(match storage {
-        Storage::Fjall(root) => Arc::new(FjallIndex::open(&root.join(path))?),
+        Storage::Lsm(root) => Arc::new(LsmIndex::open(&root.join(path))?),
         Storage::Plain => Arc::new(PlainIndex::open(host.clone(), path)?),
     })
 }

@@ -1,16 +1,20 @@
 //! A replica on disk, in one folder:
 //!
 //! - `log/` and `vote`: Raft's log and ballot, synced before anything is promised;
-//! - `index-N`: a record of every batch, written as commits are applied and synced at checkpoints;
+//! - `index-N`: records, epochs and sealed identities, written as the log is applied and synced at checkpoints;
 //! - `head`: all the rest of the state as of the last checkpoint, and which index goes with it.
 //!
 //! Every part is checksummed. What cannot be read is treated as never written, which makes a
 //! damaged disk an old disk; the rule for returning voters makes that safe.
 
-mod fjall_index;
-mod frame;
+mod epochs;
+pub(crate) mod frame;
+mod identities;
 mod index;
+mod keys;
+mod legacy;
 mod log;
+mod lsm_index;
 mod plain_index;
 mod records;
 mod replica;
@@ -18,9 +22,12 @@ mod salvage;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 pub(crate) use frame::{decode, encode};
-pub(crate) use index::{Index, Pair, Pairs};
+use identities::Identities;
+pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;
 pub(crate) use replica::{Head, Replica, View};
 pub(crate) use salvage::Salvage;
+pub(crate) use timeline::{Mark, Timeline};

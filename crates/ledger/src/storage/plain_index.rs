@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::{Index, Pair, Pairs, frame};
+use super::{Index, Pairs, Writes, frame};
 
 pub(super) struct PlainIndex {
     host: Host,
@@ -32,14 +32,14 @@ impl Index for PlainIndex {
         Box::new(self.pairs.lock().range(keys).map(copy).collect::<Vec<_>>().into_iter())
     }
 
-    fn insert(&self, pairs: Vec<Pair>) -> Result<()> {
-        self.pairs.lock().extend(pairs);
-        Ok(())
-    }
-
-    fn remove(&self, keys: Vec<Bytes>) -> Result<()> {
+    fn write(&self, writes: Writes) -> Result<()> {
         let mut pairs = self.pairs.lock();
-        keys.iter().for_each(|key| drop(pairs.remove(key)));
+        for (key, value) in writes {
+            match value {
+                Some(value) => pairs.insert(key, value),
+                None => pairs.remove(&key),
+            };
+        }
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
-use super::{Index, decode, frame, index, records::Additions, sweep::Sweeper};
+use super::{Index, decode, frame, index, legacy, records::Additions, sweep::Sweeper};
 use crate::{
     Storage,
     consensus::{Answers, LogEntry, LogId, Membership},
@@ -48,7 +48,7 @@ pub(crate) struct View {
     pub head: Head,
     pub index: Arc<dyn Index>,
     /// Names the index on disk.
-    generation: u64,
+    pub(super) generation: u64,
     /// The size of the commands that have been applied since it was loaded or made.
     applied_bytes: u64,
 }
@@ -78,10 +78,10 @@ impl View {
             let apply = |command| head.state.apply(Snapshot(log_id.index), command, &mut additions);
             answers.push(commands.into_iter().map(apply).collect::<Result<_>>()?);
         }
-        self.index.insert(additions.pairs())?;
+        self.index.write(additions.writes())?;
         let view =
             Self { head, index: self.index.clone(), generation: self.generation, applied_bytes };
-        Ok((view, answers, additions.partitions().collect()))
+        Ok((view, answers, additions.partitions()))
     }
 }
 
@@ -112,34 +112,46 @@ impl Replica {
 
     /// The last checkpoint, if there is one and it can be read.
     pub fn load(&self) -> Result<Option<View>> {
-        let saved = frame::load::<(u64, Head)>(&self.host, &self.head_path())?;
-        let Some((generation, head)) = saved else { return Ok(None) };
-        let index =
-            self.open_index(generation).and_then(|index| Ok((index.synced_through()?, index)));
-        match index {
-            Ok((through, index)) if through >= Some(head.snapshot()) => {
-                self.saved.lock().0 = head.snapshot();
-                Ok(Some(View { head, index, generation, applied_bytes: 0 }))
+        let file = frame::read(&self.host, &self.head_path())?;
+        let opened = match frame::bodies(&file)?.pop() {
+            Some((frame::LEGACY_FORMAT, body)) => legacy::head(body).map(|it| self.convert(it)),
+            Some((_, body)) => decode(body).ok().map(|it| self.open_view(it)),
+            None => None,
+        };
+        let checked = opened.map(|view| view.and_then(|it| Ok((it.index.synced_through()?, it))));
+        match checked {
+            Some(Ok((through, view))) if through >= Some(view.head.snapshot()) => {
+                self.saved.lock().0 = view.head.snapshot();
+                Ok(Some(view))
             }
-            Err(error) if error.code != Code::Corrupt => Err(error),
+            Some(Err(error)) if error.code != Code::Corrupt => Err(error),
             _ => Ok(None),
         }
     }
 
+    fn open_view(&self, (generation, head): (u64, Head)) -> Result<View> {
+        Ok(View { head, index: self.open_index(generation)?, generation, applied_bytes: 0 })
+    }
+
+    /// The old index stays as it is until the new one has a checkpoint.
+    fn convert(&self, (generation, head): (u64, Head)) -> Result<View> {
+        let Storage::Lsm(root) = &self.storage else { return self.open_view((generation, head)) };
+        tracing::info!("converting a ledger of version 0.1");
+        // Each try has the same name, so that failed ones do not pile up.
+        let converted = !generation;
+        let _ = self.host.remove(&self.index_path(converted));
+        let view = self.open_view((converted, head))?;
+        legacy::import(&root.join(self.index_path(generation)), &*view.index).map(|()| view)
+    }
+
     /// A view of nothing, with an index of its own.
     pub fn empty_view(&self) -> Result<View> {
-        let generation = self.host.random();
-        Ok(View {
-            head: Head::default(),
-            index: self.open_index(generation)?,
-            generation,
-            applied_bytes: 0,
-        })
+        self.open_view((self.host.random(), Head::default()))
     }
 
     /// Makes a view the one that the next life starts from.
     pub fn checkpoint(&self, view: &View) -> Result<()> {
-        let (saved, sweeper) = &mut *self.saved.lock();
+        let (saved, _) = &mut *self.saved.lock();
         if view.head.snapshot() < *saved {
             return Ok(());
         }
@@ -147,20 +159,31 @@ impl Replica {
         self.host.replace(&self.head_path(), &frame::seal(&(view.generation, &view.head)))?;
         *saved = view.head.snapshot();
         self.saved_bytes.store(view.applied_bytes, Relaxed);
-        if self.may_hold_garbage(view) && sweeper.sweep(view)? {
-            view.index.sync()?;
-            *self.swept.lock() = *saved;
+        Ok(())
+    }
+
+    /// Makes a view a checkpoint, and then deletes some of what it has no more use for.
+    pub fn sweep(&self, view: &View) -> Result<()> {
+        self.checkpoint(view)?;
+        let (_, sweeper) = &mut *self.saved.lock();
+        if !self.may_hold_garbage(view) {
+            return Ok(());
+        }
+        let is_done = sweeper.sweep(view)?;
+        view.index.sync()?;
+        if is_done {
+            *self.swept.lock() = view.head.snapshot();
         }
         Ok(())
     }
 
-    /// Whether a checkpoint of this view would delete records, or spare a restart a long replay.
-    pub fn needs_checkpoint(&self, view: &View) -> bool {
+    /// Whether a sweep of this view would delete records, or spare a restart a long replay.
+    pub fn needs_sweep(&self, view: &View) -> bool {
         let replay_bytes = view.applied_bytes.saturating_sub(self.saved_bytes.load(Relaxed));
         replay_bytes > MOST_REPLAY_BYTES || self.may_hold_garbage(view)
     }
 
-    /// Whether a checkpoint of this view would delete records.
+    /// Whether a sweep of this view would delete records.
     fn may_hold_garbage(&self, view: &View) -> bool {
         *self.swept.lock() < view.head.state.last_discard
     }

@@ -49,7 +49,7 @@ fn entries_after_a_spoilt_frame_are_not_joined_to_those_it_overwrote() {
 
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
-    let (length, body) = (1_u32.to_le_bytes(), [3]);
+    let (length, body) = (1_u32.to_le_bytes(), [4]);
     let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
     let bytes = [&length[..], &sums.concat(), &body].concat();
     assert_eq!(frame::unseal::<()>(&bytes).unwrap_err().code, Code::Unsupported);

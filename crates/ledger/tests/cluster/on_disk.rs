@@ -1,4 +1,4 @@
-//! Replicas on a real disk, with their indexes in fjall.
+//! Replicas on a real disk, with their indexes in a log-structured merge tree.
 
 use std::{fs, path::Path, time::Duration};
 
@@ -15,7 +15,7 @@ async fn start(network: &MemoryNetwork, folder: &Path, i: u32) -> (Host, Ledger)
     let seeds = (0..3).map(|i| member(i, 3).peer).collect();
     let config = Config { checkpoint_entries: 4, ..Config::new(member(i, 3), seeds) };
     let net = network.attach(&config.me, host.clone());
-    (host.clone(), Ledger::start(config, host, net, Storage::Fjall(folder)).await.unwrap())
+    (host.clone(), Ledger::start(config, host, net, Storage::Lsm(folder)).await.unwrap())
 }
 
 /// Spoils a byte in the middle of each file of an index.

@@ -1,0 +1,134 @@
+//! Epochs: the ranges of a shard's batches whose records move from the ledger to the workers.
+//!
+//! ```text
+//! snapshots  0 ─────────────────────────────────────────────────────────▶
+//!            [ epoch ][ epoch ][ epoch ] │ [ epoch ] │ open records
+//!                                     sealed      closed
+//! ```
+//!
+//! An epoch is first *closed*: the ledger notes the digest of its records, and from then on every
+//! holder of the partition must keep their list, the epoch's *manifest*. Once the holders have shown
+//! that they do, it is *sealed*, and the ledger forgets those records.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Digest, Floor, PartitionId, Shard, Snapshot, Span, Table, TableId, TimeSpan};
+
+use super::{Records, State};
+
+/// What the ledger keeps of a closed epoch. Its size does not depend on the number of batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The snapshots whose batches it has. The epochs of a shard leave no gaps.
+    pub span: Span,
+    /// The table's floor when it was closed. Batches below that are not part of it.
+    pub floor: Floor,
+    /// How many batches it has.
+    pub batches: u64,
+    /// How many rows they have.
+    pub rows: u64,
+    /// The sum of the hashes of their entries, which does not depend on their order.
+    pub digest: Digest,
+    /// The times that they span.
+    pub times: Option<TimeSpan>,
+    /// Under a floor above this one some of its batches have expired.
+    pub first_expiry: Floor,
+    /// Under a floor above this one all of them have.
+    pub last_expiry: Floor,
+    /// The shard's running totals at its last batch. They count expired batches too.
+    pub(crate) total_batches: u64,
+    pub(crate) total_rows: u64,
+}
+
+impl Epoch {
+    /// Whether all its batches have expired.
+    pub(crate) fn is_below(&self, floor: Floor) -> bool {
+        self.last_expiry < floor
+    }
+
+    /// Whether it has neither expired nor been given up as a whole.
+    pub(crate) fn needs_manifest(&self, table: &Table, partition: PartitionId) -> bool {
+        !self.is_below(table.floor)
+            && !table.losses_in(partition).any(|loss| loss.has_all_of(self.span.through))
+    }
+}
+
+/// A request to close the next epoch of a shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Closing {
+    pub shard: Shard,
+    pub epoch: Epoch,
+    /// See [`crate::storage::Timeline`].
+    pub timeline: Bytes,
+}
+
+/// How far one shard has been closed and sealed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seals {
+    /// The end of its last closed epoch.
+    pub closed: Snapshot,
+    /// The shard's running total of batches there.
+    pub closed_batches: u64,
+    /// The snapshot of the command that closed it.
+    pub closed_at: Snapshot,
+    /// The end of its last sealed epoch.
+    pub sealed: Snapshot,
+}
+
+/// The seals of one table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TableSeals {
+    shards: BTreeMap<PartitionId, Seals>,
+    /// The newest snapshot that is sealed in any shard. Every later batch still has its record.
+    horizon: Snapshot,
+}
+
+impl State {
+    pub fn seals(&self, shard: Shard) -> Seals {
+        let table = self.seals.get(&shard.table);
+        table.and_then(|table| table.shards.get(&shard.partition)).copied().unwrap_or_default()
+    }
+
+    /// The shards of one partition that have a closed epoch.
+    pub fn seals_in(&self, partition: PartitionId) -> impl Iterator<Item = (Shard, Seals)> {
+        self.seals.iter().filter_map(move |(&table, seals)| {
+            Some((Shard { table, partition }, *seals.shards.get(&partition)?))
+        })
+    }
+
+    /// The snapshot after which every batch of a table still has its record.
+    pub fn horizon(&self, table: TableId) -> Snapshot {
+        self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.horizon)
+    }
+
+    /// Does nothing unless the epoch is the shard's next, and was listed under the present floor.
+    /// Under an older floor it might have records that some replica has already swept away.
+    pub(super) fn close(&mut self, at: Snapshot, closing: Closing, records: &mut impl Records) {
+        let Closing { shard, epoch, .. } = closing;
+        let table = self.catalog.tables.get(&shard.table);
+        let is_next = epoch.span.after == self.seals(shard).closed && !epoch.span.is_empty();
+        if !is_next || table.is_none_or(|table| table.floor != epoch.floor) {
+            return;
+        }
+        let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
+        let seals = table.shards.entry(shard.partition).or_default();
+        seals.closed = epoch.span.through;
+        seals.closed_batches = epoch.total_batches;
+        seals.closed_at = at;
+        records.close(closing);
+    }
+
+    /// Seals the closed epochs that end by a snapshot.
+    pub(super) fn seal(&mut self, at: Snapshot, shard: Shard, through: Snapshot) {
+        let seals = self.seals(shard);
+        if through <= seals.sealed || seals.closed < through {
+            return;
+        }
+        let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
+        table.shards.insert(shard.partition, Seals { sealed: through, ..seals });
+        table.horizon = table.horizon.max(through);
+        self.last_discard = at;
+    }
+}

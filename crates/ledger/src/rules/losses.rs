@@ -1,0 +1,55 @@
+//! Giving up batches whose every copy is destroyed.
+//!
+//! A loss is a part of its table in the catalog, so whatever was cached under the table as it was is
+//! void. Nothing else changes: records and manifests still list the batches, tallies still count
+//! them, and readers take the loss off both. Their identities are free again.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Code, Error, Extent, KeySet, Loss, Result, Snapshot, Span, Table, TableId, TimeSpan};
+
+use super::{ShardStatus, State, catalog::dropped};
+
+impl State {
+    /// `known` is how many losses the table had when these were listed.
+    pub(super) fn give_up(
+        &mut self,
+        at: Snapshot,
+        id: TableId,
+        known: usize,
+        losses: Vec<Loss>,
+    ) -> Result<()> {
+        let table = self.catalog.tables.get(&id).ok_or_else(|| dropped(id))?;
+        if table.losses.len() != known {
+            return Err(Error::new(Code::Conflict, "other batches have been given up meanwhile"));
+        }
+        let mut table = Table::clone(table);
+        table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));
+        self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        Ok(())
+    }
+
+    /// An outline of all that a span held at its end, if some of that has been given up since.
+    /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
+    pub fn given_up_since(&self, table: TableId, span: Span) -> Option<Extent> {
+        let held_some = |loss: &Arc<Loss>| {
+            let hull = loss.hull();
+            span.through < loss.snapshot && hull.after < span.through && span.after < hull.through
+        };
+        let everything = Extent { times: Some(TimeSpan::ALL), keys: KeySet::Any };
+        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(everything)
+    }
+}
+
+impl ShardStatus {
+    /// Takes off the batches that had been given up by a snapshot.
+    pub(crate) fn without_losses(mut self, table: &Table, at: Snapshot) -> Self {
+        for loss in table.losses_in(self.partition).filter(|loss| loss.snapshot <= at) {
+            let amount = loss.amount(table.floor);
+            self.batches -= amount.batches;
+            self.rows -= amount.rows;
+            self.changed = self.changed.max(loss.snapshot);
+        }
+        self
+    }
+}

@@ -1,0 +1,183 @@
+//! Finding and listing batches, whether their records are still here or in the holders' manifests.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tokio::time::sleep;
+
+use super::messages::{Found, ManifestId, ReadManifest, Search};
+use crate::{
+    Commit, Epoch, Outcome,
+    node::Node,
+    rules::{Command, Done, unexpected},
+    storage::View,
+};
+
+/// A producer of a scattered table has batches in every partition.
+const PARTITIONS_ASKED_AT_ONCE: usize = 32;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// What this replica knows of an identity.
+enum Trace {
+    Record(PartitionId, Entry),
+    /// It is free, unless one of these manifests has it.
+    Candidates(Vec<(Shard, Vec<ManifestId>)>),
+}
+
+/// The first batches of a span.
+enum Page {
+    Entries(Vec<Entry>),
+    Sealed(Epoch),
+}
+
+impl View {
+    /// Whether a committed batch has neither expired nor been given up.
+    fn counts(&self, shard: Shard, entry: &Entry) -> bool {
+        let table = self.head.state.catalog.tables.get(&shard.table);
+        table.is_some_and(|table| table.counts(shard.partition, entry))
+    }
+
+    fn trace(&self, table: TableId, batch: &BatchId) -> Result<Trace> {
+        let counts = |partition, entry: &Entry| self.counts(Shard { table, partition }, entry);
+        if let Some((partition, entry)) = self.find(table, batch, counts)? {
+            return Ok(Trace::Record(partition, entry));
+        }
+        let state = &self.head.state;
+        let mut candidates = Vec::new();
+        if state.horizon(table) == Snapshot::EMPTY {
+            return Ok(Trace::Candidates(candidates));
+        }
+        for whereabouts in self.identities(table).look_up(batch)? {
+            let partitions = state.layout.partitions.keys().copied();
+            for partition in partitions.filter(|&it| whereabouts.partition.is_none_or(|p| p == it)) {
+                let shard = Shard { table, partition };
+                let epochs = self.with_manifests(shard, self.sealed_epochs(shard, whereabouts.span));
+                let ids: Vec<_> = epochs.map(|epoch| Ok((&epoch?).into())).collect::<Result<_>>()?;
+                candidates.extend((!ids.is_empty()).then_some((shard, ids)));
+            }
+        }
+        Ok(Trace::Candidates(candidates))
+    }
+
+    fn page(&self, shard: Shard, span: Span, limit: usize) -> Result<Page> {
+        self.head.state.statuses(shard.table).map(drop)?;
+        for epoch in self.with_manifests(shard, self.sealed_epochs(shard, span)) {
+            let epoch = epoch?;
+            if self.count_in(shard, &epoch, span)?.batches > 0 {
+                return Ok(Page::Sealed(epoch));
+            }
+        }
+        self.entries(shard, span, limit, |_| 1).map(Page::Entries)
+    }
+}
+
+impl Node {
+    /// The batch with this identity, and its partition.
+    pub async fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
+        match self.trace(table, batch).await {
+            (_, Trace::Record(partition, entry)) => Ok(Some((partition, entry))),
+            (view, Trace::Candidates(candidates)) => self.search(&view, candidates, batch).await,
+        }
+    }
+
+    /// Has the ledger decide about a batch, unless a sealed one has its identity.
+    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+        loop {
+            let checked = match self.trace(commit.shard.table, &commit.batch).await {
+                // The ledger will find that record too, unless it has been sealed or has expired.
+                (_, Trace::Record(..)) => Snapshot::EMPTY,
+                (view, Trace::Candidates(candidates)) => {
+                    if let Some((_, saved)) = self.search(&view, candidates, &commit.batch).await? {
+                        return Ok(commit.verdict_beside(&saved));
+                    }
+                    view.head.snapshot()
+                }
+            };
+            let command = Command::CheckedCommit { commit: commit.clone(), checked };
+            let (at, mut answers) = self.submit(vec![command]).await?;
+            match answers.remove(0)? {
+                Done::Commit(outcome) => return Ok(outcome),
+                Done::CheckAgain => self.reached(at).await,
+                other => return Err(unexpected(other)),
+            }
+            // The record may be sealed and not yet swept, and would then be found again.
+            if let Some((_, saved)) = self.find(commit.shard.table, &commit.batch).await? {
+                return Ok(commit.verdict_beside(&saved));
+            }
+        }
+    }
+
+    /// Waits until this replica can be read, as a commit would wait for it.
+    async fn trace(&self, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
+        loop {
+            let traced = self.read(self.furthest(), |view| {
+                view.trace(table, batch).map(|trace| (view.clone(), trace))
+            });
+            match traced {
+                Ok(traced) => return traced,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// One partition that has the batch settles the question. That none has it takes all of them.
+    async fn search(
+        &self,
+        view: &View,
+        candidates: Vec<(Shard, Vec<ManifestId>)>,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        let ask = |(shard, ids): (Shard, _)| async move {
+            let accept = |Found { entries, is_complete }| {
+                let found = entries.into_iter().find(|entry| view.counts(shard, entry));
+                ready((is_complete || found.is_some()).then_some(found))
+            };
+            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let found = self.cluster.ask_any(holders, Search(shard, ids, batch.clone()), accept);
+            let place = format!("batch {batch} may be sealed in partition {}", shard.partition);
+            let found = found.await.map_err(|error| error.at(place))?;
+            Ok(found.map(|entry| (shard.partition, entry)))
+        };
+        let asked = Vec::from_iter(candidates.into_iter().map(ask));
+        let mut replies = stream::iter(asked).buffer_unordered(PARTITIONS_ASKED_AT_ONCE);
+        let mut verdict = Ok(None);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(None) => {}
+                Ok(Some(_)) => return reply,
+                Err(_) => verdict = reply,
+            }
+        }
+        verdict
+    }
+
+    /// See [`crate::Ledger::entries`].
+    pub async fn entries(
+        self: &Arc<Self>,
+        shard: Shard,
+        mut span: Span,
+        limit: usize,
+    ) -> Result<Vec<Entry>> {
+        loop {
+            let node = self.clone();
+            let read = move || {
+                let at = span.through.max(node.state(|state| state.catalog.version));
+                node.read(at, |view| Ok((view.clone(), view.page(shard, span, limit)?)))
+            };
+            let (view, epoch) = match self.host.io(read).await? {
+                (_, Page::Entries(entries)) => return Ok(entries),
+                (view, Page::Sealed(epoch)) => (view, epoch),
+            };
+            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let fetched = self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
+            let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);
+            let (_, mut entries) = fetched.await.map_err(|error| error.at(place))?;
+            entries.retain(|entry| span.contains(entry.snapshot) && view.counts(shard, entry));
+            if !entries.is_empty() {
+                return Ok(entries);
+            }
+            span.after = epoch.span.through;
+        }
+    }
+}

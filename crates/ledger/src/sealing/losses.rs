@@ -1,0 +1,164 @@
+//! Finds the batches of which no holder has a copy, so that an operator can give them up.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::future::try_join_all;
+use tallyfold_model::{
+    Amount, Attempt, Code, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
+};
+
+use super::{
+    manifest,
+    messages::{ReadManifest, TIMEOUT},
+};
+use crate::{
+    Epoch,
+    node::Node,
+    storage::{Mark, View},
+};
+
+/// A loss is a part of the catalog, which every node hears of whenever it changes.
+const MOST_SINGLES: usize = 50_000;
+
+/// What a worker has of a shard in some span.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Inventory {
+    /// It has every batch through this snapshot.
+    pub followed: Snapshot,
+    /// If that is not the whole span, the attempts of which it has a good copy. Some may lie outside.
+    pub attempts: BTreeSet<Attempt>,
+}
+
+/// The batches of one shard that no holder has.
+#[derive(Clone, Debug, Default)]
+pub struct Lost {
+    /// What giving them up would record.
+    pub loss: Loss,
+    /// Those of them whose identities are known.
+    pub entries: Vec<Entry>,
+    /// The epochs whose manifests are lost too, so that only their sizes are known.
+    pub unlisted: Vec<Epoch>,
+}
+
+impl Node {
+    /// See [`crate::Ledger::find_lost`].
+    pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        table: &Table,
+        shard: Shard,
+        take_inventory: impl Fn(NodeId, Span) -> Taking,
+    ) -> Result<Lost> {
+        let mut lost = Lost::default();
+        lost.loss.partition = shard.partition;
+        let first = self.view()?;
+        let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
+        let mut rest = Span::through(end);
+        while !rest.is_empty() {
+            let (view, span, epoch) = self.read(end, |view| view.next_stretch(shard, rest))?;
+            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let inventories = try_join_all(holders.iter().map(|&it| take_inventory(it, span))).await?;
+            let followed = inventories.iter().map(|it| it.followed).max().unwrap_or_default();
+            rest.after = span.through.max(followed);
+            if span.through <= followed {
+                continue;
+            }
+            let Some(mut entries) = self.entries_anywhere(&view, shard, span, epoch, &holders).await? else {
+                let epoch = epoch.expect("only an epoch has a manifest to lose");
+                lost.add_unlisted(table, epoch, view.timeline(shard, &epoch)?.0);
+                continue;
+            };
+            entries.retain(|entry| table.counts(shard.partition, entry));
+            let all = entries.len();
+            let is_held = |entry: &Entry| {
+                entry.snapshot <= followed
+                    || inventories.iter().any(|it| it.attempts.contains(&entry.attempt))
+            };
+            entries.retain(|entry| !is_held(entry));
+            let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
+            lost.add_entries(table, entries, whole);
+        }
+        // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
+        let partition = |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
+        if partition(&first) != partition(&*self.view()?) {
+            return Err(Error::unavailable(format!("partition {} is on the move", shard.partition)));
+        }
+        if lost.loss.singles.len() > MOST_SINGLES {
+            let message = format!("over {MOST_SINGLES} batches are lost among others that are not");
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        if !lost.unlisted.is_empty() {
+            let keys = first.head.state.status(shard).map(|status| status.extent.keys.clone());
+            lost.loss.extent.keys.include(&keys.unwrap_or_default());
+        }
+        Ok(lost)
+    }
+
+    /// The entries of an epoch or of the open span. It is `None` only if every holder has said that it
+    /// lacks the manifest.
+    async fn entries_anywhere(
+        &self,
+        view: &View,
+        shard: Shard,
+        span: Span,
+        epoch: Option<Epoch>,
+        holders: &[NodeId],
+    ) -> Result<Option<Vec<Entry>>> {
+        let Some(epoch) = epoch.filter(|it| it.span.through <= view.head.state.seals(shard).sealed)
+        else {
+            let read = |view: &Arc<View>| match span.after < view.head.state.seals(shard).sealed {
+                true => Err(Error::unavailable("batches were sealed while they were being listed")),
+                false => view.entries(shard, span, usize::MAX, |_| 1),
+            };
+            return self.read(span.through, read).map(Some);
+        };
+        for &holder in holders {
+            let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), TIMEOUT);
+            if let Some(bytes) = read.await.map_err(|error| error.at(holder))? {
+                return manifest::prove(&epoch, &bytes).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl View {
+    /// The first epoch that overlaps a span, or else the span's open part.
+    fn next_stretch(self: &Arc<Self>, shard: Shard, span: Span) -> Result<(Arc<Self>, Span, Option<Epoch>)> {
+        let epoch = self.with_manifests(shard, self.epochs(shard, span)).next().transpose()?;
+        let open = Span { after: span.after.max(self.head.state.seals(shard).closed), ..span };
+        Ok((self.clone(), epoch.map_or(open, |epoch| epoch.span), epoch))
+    }
+}
+
+impl Lost {
+    /// `whole` is their epoch, if no other batch of it counts.
+    fn add_entries(&mut self, table: &Table, entries: Vec<Entry>, whole: Option<Span>) {
+        let loss = &mut self.loss;
+        loss.spans.extend(whole);
+        for entry in &entries {
+            let outlasts = table.last_floor_of(entry);
+            *loss.cohorts.entry(outlasts).or_default() += Amount::of_batch(entry.rows);
+            loss.extent.include(&entry.extent);
+            if whole.is_none() {
+                loss.singles.insert((entry.snapshot, entry.attempt), (entry.rows, outlasts));
+            }
+        }
+        self.entries.extend(entries);
+    }
+
+    fn add_unlisted(&mut self, table: &Table, epoch: Epoch, marks: Vec<Mark>) {
+        let loss = &mut self.loss;
+        loss.spans.push(epoch.span);
+        loss.extent.include(&Extent { times: epoch.times, ..Extent::default() });
+        for mark in marks.into_iter().filter(|mark| table.floor <= mark.outlasts) {
+            *loss.cohorts.entry(mark.outlasts).or_default() += Amount::of_batch(mark.rows);
+        }
+        let earlier = table.losses_in(loss.partition).flat_map(|earlier| &earlier.singles);
+        for (&(snapshot, _), &(rows, outlasts)) in earlier {
+            if epoch.span.contains(snapshot) && table.floor <= outlasts {
+                *loss.cohorts.entry(outlasts).or_default() -= Amount::of_batch(rows);
+            }
+        }
+        self.unlisted.push(epoch);
+    }
+}

@@ -1,0 +1,115 @@
+//! What is asked about closed epochs, and of whom.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot};
+use tokio::time::timeout;
+
+use crate::{
+    Epoch,
+    cluster::{Cluster, Message, message},
+};
+
+/// Long enough for a manifest over a slow link, or for a search of a month of them.
+pub const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a holder has before the next is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+
+/// Names a manifest to a worker that may hold it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ManifestId {
+    pub through: Snapshot,
+    pub digest: Digest,
+}
+
+impl From<&Epoch> for ManifestId {
+    fn from(epoch: &Epoch) -> Self {
+        Self { through: epoch.span.through, digest: epoch.digest }
+    }
+}
+
+/// Asks a replica of the ledger to make a manifest. The reply is `None` if it lacks the records.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MakeManifest(pub Shard, pub Epoch);
+message!(MakeManifest => Option<Bytes>, 16, Feed, cancellable: true);
+
+/// Asks a worker for a manifest. The reply is `None` if it has no good one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadManifest(pub Shard, pub ManifestId);
+message!(ReadManifest => Option<Bytes>, 17, Repair, cancellable: true);
+
+/// Asks a worker for the entries with one identity in some manifests.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Search(pub Shard, pub Vec<ManifestId>, pub BatchId);
+message!(Search => Found, 18, Upkeep, cancellable: true);
+
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    pub entries: Vec<Entry>,
+    /// Whether the worker had all the manifests.
+    pub is_complete: bool,
+}
+
+/// Asks a worker to read manifests back from its disk. The reply says how many, from the first on,
+/// are durable there and have their epoch's digest.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prove(pub Shard, pub Vec<Epoch>);
+message!(Prove => usize, 19, Upkeep, cancellable: true);
+
+impl Cluster {
+    /// The holders of a shard, best first: those who answer, and of them the nearest.
+    pub(super) fn holders(&self, layout: &Layout, shard: Shard) -> Vec<NodeId> {
+        let partition = layout.partitions.get(&shard.partition);
+        self.nearest_first(layout, partition.into_iter().flat_map(|it| it.holders()).collect())
+    }
+
+    pub(super) fn nearest_first(&self, layout: &Layout, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let is_far = |node| layout.site(node) != Some(&self.me.site);
+        nodes.sort_by_cached_key(|&it| (self.net.is_suspect(it), is_far(it), it != self.me.id));
+        nodes
+    }
+
+    /// Asks nodes in turn, and hedges against slow ones, until `accept` takes a reply.
+    pub(super) async fn ask_any<M: Message + Clone, T, Accepting>(
+        &self,
+        nodes: Vec<NodeId>,
+        message: M,
+        accept: impl Fn(M::Reply) -> Accepting,
+    ) -> Result<T>
+    where
+        Accepting: Future<Output = Option<T>>,
+    {
+        let mut nodes = nodes.into_iter();
+        let mut calls = FuturesUnordered::new();
+        loop {
+            calls.extend(nodes.next().map(|node| self.call(node, message.clone(), TIMEOUT)));
+            match timeout(HEDGE_AFTER, calls.next()).await {
+                Ok(None) => return Err(Error::unavailable("no holder within reach has its manifest")),
+                Ok(Some(Ok(reply))) => {
+                    if let Some(accepted) = accept(reply).await {
+                        return Ok(accepted);
+                    }
+                }
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+        }
+    }
+
+    /// A manifest's bytes and entries, from the first of some nodes that has the right ones.
+    pub(super) async fn fetch_manifest<M: Message<Reply = Option<Bytes>> + Clone>(
+        &self,
+        nodes: Vec<NodeId>,
+        message: M,
+        epoch: Epoch,
+    ) -> Result<(Bytes, Vec<Entry>)> {
+        let prove = |reply: Option<Bytes>| async move {
+            let bytes = reply?;
+            let prove = move || super::manifest::prove(&epoch, &bytes).map(|all| (bytes, all));
+            self.host.compute(prove).await.ok()
+        };
+        self.ask_any(nodes, message, prove).await
+    }
+}

@@ -1,0 +1,228 @@
+//! Closes and seals epochs. Every replica has a sealer, but only the leader's acts.
+//!
+//! It keeps nothing that matters. Its commands are harmless when they are late or repeated, so a
+//! deposed leader's can do no wrong, and a new leader goes on from whatever the ledger says.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+use tallyfold_model::{Extent, NodeId, Partition, Result, Shard, Snapshot, Span};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    manifest,
+    messages::{MakeManifest, Prove, TIMEOUT},
+};
+use crate::{
+    Epoch,
+    node::Node,
+    rules::{Closing, Command, Record, State},
+    storage::{Mark, Timeline, View},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const SHARDS_AT_ONCE: usize = 8;
+/// So many epochs of one shard may be closed and wait for their seal.
+const MOST_PENDING: usize = 16;
+const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a holder has said about a shard's pending epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Proof {
+    /// It has the manifests of the first so many.
+    Holds(usize),
+    Silent,
+    /// It has been silent for so long that its copies are not counted on.
+    Dead,
+}
+
+/// How many of a shard's pending epochs may be sealed.
+///
+/// Every holder that is not dead must have the manifest, since any of them may have the rows. So must
+/// a write quorum of the replicas, which is as many as a batch is acknowledged on.
+pub(super) fn sealable(partition: &Partition, proof: impl Fn(NodeId) -> Proof) -> usize {
+    let held = |node| match proof(node) {
+        Proof::Holds(epochs) => epochs,
+        Proof::Silent | Proof::Dead => 0,
+    };
+    let alive = partition.holders().filter(|&node| proof(node) != Proof::Dead);
+    let by_all = alive.map(held).min().unwrap_or(0);
+    let replicas = partition.replicas.iter().filter(|&&node| held(node) >= by_all).count();
+    if replicas >= partition.write_quorum() { by_all } else { 0 }
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.serve(|node, _, MakeManifest(shard, epoch)| async move {
+        let view = node.view()?;
+        let made = node.host.io(move || view.manifest(shard, &epoch)).await;
+        node.suspect_index(made)
+    });
+    node.host.spawn(Sealer { node: node.clone(), silent_since: Mutex::default() }.run());
+}
+
+struct Sealer {
+    node: Arc<Node>,
+    silent_since: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Sealer {
+    async fn run(self) {
+        let node = &self.node;
+        loop {
+            sleep(LOOK_EVERY).await;
+            if *node.leader.borrow() != Some(node.config.me.id) {
+                self.silent_since.lock().clear();
+                continue;
+            }
+            let shards = node.state(|state| shards_with_work(state, node.config.epoch_batches));
+            let work = Vec::from_iter(shards.into_iter().map(|shard| self.tend(shard)));
+            stream::iter(work).buffer_unordered(SHARDS_AT_ONCE).count().await;
+        }
+    }
+
+    /// Whatever fails is found still to do at the next look.
+    async fn tend(&self, shard: Shard) {
+        let outcome = timeout(2 * TIMEOUT, async { self.seal(shard).await.and(self.close(shard).await) });
+        if let Ok(Err(error)) = outcome.await {
+            tracing::debug!(%shard, %error, "sealing has failed, and will be tried again");
+        }
+    }
+
+    async fn close(&self, shard: Shard) -> Result<()> {
+        let node = self.node.clone();
+        let batches = node.config.epoch_batches;
+        let list = move || node.read(Snapshot::EMPTY, |view| view.closings(shard, batches));
+        let closings = self.node.host.io(list).await?;
+        if !closings.is_empty() {
+            self.node.submit(closings.into_iter().map(Command::Close).collect()).await?;
+        }
+        Ok(())
+    }
+
+    async fn seal(&self, shard: Shard) -> Result<()> {
+        let node = &self.node;
+        let (view, pending) =
+            node.read(Snapshot::EMPTY, |view| Ok((view.clone(), view.pending_epochs(shard)?)))?;
+        let seals = view.head.state.seals(shard);
+        let mut through = seals.closed;
+        if !pending.is_empty() {
+            let partition = &view.head.state.layout.partitions[&shard.partition];
+            let ask = async |holder| (holder, self.proof(holder, shard, &pending).await);
+            let proofs = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
+            let first_left = pending.get(sealable(partition, |holder| proofs[&holder]));
+            through = first_left.map_or(through, |epoch| epoch.span.after);
+        }
+        if through > seals.sealed {
+            node.submit(vec![Command::Seal(shard, through)]).await?;
+            tracing::debug!(%shard, %through, "sealed");
+        }
+        Ok(())
+    }
+
+    async fn proof(&self, holder: NodeId, shard: Shard, epochs: &[Epoch]) -> Proof {
+        let reply = self.node.cluster.call(holder, Prove(shard, epochs.to_vec()), PROOF_TIMEOUT).await;
+        let mut silent_since = self.silent_since.lock();
+        if let Ok(held) = reply {
+            silent_since.remove(&holder);
+            return Proof::Holds(held);
+        }
+        let silence = silent_since.entry(holder).or_insert_with(Instant::now).elapsed();
+        if silence >= self.node.config.seal_without_after { Proof::Dead } else { Proof::Silent }
+    }
+}
+
+fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
+    let shards = state.shards.iter().flat_map(|(&table, statuses)| {
+        statuses.keys().map(move |&partition| Shard { table, partition })
+    });
+    let has_work = |&shard: &Shard| {
+        let seals = state.seals(shard);
+        seals.sealed < seals.closed
+            || closable_through(state, shard, seals.closed_batches, epoch_batches).is_some()
+    };
+    shards.filter(has_work).collect()
+}
+
+/// The running count of a shard's batches through which its next epoch may go, if that is due. The
+/// newest half epoch stays open, so that retries and fresh caches seldom have to ask a worker.
+fn closable_through(state: &State, shard: Shard, closed: u64, epoch_batches: u64) -> Option<u64> {
+    let status = state.status(shard)?;
+    let kept_open = epoch_batches / 2;
+    let last = (status.batches + status.ages.expired.batches).saturating_sub(kept_open);
+    (status.batches > kept_open && last >= closed + epoch_batches).then_some(last)
+}
+
+impl View {
+    /// The epochs that are closed and not sealed, and need a manifest.
+    fn pending_epochs(&self, shard: Shard) -> Result<Vec<Epoch>> {
+        let seals = self.head.state.seals(shard);
+        let span = Span { after: seals.sealed, through: seals.closed };
+        self.with_manifests(shard, self.epochs(shard, span)).collect()
+    }
+
+    /// The next epochs of a shard that are due.
+    fn closings(&self, shard: Shard, epoch_batches: u64) -> Result<Vec<Closing>> {
+        let state = &self.head.state;
+        let mut seals = state.seals(shard);
+        let mut closings = Vec::new();
+        for _ in self.pending_epochs(shard)?.len()..MOST_PENDING {
+            let Some(last) = closable_through(state, shard, seals.closed_batches, epoch_batches)
+            else {
+                break;
+            };
+            let open = Span { after: seals.closed, through: self.head.snapshot() };
+            let mut records = Vec::<Record>::new();
+            for record in self.live_records(shard, open) {
+                let record = record?;
+                let is_enough = records.len() as u64 >= epoch_batches || record.batches > last;
+                let snapshot = record.entry.snapshot;
+                if is_enough && records.last().is_none_or(|it| it.entry.snapshot < snapshot) {
+                    break;
+                }
+                records.push(record);
+            }
+            let Some(closing) = closing(state, shard, seals.closed, &records) else { break };
+            seals.closed = closing.epoch.span.through;
+            seals.closed_batches = closing.epoch.total_batches;
+            closings.push(closing);
+        }
+        Ok(closings)
+    }
+
+    /// An epoch's manifest, unless some of its records are not here yet, or no longer.
+    pub(super) fn manifest(&self, shard: Shard, epoch: &Epoch) -> Result<Option<Bytes>> {
+        let records = self.records(shard, epoch.span).map(|record| Ok(record?.entry));
+        let mut entries: Vec<_> = records.collect::<Result<_>>()?;
+        entries.retain(|entry| !epoch.floor.is_above(entry.extent.times));
+        Ok((manifest::digest(&entries) == epoch.digest).then(|| manifest::write(&entries)))
+    }
+}
+
+/// The epoch of some records, unless there are none.
+fn closing(state: &State, shard: Shard, after: Snapshot, records: &[Record]) -> Option<Closing> {
+    let table = state.catalog.tables.get(&shard.table)?;
+    let last = records.last()?;
+    let entries = || records.iter().map(|record| &record.entry);
+    let marks = Vec::from_iter(entries().map(|entry| Mark {
+        snapshot: entry.snapshot,
+        rows: entry.rows,
+        outlasts: table.last_floor_of(entry),
+    }));
+    let mut extent = Extent::default();
+    entries().for_each(|it| extent.include(&Extent { times: it.extent.times, ..Extent::default() }));
+    let epoch = Epoch {
+        span: Span { after, through: last.entry.snapshot },
+        floor: table.floor,
+        batches: records.len() as u64,
+        rows: entries().map(|entry| u64::from(entry.rows)).sum(),
+        digest: manifest::digest(entries()),
+        times: extent.times,
+        first_expiry: marks.iter().map(|mark| mark.outlasts).min()?,
+        last_expiry: marks.iter().map(|mark| mark.outlasts).max()?,
+        total_batches: last.batches,
+        total_rows: last.rows,
+    };
+    Some(Closing { shard, epoch, timeline: Timeline(marks).encode(after) })
+}

@@ -1,0 +1,168 @@
+//! Reading a shard's past, of which one part is in records and the other in sealed epochs.
+
+use tallyfold_model::{Amount, Error, Extent, Result, Shard, Snapshot, Span, TableId};
+
+use super::{Timeline, View, decode, keys};
+use crate::{ShardStatus, rules::Epoch};
+
+/// A shard's running totals at one of its batches. They count expired batches too.
+struct Totals {
+    snapshot: Snapshot,
+    batches: u64,
+    rows: u64,
+}
+
+impl View {
+    /// The closed epochs that overlap a span, oldest first, unless all their batches have expired.
+    pub fn epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> + use<> {
+        let floor = self.head.state.floor(shard.table);
+        let span = Span { through: span.through.min(self.head.state.seals(shard).closed), ..span };
+        let has_expired = move |epoch: &Epoch| epoch.is_below(floor);
+        self.all_epochs(shard, span.after)
+            .take_while(move |epoch| {
+                !span.is_empty() && !epoch.as_ref().is_ok_and(|it| span.through <= it.span.after)
+            })
+            .filter(move |epoch| !epoch.as_ref().is_ok_and(has_expired))
+    }
+
+    /// Those of [`Self::epochs`] that are sealed.
+    pub fn sealed_epochs(
+        &self,
+        shard: Shard,
+        span: Span,
+    ) -> impl Iterator<Item = Result<Epoch>> + use<> {
+        let sealed = self.head.state.seals(shard).sealed;
+        self.epochs(shard, Span { through: span.through.min(sealed), ..span })
+    }
+
+    /// Those of some epochs that have not been given up.
+    pub fn with_manifests(
+        &self,
+        shard: Shard,
+        epochs: impl Iterator<Item = Result<Epoch>>,
+    ) -> impl Iterator<Item = Result<Epoch>> {
+        let table = self.head.state.catalog.tables.get(&shard.table);
+        let is_gone = move |it: &Epoch| !table.is_some_and(|t| it.needs_manifest(t, shard.partition));
+        epochs.filter(move |epoch| !epoch.as_ref().is_ok_and(is_gone))
+    }
+
+    /// The closed epochs that end after a snapshot, with the expired that have yet to be swept.
+    pub(super) fn all_epochs(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+    ) -> impl Iterator<Item = Result<Epoch>> + use<> {
+        let closed = self.head.state.seals(shard).closed;
+        let key = |snapshot: Snapshot| keys::epoch(shard, Snapshot(snapshot.0 + 1));
+        let pairs = (after < closed).then(|| self.index.range(key(after)..key(closed)));
+        pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
+    }
+
+    pub fn timeline(&self, shard: Shard, epoch: &Epoch) -> Result<Timeline> {
+        let bytes = self.index.get(&keys::timeline(shard, epoch.span.through))?;
+        let lost = || Error::corrupt(format!("the index has lost epoch {}", epoch.span));
+        Timeline::decode(epoch, &bytes.ok_or_else(lost)?)
+    }
+
+    /// The batches of an epoch that lie in a span and have not expired.
+    pub fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Amount> {
+        let floor = self.head.state.floor(shard.table);
+        let is_within = span.after <= epoch.span.after && epoch.span.through <= span.through;
+        if is_within && floor <= epoch.first_expiry {
+            return Ok(Amount { batches: epoch.batches, rows: epoch.rows });
+        }
+        let Timeline(mut marks) = self.timeline(shard, epoch)?;
+        marks.retain(|mark| span.contains(mark.snapshot) && floor <= mark.outlasts);
+        Ok(marks.iter().map(|mark| Amount::of_batch(mark.rows)).sum())
+    }
+
+    /// See [`crate::Ledger::extents`].
+    pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
+        let mut extents = Vec::new();
+        for epoch in self.sealed_epochs(shard, span) {
+            let epoch = epoch?;
+            if extents.len() >= limit {
+                break;
+            }
+            if self.count_in(shard, &epoch, span)?.batches > 0 {
+                let status = self.head.state.status(shard);
+                let keys = status.map(|status| status.extent.keys.clone()).unwrap_or_default();
+                extents.push(Extent { times: epoch.times, keys });
+            }
+        }
+        for record in self.live_records(shard, span).take(limit - extents.len()) {
+            extents.push(record?.entry.extent);
+        }
+        Ok(extents)
+    }
+
+    pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        let then = |now: &ShardStatus| match now.changed <= at {
+            true => Ok(now.clone()),
+            false => self.look_back(Shard { table, partition: now.partition }, now, at),
+        };
+        let statuses = self.head.state.statuses(table)?.map(then);
+        let table = &self.head.state.catalog.tables[&table];
+        let statuses = statuses.map(|status| Ok(status?.without_losses(table, at)));
+        let mut shards = statuses.collect::<Result<Vec<_>>>()?;
+        shards.retain(|status| status.batches > 0);
+        Ok(shards)
+    }
+
+    /// A shard as of an earlier snapshot, without the batches that have expired by now.
+    fn look_back(&self, shard: Shard, now: &ShardStatus, at: Snapshot) -> Result<ShardStatus> {
+        let expired = now.ages.expired;
+        let mut then = ShardStatus { batches: 0, rows: 0, ..now.clone() };
+        let Some(last) = self.last_totals(shard, at)? else { return Ok(then) };
+        then.changed =
+            if expired.last <= at { last.snapshot.max(expired.last) } else { last.snapshot };
+        if expired.last < last.snapshot {
+            then.batches = last.batches - expired.batches;
+            then.rows = last.rows - expired.rows;
+            return Ok(then);
+        }
+        // The running totals take in some of the expired batches, and nothing says how many.
+        let span = Span::through(at);
+        for epoch in self.sealed_epochs(shard, span) {
+            let Amount { batches, rows } = self.count_in(shard, &epoch?, span)?;
+            then.batches += batches;
+            then.rows += rows;
+        }
+        for record in self.live_records(shard, span) {
+            then.batches += 1;
+            then.rows += u64::from(record?.entry.rows);
+        }
+        Ok(then)
+    }
+
+    /// The totals at the last batch through a snapshot that has not expired. They may be too high if
+    /// a later batch has expired, since its epoch may not list that one.
+    fn last_totals(&self, shard: Shard, at: Snapshot) -> Result<Option<Totals>> {
+        if let Some(record) = self.live_records(shard, Span::through(at)).next_back() {
+            let record = record?;
+            let snapshot = record.entry.snapshot;
+            return Ok(Some(Totals { snapshot, batches: record.batches, rows: record.rows }));
+        }
+        let floor = self.head.state.floor(shard.table);
+        let through = at.min(self.head.state.seals(shard).sealed);
+        let just_there = Span { after: Snapshot(through.0.saturating_sub(1)), through };
+        let earlier = keys::epoch(shard, Snapshot::EMPTY)..keys::epoch(shard, through);
+        let earlier = self.index.range(earlier).rev().map(|pair| decode::<Epoch>(&pair?.1));
+        for epoch in self.sealed_epochs(shard, just_there).chain(earlier) {
+            let epoch = epoch?;
+            if epoch.is_below(floor) {
+                continue;
+            }
+            let mut batches = epoch.total_batches;
+            let mut rows = epoch.total_rows;
+            for mark in self.timeline(shard, &epoch)?.0.into_iter().rev() {
+                if mark.snapshot <= at && floor <= mark.outlasts {
+                    return Ok(Some(Totals { snapshot: mark.snapshot, batches, rows }));
+                }
+                batches -= 1;
+                rows -= u64::from(mark.rows);
+            }
+        }
+        Ok(None)
+    }
+}

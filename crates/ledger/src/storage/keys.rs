@@ -1,0 +1,69 @@
+//! The keys of the index. Each begins with its table, so that a dropped table is one range.
+//!
+//! | after the table | value |
+//! | --- | --- |
+//! | 0, partition, snapshot, count | a batch's record |
+//! | 1, seq, producer, and the place of the record | nothing; it finds duplicates |
+//! | 2, partition, last snapshot | an epoch |
+//! | 3, partition, last snapshot | its timeline |
+//! | 4, fingerprint | a block of sealed identities that has yet to be folded into its page |
+//! | 5, greatest fingerprint | a page of such blocks |
+//! | 6 | the fingerprint at which folding goes on |
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tallyfold_model::{BatchId, Shard, Snapshot, TableId};
+
+/// Holds the snapshot through which the index was last synced. It sorts after every table.
+pub const SYNCED: &[u8] = &[0xff; 4];
+/// No UTF-8 has this byte, nor the next.
+const END_OF_PRODUCER: u8 = 0xfe;
+
+fn key(table: TableId, kind: u8, parts: &[&[u8]]) -> Bytes {
+    let mut key = Vec::with_capacity(32);
+    key.extend(table.0.to_be_bytes());
+    key.push(kind);
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key.into()
+}
+
+pub fn record(shard: Shard, snapshot: Snapshot, count: u64) -> Bytes {
+    let partition = shard.partition.0.to_be_bytes();
+    key(shard.table, 0, &[&partition, &snapshot.0.to_be_bytes(), &count.to_be_bytes()])
+}
+
+pub fn identity(table: TableId, batch: &BatchId) -> Range<Bytes> {
+    let key = |end| key(table, 1, &[&batch.seq.to_be_bytes(), batch.producer.as_bytes(), &[end]]);
+    key(END_OF_PRODUCER)..key(END_OF_PRODUCER + 1)
+}
+
+pub fn epoch(shard: Shard, through: Snapshot) -> Bytes {
+    key(shard.table, 2, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
+}
+
+pub fn timeline(shard: Shard, through: Snapshot) -> Bytes {
+    key(shard.table, 3, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
+}
+
+pub fn block(table: TableId, fingerprint: u64) -> Bytes {
+    key(table, 4, &[&fingerprint.to_be_bytes()])
+}
+
+pub fn page(table: TableId, bound: u64) -> Bytes {
+    key(table, 5, &[&bound.to_be_bytes()])
+}
+
+/// The fingerprint in the key of a block or a page.
+pub fn fingerprint_in(key: &[u8]) -> u64 {
+    key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+}
+
+pub fn fold_cursor(table: TableId) -> Bytes {
+    key(table, 6, &[])
+}
+
+pub fn of_table(table: TableId) -> Range<Bytes> {
+    let start = |table: u32| Bytes::copy_from_slice(&table.to_be_bytes());
+    start(table.0)..start(table.0 + 1)
+}

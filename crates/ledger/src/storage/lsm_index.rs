@@ -1,0 +1,146 @@
+//! The index of a real node, in a log-structured merge tree.
+//!
+//! The tree has no write-ahead log of its own, since Raft's log is one: a checkpoint flushes the
+//! memtable, and a restart applies the log from there. So a restart reads nothing of the tree but
+//! its list of tables.
+
+use std::{
+    io,
+    ops::Range,
+    panic::catch_unwind,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Guard, SeqNo, SequenceNumberCounter, compaction::Leveled,
+};
+use parking_lot::{Mutex, RwLock};
+use tallyfold_model::{Code, Error, Result};
+
+use super::{Index, Pairs, Writes};
+
+const CACHE_BYTES: u64 = 16 << 20;
+/// Only the transfer of a whole state writes this much between two checkpoints.
+const MEMTABLE_BYTES: u64 = 16 << 20;
+/// Most records are deleted within minutes. Small tables let their tombstones catch up with them.
+const TABLE_BYTES: u64 = 4 << 20;
+const FLUSHES_TO_A_COMPACTION: u8 = 2;
+
+pub(super) struct LsmIndex {
+    tree: AnyTree,
+    folder: PathBuf,
+    seqnos: SequenceNumberCounter,
+    /// Held through each write, so that no flush takes half of one.
+    writing: Mutex<()>,
+    /// Readers see the writes below this. They hold it until they have their version of the tree.
+    visible: RwLock<SeqNo>,
+    /// Held through a flush and its compactions.
+    flushing: Mutex<()>,
+}
+
+impl LsmIndex {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let open = || {
+            let seqnos = SequenceNumberCounter::default();
+            let config = lsm_tree::Config::new(folder, seqnos.clone(), Default::default());
+            let tree = config.use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES))).open()?;
+            seqnos.fetch_max(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
+            Ok(Self {
+                tree,
+                folder: folder.into(),
+                visible: RwLock::new(seqnos.get()),
+                seqnos,
+                writing: Mutex::default(),
+                flushing: Mutex::default(),
+            })
+        };
+        // Some damage makes the tree's recovery panic, and no damage may keep a node from starting.
+        let opened =
+            catch_unwind(open).map_err(|_| Error::corrupt("the ledger's index is damaged"));
+        opened?.map_err(blame)
+    }
+
+    /// A sequence number below which no reader will ask for a version of the tree.
+    fn watermark(&self) -> SeqNo {
+        let _no_write_meanwhile = self.writing.lock();
+        let mut visible = self.visible.write();
+        *visible = self.seqnos.get();
+        *visible
+    }
+
+    /// The caller holds `flushing`.
+    fn flush_and_compact(&self) -> lsm_tree::Result<()> {
+        let writing = self.writing.lock();
+        self.tree.rotate_memtable();
+        drop(writing);
+        self.tree.flush(&self.tree.get_flush_lock(), self.watermark())?;
+        let strategy = Leveled::default()
+            .with_table_target_size(TABLE_BYTES)
+            .with_l0_threshold(FLUSHES_TO_A_COMPACTION);
+        let strategy = Arc::new(strategy);
+        loop {
+            let before = self.tree.current_version().id();
+            self.tree.compact(strategy.clone(), self.watermark())?;
+            if self.tree.current_version().id() == before {
+                break;
+            }
+        }
+        // This lets go of the flushed memtable, and of the tables that were compacted away.
+        let watermark = self.watermark();
+        self.tree.get_version_history_lock().maintenance(&self.folder, watermark)
+    }
+}
+
+/// Tells a disk that fails for now from files that will never be right again.
+pub(super) fn blame(error: impl std::error::Error + 'static) -> Error {
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    let first: &dyn std::error::Error = &error;
+    let mut causes = std::iter::successors(Some(first), |cause| cause.source());
+    let io = causes.find_map(|cause| cause.downcast_ref::<io::Error>());
+    let is_passing = io
+        .is_some_and(|io| !matches!(io.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof));
+    Error::new(if is_passing { Code::Disk } else { Code::Corrupt }, error.to_string())
+        .at("the ledger's index")
+}
+
+impl Index for LsmIndex {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let visible = self.visible.read();
+        Ok(self.tree.get(key, *visible).map_err(blame)?.map(Bytes::from_owner))
+    }
+
+    fn range(&self, keys: Range<Bytes>) -> Pairs {
+        let visible = self.visible.read();
+        Box::new(self.tree.range(keys, *visible, None).map(|pair| {
+            let (key, value) = pair.into_inner().map_err(blame)?;
+            Ok((Bytes::from_owner(key), Bytes::from_owner(value)))
+        }))
+    }
+
+    fn write(&self, writes: Writes) -> Result<()> {
+        let writing = self.writing.lock();
+        let seqno = self.seqnos.next();
+        let mut memtable_bytes = 0;
+        for (key, value) in writes {
+            (_, memtable_bytes) = match value {
+                Some(value) => self.tree.insert(&key[..], &value[..], seqno),
+                None => self.tree.remove(&key[..], seqno),
+            };
+        }
+        *self.visible.write() = seqno + 1;
+        drop(writing);
+        if memtable_bytes > MEMTABLE_BYTES
+            && let Some(_flushing) = self.flushing.try_lock()
+        {
+            self.flush_and_compact().map_err(blame)?;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        self.flush_and_compact().map_err(blame)
+    }
+}

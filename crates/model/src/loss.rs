@@ -1,0 +1,91 @@
+//! Batches that an operator has given up, because every copy of them was destroyed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Extent, Floor, PartitionId, Snapshot, Span};
+
+/// A number of batches, and of their rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amount {
+    /// How many batches.
+    pub batches: u64,
+    /// How many rows they have.
+    pub rows: u64,
+}
+
+impl Amount {
+    /// One batch with so many rows.
+    pub fn of_batch(rows: u32) -> Self {
+        Self { batches: 1, rows: rows.into() }
+    }
+}
+
+impl std::ops::AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        self.batches += other.batches;
+        self.rows += other.rows;
+    }
+}
+
+impl std::ops::SubAssign for Amount {
+    fn sub_assign(&mut self, other: Self) {
+        self.batches -= other.batches;
+        self.rows -= other.rows;
+    }
+}
+
+impl std::iter::Sum for Amount {
+    fn sum<All: Iterator<Item = Self>>(amounts: All) -> Self {
+        let mut total = Self::default();
+        amounts.for_each(|amount| total += amount);
+        total
+    }
+}
+
+/// Some batches of one shard that no longer count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Where they were.
+    pub partition: PartitionId,
+    /// The first snapshot that does without them.
+    pub snapshot: Snapshot,
+    /// Every batch that was first held by a snapshot in one of these spans is lost. They are sorted.
+    pub spans: Vec<Span>,
+    /// So are these, each with its rows and the highest floor that it would have outlasted.
+    pub singles: BTreeMap<(Snapshot, Attempt), (u32, Floor)>,
+    /// All of them, by the highest floor that they would have outlasted. None is in an earlier loss.
+    pub cohorts: BTreeMap<Floor, Amount>,
+    /// The times and `cluster_by` values that they lay within.
+    pub extent: Extent,
+}
+
+impl Loss {
+    /// Whether it has the batch that this attempt committed at this snapshot.
+    pub fn has(&self, snapshot: Snapshot, attempt: Attempt) -> bool {
+        self.has_all_of(snapshot) || self.singles.contains_key(&(snapshot, attempt))
+    }
+
+    /// Whether one of its spans has this snapshot.
+    pub fn has_all_of(&self, snapshot: Snapshot) -> bool {
+        let next = self.spans.get(self.spans.partition_point(|span| span.through < snapshot));
+        next.is_some_and(|span| span.contains(snapshot))
+    }
+
+    /// A span that has all its batches.
+    pub fn hull(&self) -> Span {
+        let before = |(snapshot, _): &(Snapshot, _)| Snapshot(snapshot.0.saturating_sub(1));
+        let starts = [self.spans.first().map(|it| it.after), self.singles.keys().next().map(before)];
+        let last_single = self.singles.keys().next_back().map(|(snapshot, _)| *snapshot);
+        Span {
+            after: starts.into_iter().flatten().min().unwrap_or_default(),
+            through: self.spans.last().map(|it| it.through).max(last_single).unwrap_or_default(),
+        }
+    }
+
+    /// Those of its batches that would not have expired under a floor.
+    pub fn amount(&self, floor: Floor) -> Amount {
+        self.cohorts.range(floor..).map(|(_, amount)| *amount).sum()
+    }
+}
