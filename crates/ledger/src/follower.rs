@@ -12,7 +12,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Span,
+    TableId,
 };
 use tallyfold_net::Net;
 use tokio::{

@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId, PartitionId,
-    Result, Shard, Snapshot, Span, Table, TableId, Token, TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId,
+    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -219,7 +219,11 @@ impl Ledger {
 
     /// The batch with this identity, and its partition. If that may be sealed its partition is asked,
     /// and it is `Unavailable` if the partition is out of reach.
-    pub async fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
+    pub async fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
         check_producer(batch)?;
         self.0.find(table, batch).await
     }
@@ -241,8 +245,8 @@ impl Ledger {
         self.0.state(|state| state.seals(shard).sealed)
     }
 
-    /// The batches of a shard of which no holder has a copy. Fails unless every holder gives an
-    /// inventory of each span that it is asked about.
+    /// The batches of a shard of which no holder has a copy. Fails if a holder that gives no
+    /// inventory might have one.
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
         &self,
         table: &Table,

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId};
+use crate::{
+    Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
+};
 
 /// A table that the ledger has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

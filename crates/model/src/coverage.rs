@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, PartitionId, Snapshot};
 
 /// The batches first held by a snapshot in `(after, through]`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Span {
     /// The last snapshot that is left out.
     pub after: Snapshot,

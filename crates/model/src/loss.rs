@@ -1,10 +1,13 @@
 //! Batches that an operator has given up, because every copy of them was destroyed.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Extent, Floor, PartitionId, Snapshot, Span};
+use crate::{Attempt, Extent, Floor, PartitionId, Snapshot, Span, WriterId};
 
 /// A number of batches, and of their rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,15 +76,13 @@ impl Loss {
         next.is_some_and(|span| span.contains(snapshot))
     }
 
-    /// A span that has all its batches.
-    pub fn hull(&self) -> Span {
-        let before = |(snapshot, _): &(Snapshot, _)| Snapshot(snapshot.0.saturating_sub(1));
-        let starts = [self.spans.first().map(|it| it.after), self.singles.keys().next().map(before)];
-        let last_single = self.singles.keys().next_back().map(|(snapshot, _)| *snapshot);
-        Span {
-            after: starts.into_iter().flatten().min().unwrap_or_default(),
-            through: self.spans.last().map(|it| it.through).max(last_single).unwrap_or_default(),
-        }
+    /// Whether some of its batches may lie in a span.
+    pub fn touches(&self, span: Span) -> bool {
+        let next = self.spans.get(self.spans.partition_point(|it| it.through <= span.after));
+        let last_attempt = Attempt { writer: WriterId(u64::MAX), serial: u64::MAX };
+        let mut singles = self.singles.range((Excluded((span.after, last_attempt)), Unbounded));
+        next.is_some_and(|next| next.after < span.through)
+            || singles.next().is_some_and(|((snapshot, _), _)| *snapshot <= span.through)
     }
 
     /// Those of its batches that would not have expired under a floor.

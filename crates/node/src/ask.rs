@@ -138,6 +138,7 @@ impl Front {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
         });
         Ok(Answer {
+            tables: Vec::new(),
             columns: query.columns,
             rows: rows.boxed(),
             snapshot: self.ledger.applied(),

@@ -22,18 +22,20 @@ pub struct Facts {
     query: QueryId,
     snapshot: Snapshot,
     missing: Vec<Missing>,
+    given_up: Vec<Value>,
     columns: Vec<OutputColumn>,
 }
 
 impl Facts {
     /// Those of this answer.
     pub fn of(answer: &Answer) -> Self {
-        let Answer { session, snapshot, missing, columns, stats, .. } = answer;
+        let Answer { session, snapshot, missing, tables, columns, stats, .. } = answer;
         Self {
             session: session.clone(),
             query: stats.query(),
             snapshot: *snapshot,
             missing: missing.clone(),
+            given_up: json::given_up(tables, *snapshot),
             columns: columns.clone(),
         }
     }
@@ -52,15 +54,26 @@ impl Facts {
     }
 
     /// Each by the name that it has in JSON, and in the same form.
-    pub fn named(&self) -> [(&'static str, String); 6] {
-        [
+    pub fn named(&self) -> Vec<(&'static str, String)> {
+        let mut named = vec![
             ("snapshot", self.text(Fact::Snapshot)),
             ("complete", self.text(Fact::Complete)),
             ("session", self.session.clone()),
             ("query_id", self.query.to_string()),
             ("columns", Value::from_iter(self.columns.iter().map(json::column)).to_string()),
             ("missing", self.text(Fact::Missing)),
-        ]
+        ];
+        if !self.given_up.is_empty() {
+            named.push(("given_up", Value::from(&self.given_up[..]).to_string()));
+        }
+        named
+    }
+
+    /// How much has been given up of the tables that the answer has read, if anything.
+    pub fn given_up(&self) -> Option<String> {
+        let total = |of| self.given_up.iter().filter_map(|loss| loss[of].as_u64()).sum::<u64>();
+        let amount = || format!("{} rows in {} batches", total("rows"), total("batches"));
+        (!self.given_up.is_empty()).then(amount)
     }
 
     /// How much a partial answer lacks.

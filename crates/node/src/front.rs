@@ -87,8 +87,7 @@ impl Front {
         if span.is_empty() {
             return Ok(None);
         }
-        let ledger = self.ledger.clone();
-        let entries = self.host.io(move || ledger.entries(shard, span, PAGE)).await?;
+        let entries = self.ledger.entries(shard, span, PAGE).await?;
         if !self.ledger.catalog().tables.contains_key(&shard.table) {
             return Err(Error::new(Code::UnknownTable, "the table was dropped meanwhile"));
         }
@@ -108,7 +107,8 @@ impl Front {
         if self.ledger.lost(table, span)?.is_empty() {
             return Ok(());
         }
-        let message = format!("retention has removed batches of snapshot {}", span.through);
+        let message =
+            format!("retention or a loss has removed batches of snapshot {}", span.through);
         Err(Error::new(Code::Expired, message))
     }
 

@@ -56,10 +56,13 @@ pub fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
 /// The facts are in the schema's metadata, so that they stay with the rows if those are saved.
 pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Vec<u8>>> + Send> {
     let field = |column: &OutputColumn| Field::new(&column.name, column.data_type.clone(), true);
-    let facts =
-        Facts::of(&answer).named().map(|(name, value)| (format!("tallyfold.{name}"), value));
+    let facts = Facts::of(&answer)
+        .named()
+        .into_iter()
+        .map(|(name, value)| (format!("tallyfold.{name}"), value))
+        .collect();
     let fields: Vec<_> = answer.columns.iter().map(field).collect();
-    let schema = Arc::new(Schema::new_with_metadata(fields, facts.into()));
+    let schema = Arc::new(Schema::new_with_metadata(fields, facts));
     let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(unwritable)?;
     let batches = answer.rows.map_ok(Some).chain(stream::iter([Ok(None)]));
     Ok(batches.map(move |batch| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tallyfold_host::Disk;
 use tallyfold_model::{KeySet, NodeId, Shard, Span};
 use tallyfold_store::Scan;
 use tokio::time::{Instant, sleep, timeout};
@@ -60,7 +61,9 @@ pub async fn replicated(world: &World) -> Result<()> {
         for table in ledger.catalog().tables.values() {
             for status in ledger.shards(table.id, snapshot)? {
                 let shard = Shard { table: table.id, partition: status.partition };
-                for &replica in &layout.partitions[&status.partition].replicas {
+                let replicas = &layout.partitions[&status.partition].replicas;
+                same_manifests(world, shard, replicas)?;
+                for &replica in replicas {
                     let count = async {
                         let node = world.node(replica).context("it is down")?;
                         let reader = node.store()?.reader(shard, status.changed, status.batches);
@@ -79,4 +82,17 @@ pub async fn replicated(world: &World) -> Result<()> {
         Ok(())
     };
     eventually(is_replicated).await.context("the data is not on three disks")
+}
+
+/// Fails unless all replicas have the same manifests of a shard, byte for byte.
+fn same_manifests(world: &World, shard: Shard, replicas: &[NodeId]) -> Result<()> {
+    let folder = format!("manifests/{}-{}", shard.table, shard.partition);
+    let manifests = |&replica: &NodeId| {
+        let disk = world.machine(replica);
+        let file = |name: String| Ok((disk.read(&format!("{folder}/{name}"))?, name));
+        disk.list(&folder)?.into_iter().map(file).collect::<Result<Vec<_>>>()
+    };
+    let all = replicas.iter().map(manifests).collect::<Result<Vec<_>>>()?;
+    ensure!(all.windows(2).all(|pair| pair[0] == pair[1]), "{replicas:?} differ in {folder}");
+    Ok(())
 }

@@ -9,6 +9,7 @@
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
 //! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
 //! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
+//! - [`sealing`] takes the place of all these from seed 3,000,000 on: crashes at each step of sealing.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -21,6 +22,7 @@ mod fading;
 mod mixing;
 mod reseating;
 mod scene;
+mod sealing;
 mod storm;
 mod story;
 mod world;
@@ -155,6 +157,7 @@ mod tests {
         let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
         let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
+        let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 

@@ -189,7 +189,7 @@ async fn strike_machine(world: &World, mishap: Mishap, victim: NodeId, lasts: Du
 }
 
 /// Cuts the power after fewer than so many further steps of the disk, or after a second without them.
-async fn lose_power_within(world: &World, victim: NodeId, steps: u64) {
+pub async fn lose_power_within(world: &World, victim: NodeId, steps: u64) {
     let machine = world.machine(victim);
     machine.halt_after(world.draw(steps));
     for _ in (0..500).take_while(|_| !machine.has_halted()) {

@@ -7,7 +7,7 @@ use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
-use crate::{audit, fading::Fading, mixing, reseating, scene, storm, world::World};
+use crate::{audit, fading::Fading, mixing, reseating, scene, sealing, storm, world::World};
 
 const PACE: Pace = Pace {
     producers: 4,
@@ -37,6 +37,9 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
 
 async fn trouble(world: &World, load: &Load<World>, seed: u64) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
+    if seed >= sealing::FIRST_SEED {
+        return sealing::play(world, load).await;
+    }
     scene::play(world, load).await?;
 
     load.fault_begins("a storm".into(), Vec::new(), Expect::Outage);

@@ -35,6 +35,8 @@ struct State {
     is_cramped: bool,
     /// Whether all but the smallest results are spilled and shuffled.
     is_sliced: bool,
+    /// So few that every seed seals, and most do so twice a second.
+    epoch_batches: u64,
     slots: BTreeMap<NodeId, Slot>,
     /// How many nodes there have been: one that has retired takes its id with it.
     added: u32,
@@ -68,6 +70,7 @@ impl World {
             voters,
             is_cramped,
             is_sliced,
+            epoch_batches: [1, 2, 4, 8, 24][(seed % 5) as usize],
             slots: BTreeMap::new(),
             added: 0,
         }));
@@ -126,6 +129,8 @@ impl World {
         let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
         config.ingest.replace_after = REPLACE_AFTER;
         config.ledger.replace_voter_after = REPLACE_AFTER;
+        config.ledger.seal_without_after = REPLACE_AFTER;
+        config.ledger.epoch_batches = state.epoch_batches;
         if state.is_cramped {
             config.ledger.checkpoint_entries = 8;
             config.store.segment_batches = 4;

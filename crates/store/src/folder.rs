@@ -3,12 +3,15 @@
 //! All that is here blocks. Whoever reads damaged bytes, for whatever purpose, reports it here and
 //! so sets off the repair.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Floor, Result, Shard, Snapshot};
+use tallyfold_model::{Attempt, Error, Floor, Result, Shard, Snapshot, Span};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -100,7 +103,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Finds all the batches of a selection, and notes in it which have been repaired.
+    /// Finds all the batches of a selection, and notes in it which have been repaired or given up.
     pub fn select(&self, selection: &mut Selection) -> Result<Selected> {
         let holdings = self.holdings.lock();
         let span = selection.span;
@@ -110,6 +113,7 @@ impl Folder {
         if holdings.floor() != selection.floor {
             return Err(self.overtaken());
         }
+        selection.losses = holdings.losses().to_vec();
         let mut logged = Vec::new();
         for (batch, place) in holdings.loose(span) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
@@ -134,6 +138,34 @@ impl Folder {
         let count =
             |it: &Arc<Segment>| Ok(it.count(Source::open(self, it)?.contents()?, through, floor));
         segments.iter().map(count).sum()
+    }
+
+    /// Reads the lists of the doubtful segments, to see whether they have batches that were given up.
+    pub fn vet_doubtful(self: &Arc<Self>) -> Result<()> {
+        let doubtful = self.holdings.lock().doubtful();
+        for segment in doubtful {
+            let source = Source::open(self, &segment)?;
+            let batches = &source.contents()?.listing.batches;
+            self.holdings.lock().vet(&segment, batches);
+            self.advanced.notify_waiters();
+        }
+        Ok(())
+    }
+
+    /// The attempts of the good copies in the log, and in the segments that overlap a span.
+    pub fn attempts(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
+        let holdings = self.holdings.lock();
+        let mut attempts = BTreeSet::from_iter(holdings.copies().keys().map(|name| name.0));
+        let damaged = BTreeSet::from_iter(holdings.loose(span).map(|(batch, _)| batch.id.attempt));
+        let segments = Vec::from_iter(holdings.segments(span).cloned());
+        drop(holdings);
+        for segment in segments {
+            let source = Source::open(self, &segment)?;
+            let batches = source.contents()?.listing.batches.iter().map(|batch| batch.id);
+            let stored = batches.filter(|id| span.contains(id.snapshot)).map(|id| id.attempt);
+            attempts.extend(stored.filter(|attempt| !damaged.contains(attempt)));
+        }
+        Ok(attempts)
     }
 
     /// Each batch if there is a good copy, until `budget_bytes` have been found.

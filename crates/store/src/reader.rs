@@ -37,6 +37,7 @@ pub struct ShardReader {
     through: Snapshot,
     changed: Snapshot,
     floor: Floor,
+    losses: usize,
 }
 
 impl ShardReader {
@@ -47,6 +48,7 @@ impl ShardReader {
             through,
             changed: holdings.changed(through),
             floor: holdings.floor(),
+            losses: holdings.losses().len(),
         }
     }
 
@@ -61,9 +63,16 @@ impl ShardReader {
         self.floor
     }
 
-    /// Fails if the shard's floor has risen since.
+    /// How many times batches of the shard had been given up. What was worked out from its rows under
+    /// another number is void. A scan that a later loss overtakes is whole, or fails.
+    pub fn losses(&self) -> usize {
+        self.losses
+    }
+
+    /// Fails if the shard's floor has risen since, or batches have been given up.
     pub fn check_floor(&self) -> Result<()> {
-        let is_newest = self.folder.holdings.lock().floor() == self.floor;
+        let holdings = self.folder.holdings.lock();
+        let is_newest = holdings.floor() == self.floor && holdings.losses().len() == self.losses;
         is_newest.then_some(()).ok_or_else(|| self.folder.overtaken())
     }
 
@@ -114,7 +123,10 @@ impl ShardReader {
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
-            self.folder.select(&mut selection)
+            self.folder.select(&mut selection).and_then(|selected| {
+                let is_current = selection.losses.len() == self.losses;
+                is_current.then_some(selected).ok_or_else(|| self.folder.overtaken())
+            })
         };
         columns.extend(conditions.iter().flat_map(|condition| condition.test.columns()));
         columns.sort_unstable();

@@ -1,11 +1,12 @@
 //! Which batches a read is about, and what the zone maps of segments and units say to that.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Extent, Floor, KeySet, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Extent, Floor, KeySet, Loss, Snapshot, Span, TimeSpan};
 
 use crate::{
     batch::{Batch, Position},
+    holdings::is_given_up,
     segment::{Outline, Unit},
 };
 
@@ -19,11 +20,20 @@ pub struct Selection {
     pub keys: KeySet,
     /// The batches that are damaged in their segments, and are read from the log instead.
     pub repaired: BTreeSet<Position>,
+    /// The batches that do not count, even if a segment has them.
+    pub losses: Vec<Arc<Loss>>,
 }
 
 impl Selection {
     pub fn everything(span: Span, floor: Floor) -> Self {
-        Self { span, floor, times: None, keys: KeySet::Any, repaired: BTreeSet::new() }
+        Self {
+            span,
+            floor,
+            times: None,
+            keys: KeySet::Any,
+            repaired: BTreeSet::new(),
+            losses: Vec::new(),
+        }
     }
 
     fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
@@ -34,6 +44,7 @@ impl Selection {
     pub fn takes(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)
             && !self.floor.is_above(batch.times)
+            && !is_given_up(&self.losses, batch)
             && self.touches(batch.times, &batch.keys)
     }
 
@@ -53,10 +64,13 @@ impl Selection {
 
     /// Whether all the batches of a unit are seen to count, without a look at each.
     pub fn covers_unit(&self, unit: &Unit) -> bool {
+        let after = Snapshot(unit.snapshots.0.0.saturating_sub(1));
+        let span = Span { after, through: unit.snapshots.1 };
         self.span.contains(unit.snapshots.0)
             && self.span.contains(unit.snapshots.1)
             && unit.extent.times.is_none_or(|times| self.floor.0 <= times.first)
             && self.repaired.is_empty()
+            && !self.losses.iter().any(|loss| loss.touches(span))
     }
 
     fn touches_extent(&self, extent: &Extent) -> bool {

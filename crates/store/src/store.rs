@@ -1,14 +1,16 @@
 //! The store as others see it: all shards of one node.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Floor, Result, Shard, Snapshot, Span};
+use tallyfold_model::{
+    Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
@@ -173,7 +175,7 @@ impl Store {
 
     /// Takes in *all* the entries that the ledger has for a shard in a span. It may overlap what is
     /// known, but must not begin after [`Self::cursor`]. Their table's floor goes to
-    /// [`Self::expire`] first.
+    /// [`Self::expire`] first, and its losses to [`Self::give_up`].
     pub fn follow(&self, shard: Shard, span: Span, entries: &[Entry]) -> Result<()> {
         let folder = self.make(shard).folder;
         let mut holdings = folder.holdings.lock();
@@ -202,6 +204,22 @@ impl Store {
             folder.may_need_upkeep.notify_one();
             folder.advanced.notify_waiters();
         }
+    }
+
+    /// Forgets the batches that have been given up. `losses` are all that the shard has ever had.
+    pub fn give_up(&self, shard: Shard, losses: Vec<Arc<Loss>>) {
+        let folder = self.make(shard).folder;
+        if folder.holdings.lock().give_up(losses) {
+            folder.may_need_upkeep.notify_one();
+            folder.advanced.notify_waiters();
+        }
+    }
+
+    /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
+    /// does not matter whether their entries are known.
+    pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+        let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
+        self.around.host.io(move || folder.attempts(span)).await
     }
 
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.

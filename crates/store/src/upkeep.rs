@@ -147,6 +147,7 @@ impl Folder {
         config: &StoreConfig,
         is_quiet: bool,
     ) -> Result<Option<(Span, Floor)>> {
+        self.vet_doubtful()?;
         let (uncounted, floor) = {
             let mut holdings = self.holdings.lock();
             (holdings.wear_thin_segments(), holdings.floor())

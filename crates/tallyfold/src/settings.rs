@@ -1,6 +1,6 @@
 //! A node's settings: defaults, overridden by a TOML file, overridden by flags.
 
-use std::path::PathBuf;
+use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};

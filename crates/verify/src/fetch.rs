@@ -28,7 +28,13 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
         };
         catalog.tables.insert(
             id,
-            Arc::new(Table { id, created: Snapshot::EMPTY, spec, floor: Default::default() }),
+            Arc::new(Table {
+                id,
+                created: Snapshot::EMPTY,
+                spec,
+                floor: Default::default(),
+                losses: Vec::new(),
+            }),
         );
         for client::View { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };

@@ -314,6 +314,9 @@ pub struct Answer {
     pub complete: bool,
     /// What it does not cover.
     pub missing: Vec<Missing>,
+    /// The batches of its tables that an operator has given up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<Value>,
     /// To send with the client's next question.
     pub session: String,
     /// What it cost, by the gateway's own account.

@@ -127,8 +127,8 @@ impl Intake {
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        // Only a shortcut: if this replica cannot tell, the commit will.
-        let saved = self.0.ledger.find(table.id, batch).unwrap_or_default();
+        // Only a shortcut: if this replica is behind, the commit will find the batch.
+        let saved = self.0.ledger.find(table.id, batch).await?;
         let turn = self.0.window.enter().await?;
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
@@ -146,10 +146,10 @@ impl Intake {
         let Shared { host, net, ledger, .. } = &*self.0;
         ledger.newest().await?;
         let table = ledger.catalog().table(table)?.clone();
-        let (partition, entry) = ledger.find(table.id, batch)?.ok_or_else(|| {
+        let (partition, entry) = ledger.find(table.id, batch).await?.ok_or_else(|| {
             Error::new(
                 Code::UnknownBatch,
-                format!("batch {batch} has not been saved, or has expired"),
+                format!("batch {batch} has not been saved, or has expired or been given up"),
             )
         })?;
         let shard = Shard { table: table.id, partition };

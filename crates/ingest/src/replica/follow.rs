@@ -2,7 +2,7 @@
 //!
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
 //! ledger has dropped its table or released this node from its partition, a batch when its table's
-//! floor has passed it, and an uncommitted copy when the ledger has fenced its attempt.
+//! floor has passed it or it is given up, and an uncommitted copy when the ledger has fenced its attempt.
 //!
 //! A new replica lacks millions of batches, and their entries would not fit in memory. So a shard with
 //! a long backlog is given no more entries. The feed goes on without it, which keeps the catalog and
@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::{Cursor, Progress, Update};
-use tallyfold_model::{Catalog, Entry, PartitionId, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId};
 
 use super::{Replica, View};
 
@@ -49,7 +49,7 @@ impl Replica {
 
     /// Takes a cursor back to the entries that some shard lacks and has room for.
     fn rewind(&self, cursor: &mut Cursor) {
-        for shard in self.store.shards().into_iter().filter(|&it| !self.is_backlogged(it)) {
+        for shard in self.store.shards().into_iter().filter(|&it| !self.is_passed_over(it)) {
             let known = self.store.cursor(shard);
             cursor.entry(shard.partition).and_modify(|it| *it = known.min(*it)).or_insert(known);
         }
@@ -60,23 +60,33 @@ impl Replica {
         self.store.lacking_count(shard) >= self.most_lacking_batches
     }
 
+    fn is_passed_over(&self, shard: Shard) -> bool {
+        self.is_backlogged(shard) || self.replaying.lock().contains(&shard)
+    }
+
+    /// Tells the store which of a shard's batches no longer count.
+    pub(super) fn discard_in(&self, shard: Shard, table: &Table) {
+        self.store.expire(shard, table.floor);
+        self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
+    }
+
     /// Says that a shard is waiting for its entries through a snapshot.
     pub(super) fn hasten_feed(&self, shard: Shard, through: Snapshot) {
         self.follower.expect(through);
         let fed = self.view.borrow().cursor.get(&shard.partition).copied();
-        if fed > Some(self.store.cursor(shard)) {
+        if fed > Some(self.store.cursor(shard)) && !self.is_passed_over(shard) {
             self.feed_must_rewind.notify_one();
         }
     }
 
     /// Hands a partition's entries to its shards, and says where the feed must go on.
     fn advance(
-        &self,
+        self: &Arc<Self>,
         catalog: &Catalog,
         newest: Snapshot,
         progress: Progress,
     ) -> (PartitionId, Snapshot) {
-        let Progress { partition, span, entries } = progress;
+        let Progress { partition, span, entries, sealed } = progress;
         let mut by_table: BTreeMap<TableId, Vec<Entry>> = BTreeMap::new();
         for (table, entry) in entries {
             by_table.entry(table).or_default().push(entry);
@@ -85,15 +95,19 @@ impl Replica {
         for table in catalog.tables.values() {
             let shard = Shard { table: table.id, partition };
             // A table has no batches from before it was made.
-            let span = if span.after <= table.created { Span::through(span.through) } else { span };
+            let after = if span.after <= table.created { Snapshot::EMPTY } else { span.after };
+            let sealed = sealed.get(&table.id).copied().unwrap_or_default();
             let entries = by_table.remove(&table.id).unwrap_or_default();
-            self.store.expire(shard, table.floor);
-            if self.is_backlogged(shard) {
+            self.discard_in(shard, table);
+            if self.store.cursor(shard) < sealed {
+                self.start_replay(shard, sealed);
+            }
+            if self.is_passed_over(shard) {
                 continue;
             }
             // This is refused if the shard's entries end before the span begins: it was backlogged,
             // damage has cost it some, or it is missing from the disk. The feed then goes back.
-            let _ = self.store.follow(shard, span, &entries);
+            let _ = self.store.follow(shard, Span { after: after.max(sealed), ..span }, &entries);
             resume = resume.min(self.store.cursor(shard).max(table.created));
         }
         (partition, resume)

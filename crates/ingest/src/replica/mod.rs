@@ -2,11 +2,12 @@
 //!
 //! There is no recovery procedure. A missed copy, a crash, an empty or old disk, rot and a newly
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
-//! batches. `follow` mends the first and `repair` the second.
+//! batches. `follow` and `replay` mend the first, and `repair` the second.
 
 mod contexts;
 mod follow;
 mod repair;
+mod replay;
 mod serve;
 mod shipping;
 mod summaries;
@@ -55,6 +56,8 @@ pub struct Replica {
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
     repairing: Mutex<BTreeSet<Shard>>,
+    /// The shards that are taking their entries from manifests.
+    replaying: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
     shipments: Semaphore,
     throttle: Throttle,
@@ -90,6 +93,7 @@ impl Replica {
             contexts: Contexts::new(config.delta_contexts_budget_bytes),
             arriving: Mutex::default(),
             repairing: Mutex::default(),
+            replaying: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),

@@ -3,13 +3,17 @@
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyfold_codec::DeltaContext;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
+use tallyfold_ledger::Inventory;
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
     copies::{self, Fetch, Form, Keep, Kept},
-    steward::survey::{Probe, Report},
+    steward::{
+        losses::TakeInventory,
+        survey::{Probe, Report},
+    },
 };
 
 /// How long a copy waits for this worker to hear of a new table or layout.
@@ -31,6 +35,15 @@ impl Replica {
         self.net.serve(move |_, Fetch { shard, wanted }| {
             let store = store.clone();
             async move { Ok(store.read(shard, wanted, Fetch::PAGE_BYTES).await) }
+        });
+        let store = self.store.clone();
+        self.net.serve(move |_, TakeInventory(shard, span)| {
+            let store = store.clone();
+            async move {
+                let followed = store.followed(shard);
+                let rest = Span { after: span.after.max(followed), ..span };
+                Ok(Inventory { followed, attempts: store.attempts(shard, rest).await? })
+            }
         });
     }
 
@@ -117,7 +130,7 @@ impl Replica {
         failed.is_some()
     }
 
-    /// Zero only if every batch of the partition through that snapshot is held.
+    /// Zero only if every batch of the partition through that snapshot is held, and every manifest.
     fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
         let view = self.view.borrow();
         if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
@@ -127,7 +140,9 @@ impl Replica {
         self.is_disk_checked.load(Relaxed).then_some(())?;
         let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
         let behind = shards.filter(|&shard| self.store.followed(shard) < through);
-        behind.map(|shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0)).sum()
+        let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
+        let unlisted = self.follower.lacking_in_manifests(partition)?;
+        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
     }
 }
 

@@ -4,6 +4,7 @@
 //! matters: a new leader starts by trusting everybody, and each change names the epoch that it was
 //! planned for, so the ledger refuses the plans of a steward that has fallen behind.
 
+pub(crate) mod losses;
 mod plan;
 mod status;
 pub(crate) mod survey;

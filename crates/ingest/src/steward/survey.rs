@@ -75,7 +75,8 @@ impl Survey {
         }
         let mut duties: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
         for (&id, partition) in &layout.partitions {
-            let through = partition.epoch.max(changes.get(&id).copied().unwrap_or_default());
+            let changed = changes.get(&id).copied().unwrap_or_default();
+            let through = partition.epoch.max(changed).max(ledger.last_closing(id));
             for &node in &partition.replicas {
                 duties.entry(node).or_default().push((id, through));
             }

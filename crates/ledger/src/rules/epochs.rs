@@ -14,7 +14,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Digest, Floor, PartitionId, Shard, Snapshot, Span, Table, TableId, TimeSpan};
+use tallyfold_model::{
+    Digest, Floor, PartitionId, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+};
 
 use super::{Records, State};
 

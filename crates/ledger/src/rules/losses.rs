@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, Extent, KeySet, Loss, Result, Snapshot, Span, Table, TableId, TimeSpan};
+use tallyfold_model::{
+    Code, Error, Extent, KeySet, Loss, Result, Snapshot, Span, Table, TableId, TimeSpan,
+};
 
 use super::{ShardStatus, State, catalog::dropped};
 
@@ -32,10 +34,7 @@ impl State {
     /// An outline of all that a span held at its end, if some of that has been given up since.
     /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
     pub fn given_up_since(&self, table: TableId, span: Span) -> Option<Extent> {
-        let held_some = |loss: &Arc<Loss>| {
-            let hull = loss.hull();
-            span.through < loss.snapshot && hull.after < span.through && span.after < hull.through
-        };
+        let held_some = |loss: &Arc<Loss>| span.through < loss.snapshot && loss.touches(span);
         let everything = Extent { times: Some(TimeSpan::ALL), keys: KeySet::Any };
         self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(everything)
     }

@@ -28,8 +28,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
-    TableSpec, Token, TokenHash, ViewId, WriterId,
+    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Result, Shard,
+    Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub(crate) use amendment::{Amendment, Stamps};

@@ -5,8 +5,13 @@ use tallyfold_model::*;
 use super::*;
 
 impl Records for Vec<(Shard, Record)> {
-    fn find(&self, table: TableId, batch: &BatchId, floor: Floor) -> Result<Option<Entry>> {
-        let mut live = self.iter().filter(|(_, r)| !floor.is_above(r.entry.extent.times));
+    fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &Entry) -> bool,
+    ) -> Result<Option<Entry>> {
+        let mut live = self.iter().filter(|(shard, r)| counts(shard.partition, &r.entry));
         let found = live.find(|(shard, r)| shard.table == table && r.entry.batch == *batch);
         Ok(found.map(|(_, record)| record.entry.clone()))
     }
@@ -14,6 +19,8 @@ impl Records for Vec<(Shard, Record)> {
     fn add(&mut self, shard: Shard, record: Record) {
         self.push((shard, record));
     }
+
+    fn close(&mut self, _: Closing) {}
 }
 
 fn members(nodes: u32, sites: u32) -> Vec<Member> {

@@ -50,10 +50,13 @@ impl View {
         }
         for whereabouts in self.identities(table).look_up(batch)? {
             let partitions = state.layout.partitions.keys().copied();
-            for partition in partitions.filter(|&it| whereabouts.partition.is_none_or(|p| p == it)) {
+            for partition in partitions.filter(|&it| whereabouts.partition.is_none_or(|p| p == it))
+            {
                 let shard = Shard { table, partition };
-                let epochs = self.with_manifests(shard, self.sealed_epochs(shard, whereabouts.span));
-                let ids: Vec<_> = epochs.map(|epoch| Ok((&epoch?).into())).collect::<Result<_>>()?;
+                let epochs =
+                    self.with_manifests(shard, self.sealed_epochs(shard, whereabouts.span));
+                let ids: Vec<_> =
+                    epochs.map(|epoch| Ok((&epoch?).into())).collect::<Result<_>>()?;
                 candidates.extend((!ids.is_empty()).then_some((shard, ids)));
             }
         }
@@ -74,7 +77,11 @@ impl View {
 
 impl Node {
     /// The batch with this identity, and its partition.
-    pub async fn find(&self, table: TableId, batch: &BatchId) -> Result<Option<(PartitionId, Entry)>> {
+    pub async fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
         match self.trace(table, batch).await {
             (_, Trace::Record(partition, entry)) => Ok(Some((partition, entry))),
             (view, Trace::Candidates(candidates)) => self.search(&view, candidates, batch).await,
@@ -170,7 +177,8 @@ impl Node {
                 (view, Page::Sealed(epoch)) => (view, epoch),
             };
             let holders = self.cluster.holders(&view.head.state.layout, shard);
-            let fetched = self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
+            let fetched =
+                self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
             let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);
             let (_, mut entries) = fetched.await.map_err(|error| error.at(place))?;
             entries.retain(|entry| span.contains(entry.snapshot) && view.counts(shard, entry));

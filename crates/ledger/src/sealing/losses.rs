@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::future::try_join_all;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, Code, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
 };
@@ -19,9 +20,11 @@ use crate::{
 
 /// A loss is a part of the catalog, which every node hears of whenever it changes.
 const MOST_SINGLES: usize = 50_000;
+/// A listing is held in memory.
+const MOST_LISTED: usize = 100_000;
 
 /// What a worker has of a shard in some span.
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Inventory {
     /// It has every batch through this snapshot.
     pub followed: Snapshot,
@@ -34,7 +37,7 @@ pub struct Inventory {
 pub struct Lost {
     /// What giving them up would record.
     pub loss: Loss,
-    /// Those of them whose identities are known.
+    /// Those of them whose identities are known, up to a hundred thousand.
     pub entries: Vec<Entry>,
     /// The epochs whose manifests are lost too, so that only their sizes are known.
     pub unlisted: Vec<Epoch>,
@@ -56,13 +59,24 @@ impl Node {
         while !rest.is_empty() {
             let (view, span, epoch) = self.read(end, |view| view.next_stretch(shard, rest))?;
             let holders = self.cluster.holders(&view.head.state.layout, shard);
-            let inventories = try_join_all(holders.iter().map(|&it| take_inventory(it, span))).await?;
+            let mut inventories = Vec::new();
+            let mut silence = Ok(());
+            let replies = join_all(holders.iter().map(|&it| take_inventory(it, span))).await;
+            for (holder, reply) in holders.iter().zip(replies) {
+                match reply {
+                    Ok(inventory) => inventories.push(inventory),
+                    Err(error) => silence = Err(may_have_copies(*holder, &error)),
+                }
+            }
             let followed = inventories.iter().map(|it| it.followed).max().unwrap_or_default();
             rest.after = span.through.max(followed);
             if span.through <= followed {
                 continue;
             }
-            let Some(mut entries) = self.entries_anywhere(&view, shard, span, epoch, &holders).await? else {
+            let Some(mut entries) =
+                self.entries_anywhere(&view, shard, span, epoch, &holders).await?
+            else {
+                silence?;
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
                 lost.add_unlisted(table, epoch, view.timeline(shard, &epoch)?.0);
                 continue;
@@ -74,13 +88,23 @@ impl Node {
                     || inventories.iter().any(|it| it.attempts.contains(&entry.attempt))
             };
             entries.retain(|entry| !is_held(entry));
+            if !entries.is_empty() {
+                silence?;
+            }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
             lost.add_entries(table, entries, whole);
         }
+        if lost.loss.cohorts.is_empty() {
+            return Ok(lost);
+        }
         // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
-        let partition = |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
+        let partition =
+            |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
         if partition(&first) != partition(&*self.view()?) {
-            return Err(Error::unavailable(format!("partition {} is on the move", shard.partition)));
+            return Err(Error::unavailable(format!(
+                "partition {} is on the move",
+                shard.partition
+            )));
         }
         if lost.loss.singles.len() > MOST_SINGLES {
             let message = format!("over {MOST_SINGLES} batches are lost among others that are not");
@@ -111,19 +135,33 @@ impl Node {
             };
             return self.read(span.through, read).map(Some);
         };
+        let mut verdict = Ok(None);
         for &holder in holders {
             let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), TIMEOUT);
-            if let Some(bytes) = read.await.map_err(|error| error.at(holder))? {
-                return manifest::prove(&epoch, &bytes).map(Some);
+            match read.await {
+                Ok(Some(bytes)) => return manifest::prove(&epoch, &bytes).map(Some),
+                Ok(None) => {}
+                Err(error) => verdict = Err(may_have_copies(holder, &error)),
             }
         }
-        Ok(None)
+        verdict
     }
+}
+
+fn may_have_copies(holder: NodeId, error: &Error) -> Error {
+    Error::unavailable(format!(
+        "{holder} may have what the others lack, and does not answer ({error}); if its disk is gone, \
+         start it on an empty one"
+    ))
 }
 
 impl View {
     /// The first epoch that overlaps a span, or else the span's open part.
-    fn next_stretch(self: &Arc<Self>, shard: Shard, span: Span) -> Result<(Arc<Self>, Span, Option<Epoch>)> {
+    fn next_stretch(
+        self: &Arc<Self>,
+        shard: Shard,
+        span: Span,
+    ) -> Result<(Arc<Self>, Span, Option<Epoch>)> {
         let epoch = self.with_manifests(shard, self.epochs(shard, span)).next().transpose()?;
         let open = Span { after: span.after.max(self.head.state.seals(shard).closed), ..span };
         Ok((self.clone(), epoch.map_or(open, |epoch| epoch.span), epoch))
@@ -143,7 +181,7 @@ impl Lost {
                 loss.singles.insert((entry.snapshot, entry.attempt), (entry.rows, outlasts));
             }
         }
-        self.entries.extend(entries);
+        self.entries.extend(entries.into_iter().take(MOST_LISTED - self.entries.len()));
     }
 
     fn add_unlisted(&mut self, table: &Table, epoch: Epoch, marks: Vec<Mark>) {

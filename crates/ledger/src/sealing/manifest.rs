@@ -91,7 +91,10 @@ fn read(manifest: &[u8], only: Option<&BatchId>) -> Result<Vec<Entry>> {
             attempt: Attempt { writer: WriterId(writers[at] as u64), serial: serials[at] as u64 },
             digest: Digest(digests[at]),
             rows: rows[at] as u32,
-            extent: Extent { times: (has_times[at] != 0).then_some(times), keys: keys.at(at).clone() },
+            extent: Extent {
+                times: (has_times[at] != 0).then_some(times),
+                keys: keys.at(at).clone(),
+            },
         }
     };
     Ok(wanted.into_iter().map(entry).collect())

@@ -34,17 +34,17 @@ impl From<&Epoch> for ManifestId {
 /// Asks a replica of the ledger to make a manifest. The reply is `None` if it lacks the records.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MakeManifest(pub Shard, pub Epoch);
-message!(MakeManifest => Option<Bytes>, 16, Feed, cancellable: true);
+message!(MakeManifest => Option<Bytes>, 20, Feed, cancellable: true);
 
 /// Asks a worker for a manifest. The reply is `None` if it has no good one.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadManifest(pub Shard, pub ManifestId);
-message!(ReadManifest => Option<Bytes>, 17, Repair, cancellable: true);
+message!(ReadManifest => Option<Bytes>, 21, Repair, cancellable: true);
 
 /// Asks a worker for the entries with one identity in some manifests.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Search(pub Shard, pub Vec<ManifestId>, pub BatchId);
-message!(Search => Found, 18, Upkeep, cancellable: true);
+message!(Search => Found, 22, Upkeep, cancellable: true);
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
@@ -57,7 +57,7 @@ pub struct Found {
 /// are durable there and have their epoch's digest.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Prove(pub Shard, pub Vec<Epoch>);
-message!(Prove => usize, 19, Upkeep, cancellable: true);
+message!(Prove => usize, 23, Upkeep, cancellable: true);
 
 impl Cluster {
     /// The holders of a shard, best first: those who answer, and of them the nearest.
@@ -87,7 +87,9 @@ impl Cluster {
         loop {
             calls.extend(nodes.next().map(|node| self.call(node, message.clone(), TIMEOUT)));
             match timeout(HEDGE_AFTER, calls.next()).await {
-                Ok(None) => return Err(Error::unavailable("no holder within reach has its manifest")),
+                Ok(None) => {
+                    return Err(Error::unavailable("no holder within reach has its manifest"));
+                }
                 Ok(Some(Ok(reply))) => {
                     if let Some(accepted) = accept(reply).await {
                         return Ok(accepted);

@@ -84,7 +84,8 @@ impl Sealer {
 
     /// Whatever fails is found still to do at the next look.
     async fn tend(&self, shard: Shard) {
-        let outcome = timeout(2 * TIMEOUT, async { self.seal(shard).await.and(self.close(shard).await) });
+        let outcome =
+            timeout(2 * TIMEOUT, async { self.seal(shard).await.and(self.close(shard).await) });
         if let Ok(Err(error)) = outcome.await {
             tracing::debug!(%shard, %error, "sealing has failed, and will be tried again");
         }
@@ -122,7 +123,8 @@ impl Sealer {
     }
 
     async fn proof(&self, holder: NodeId, shard: Shard, epochs: &[Epoch]) -> Proof {
-        let reply = self.node.cluster.call(holder, Prove(shard, epochs.to_vec()), PROOF_TIMEOUT).await;
+        let reply =
+            self.node.cluster.call(holder, Prove(shard, epochs.to_vec()), PROOF_TIMEOUT).await;
         let mut silent_since = self.silent_since.lock();
         if let Ok(held) = reply {
             silent_since.remove(&holder);
@@ -211,7 +213,8 @@ fn closing(state: &State, shard: Shard, after: Snapshot, records: &[Record]) -> 
         outlasts: table.last_floor_of(entry),
     }));
     let mut extent = Extent::default();
-    entries().for_each(|it| extent.include(&Extent { times: it.extent.times, ..Extent::default() }));
+    entries()
+        .for_each(|it| extent.include(&Extent { times: it.extent.times, ..Extent::default() }));
     let epoch = Epoch {
         span: Span { after, through: last.entry.snapshot },
         floor: table.floor,

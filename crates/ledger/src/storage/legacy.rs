@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, panic::catch_unwind, path::Path, sync::Arc};
 use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
-use tallyfold_model::{Catalog, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId};
+use tallyfold_model::{
+    Catalog, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+};
 
 use super::{Head, Index, Writes, decode, encode, lsm_index::blame};
 use crate::{

@@ -45,9 +45,10 @@ impl LsmIndex {
         let open = || {
             let seqnos = SequenceNumberCounter::default();
             let config = lsm_tree::Config::new(folder, seqnos.clone(), Default::default());
-            let tree = config.use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES))).open()?;
+            let tree =
+                config.use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES))).open()?;
             seqnos.fetch_max(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
-            Ok(Self {
+            lsm_tree::Result::Ok(Self {
                 tree,
                 folder: folder.into(),
                 visible: RwLock::new(seqnos.get()),
@@ -99,8 +100,9 @@ pub(super) fn blame(error: impl std::error::Error + 'static) -> Error {
     let first: &dyn std::error::Error = &error;
     let mut causes = std::iter::successors(Some(first), |cause| cause.source());
     let io = causes.find_map(|cause| cause.downcast_ref::<io::Error>());
-    let is_passing = io
-        .is_some_and(|io| !matches!(io.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof));
+    let is_passing = io.is_some_and(|io| {
+        !matches!(io.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+    });
     Error::new(if is_passing { Code::Disk } else { Code::Corrupt }, error.to_string())
         .at("the ledger's index")
 }

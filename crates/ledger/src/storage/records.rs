@@ -119,7 +119,8 @@ impl View {
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record>> + use<> {
         let end = |snapshot| keys::record(shard, snapshot, u64::MAX);
-        let pairs = (!span.is_empty()).then(|| self.index.range(end(span.after)..end(span.through)));
+        let pairs =
+            (!span.is_empty()).then(|| self.index.range(end(span.after)..end(span.through)));
         pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
     }
 }

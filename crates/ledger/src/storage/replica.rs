@@ -165,8 +165,9 @@ impl Replica {
     /// Makes a view a checkpoint, and then deletes some of what it has no more use for.
     pub fn sweep(&self, view: &View) -> Result<()> {
         self.checkpoint(view)?;
-        let (_, sweeper) = &mut *self.saved.lock();
-        if !self.may_hold_garbage(view) {
+        let (saved, sweeper) = &mut *self.saved.lock();
+        // A later checkpoint may be of another index, and this one deleted.
+        if view.head.snapshot() < *saved || !self.may_hold_garbage(view) {
             return Ok(());
         }
         let is_done = sweeper.sweep(view)?;

@@ -164,7 +164,8 @@ impl ShardSweep<'_> {
     fn note_live_epochs(&mut self) -> Result<()> {
         let live = &mut self.progress.live;
         let after = live.last().map_or(Snapshot::EMPTY, |last| last.through);
-        for epoch in self.view.sealed_epochs(self.shard, Span { after, through: Snapshot(u64::MAX) })
+        for epoch in
+            self.view.sealed_epochs(self.shard, Span { after, through: Snapshot(u64::MAX) })
         {
             let span = epoch?.span;
             match live.last_mut().filter(|last| last.through == span.after) {

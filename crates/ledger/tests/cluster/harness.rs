@@ -103,6 +103,16 @@ pub fn batch(seq: u64) -> BatchId {
     BatchId { producer: format!("c{}", seq % 2000), seq }
 }
 
+/// All the batches of a span, page after page.
+pub async fn all_entries(ledger: &Ledger, shard: Shard, mut span: Span) -> Result<Vec<Entry>> {
+    let mut all = Vec::new();
+    while let page @ [.., last] = &ledger.entries(shard, span, 100).await?[..] {
+        span.after = last.snapshot;
+        all.extend_from_slice(page);
+    }
+    Ok(all)
+}
+
 /// Checks that a replica has each acknowledged batch at its snapshot, and no batch twice.
 pub async fn check(ledger: &Ledger, acknowledged: &BTreeMap<u64, Snapshot>) {
     let newest = soon(ledger.newest()).await.unwrap();
@@ -110,7 +120,7 @@ pub async fn check(ledger: &Ledger, acknowledged: &BTreeMap<u64, Snapshot>) {
     let mut listed = BTreeMap::new();
     for status in ledger.shards(table, newest).unwrap() {
         let shard = Shard { table, partition: status.partition };
-        let entries = ledger.entries(shard, Span::through(newest), usize::MAX).unwrap();
+        let entries = all_entries(ledger, shard, Span::through(newest)).await.unwrap();
         assert_eq!(entries.len() as u64, status.batches);
         for entry in entries {
             assert_eq!(listed.insert(entry.batch.seq, entry.snapshot), None, "counted twice");
@@ -118,7 +128,7 @@ pub async fn check(ledger: &Ledger, acknowledged: &BTreeMap<u64, Snapshot>) {
     }
     for (&seq, snapshot) in acknowledged {
         assert_eq!(listed.get(&seq), Some(snapshot), "batch {seq}");
-        assert_eq!(ledger.find(table, &batch(seq)).unwrap().unwrap().1.snapshot, *snapshot);
+        assert_eq!(ledger.find(table, &batch(seq)).await.unwrap().unwrap().1.snapshot, *snapshot);
     }
 }
 

@@ -51,7 +51,7 @@ impl Story {
     async fn listed(&self, node: u32, at: Option<Snapshot>) -> Vec<u64> {
         let ledger = self.cluster.ledger(node);
         let at = at.unwrap_or(soon(ledger.newest()).await.unwrap());
-        let entries = ledger.entries(self.shard, Span::through(at), usize::MAX).unwrap();
+        let entries = all_entries(&ledger, self.shard, Span::through(at)).await.unwrap();
         let counts = ledger.shards(self.shard.table, at).unwrap();
         let counts = Vec::from_iter(counts.iter().map(|status| (status.batches, status.rows)));
         let batches = Some(entries.len() as u64).filter(|&batches| batches > 0);

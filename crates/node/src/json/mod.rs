@@ -5,9 +5,15 @@
 
 pub(crate) mod value;
 
+use std::sync::Arc;
+
 use futures::{Stream, StreamExt, stream};
 use serde_json::{Value, json};
-use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result};
+use tallyfold_ledger::{Epoch, Lost};
+use tallyfold_model::{
+    Amount, ClusterKey, ColumnType, Entry, Extent, KeySet, Loss, PartitionId, Result, Snapshot,
+    Table,
+};
 use tallyfold_query::{Answer, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
@@ -21,7 +27,7 @@ pub fn answer(
     asked: Instant,
     trace: bool,
 ) -> impl Stream<Item = Result<Vec<u8>>> + Send {
-    let Answer { columns, rows, snapshot, missing, session, stats, .. } = answer;
+    let Answer { columns, rows, snapshot, missing, tables, session, stats, .. } = answer;
     let columns = Value::from_iter(columns.iter().map(column));
     let opening = format!(r#"{{"columns":{columns},"rows":["#);
     let pieces = in_pieces(rows);
@@ -29,7 +35,7 @@ pub fn answer(
         written(&rows?, |rows| value::rows(rows, nth == 0)).await
     });
     let closing = async move {
-        let rest = json!({
+        let mut rest = json!({
             "snapshot": snapshot,
             "complete": missing.is_empty(),
             "missing": Value::from_iter(missing.iter().map(gap)),
@@ -37,6 +43,9 @@ pub fn answer(
             "query_id": stats.query().to_string(),
             "stats": costs(&stats, asked, trace),
         });
+        if let given_up @ [_, ..] = &given_up(&tables, snapshot)[..] {
+            rest["given_up"] = given_up.into();
+        }
         Ok(format!("],{}\n", &rest.to_string()[1..]).into_bytes())
     };
     let all = stream::iter([Ok(opening.into_bytes())]).chain(rows).chain(stream::once(closing));
@@ -80,24 +89,52 @@ pub(crate) fn column(column: &OutputColumn) -> Value {
     described
 }
 
-/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
 pub(crate) fn gap(missing: &Missing) -> Value {
-    let spec = &missing.table.spec;
-    let keys = match (&missing.extent.keys, spec.cluster_by) {
+    let amount = Amount { batches: missing.batches, rows: missing.rows };
+    let mut gap = outline(&missing.table, missing.partition, amount, &missing.extent);
+    gap["after"] = json!(missing.after);
+    gap
+}
+
+/// What a snapshot does without of some tables, and would otherwise still hold.
+pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
+    let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
+    let felt =
+        losses.filter(|(table, it)| it.snapshot <= snapshot && it.amount(table.floor).batches > 0);
+    let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
+        let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+        described["snapshot"] = json!(loss.snapshot);
+        described
+    };
+    felt.map(describe).collect()
+}
+
+/// The batches of a partition that could be given up.
+pub fn lost(table: &Table, Lost { loss, entries, unlisted }: &Lost) -> Value {
+    let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
+    let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
+    let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+    described["listed"] = entries.iter().map(batch).collect();
+    described["unlisted"] = unlisted.iter().map(epoch).collect();
+    described
+}
+
+/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
+fn outline(table: &Table, partition: PartitionId, amount: Amount, extent: &Extent) -> Value {
+    let spec = &table.spec;
+    let keys = match (&extent.keys, spec.cluster_by) {
         (KeySet::Only(keys), Some(at)) => {
             keys.iter().map(|key| value::key(key, spec.columns[at].column_type)).collect()
         }
         _ => Value::Null,
     };
     let time = |micros: i64| value::key(&ClusterKey::Number(micros.into()), ColumnType::Timestamp);
-    let times =
-        missing.extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
+    let times = extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
     json!({
         "table": spec.name,
-        "partition": missing.partition,
-        "after": missing.after,
-        "batches": missing.batches,
-        "rows": missing.rows,
+        "partition": partition,
+        "batches": amount.batches,
+        "rows": amount.rows,
         "cluster_by": keys,
         "times": times,
     })

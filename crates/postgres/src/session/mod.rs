@@ -189,7 +189,9 @@ fn tag_of(words: &[&str]) -> String {
 }
 
 fn notice(facts: &Facts) -> Report {
-    let (snapshot, bounds) = (facts.text(Fact::Snapshot), facts.text(Fact::Bounds));
+    let snapshot = facts.text(Fact::Snapshot);
+    let mut bounds = facts.text(Fact::Bounds);
+    bounds.extend(facts.given_up().map(|amount| format!("; {amount} have been given up")));
     match facts.shortfall() {
         None => Report::new(
             Severity::Notice,

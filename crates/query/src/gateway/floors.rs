@@ -3,7 +3,8 @@
 //! A question is planned under its tables' floors, and the ledger and the workers know only their
 //! newest. So whatever is read from the ledger for a plan is followed by a look at the floor. If that
 //! has risen, the question fails with `Expired` and begins again. A worker under another floor needs
-//! no telling: it counts other batches than the question does, and refuses.
+//! no telling: it counts other batches than the question does, and refuses. Batches that are given up
+//! go the same way.
 
 use std::sync::Arc;
 
@@ -58,7 +59,7 @@ impl Shared {
 
     pub(super) fn check_floor(&self, table: &Table) -> Result<()> {
         match self.ledger.catalog().tables.get(&table.id) {
-            Some(now) if now.floor != table.floor => {
+            Some(now) if now.floor != table.floor || now.losses.len() != table.losses.len() => {
                 Err(Error::new(Code::Expired, "the floor has risen under this question"))
             }
             _ => Ok(()),
@@ -75,8 +76,10 @@ impl Shared {
             return Ok(());
         }
         let name = &plan.table.spec.name;
+        let is_loss = plan.table.losses.last().is_some_and(|loss| at < loss.snapshot);
+        let cause = if is_loss { "a loss" } else { "retention" };
         let message = format!(
-            "retention has removed batches that {name:?} held at snapshot {at}; ask about later \
+            "{cause} has removed batches that {name:?} held at snapshot {at}; ask about later \
              times, or at a later snapshot"
         );
         Err(Error::new(Code::Expired, message))

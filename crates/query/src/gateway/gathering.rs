@@ -153,9 +153,8 @@ impl Shared {
     /// Whether some batches of a partition may have a row for a plan. The floor must be checked after.
     pub fn may_have_news(&self, plan: &Plan, partition: PartitionId, span: Span) -> Result<bool> {
         let shard = Shard { table: plan.table.id, partition };
-        let new = self.ledger.entries(shard, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(new.len() >= MOST_BATCHES_LOOKED_AT
-            || new.iter().any(|it| plan.region.meets(&it.extent)))
+        let new = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(new.len() >= MOST_BATCHES_LOOKED_AT || new.iter().any(|it| plan.region.meets(it)))
     }
 }
 

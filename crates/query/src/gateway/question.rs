@@ -101,6 +101,8 @@ pub struct Answer {
     pub snapshot: Snapshot,
     /// Empty in a complete answer.
     pub missing: Vec<Missing>,
+    /// The tables that it has read, with the batches that have been given up of them.
+    pub tables: Vec<Arc<Table>>,
     /// To be sent with the client's next question.
     pub session: String,
     /// What it cost.
@@ -117,6 +119,7 @@ impl Answer {
             rows: Box::pin(futures::stream::empty()),
             snapshot,
             missing,
+            tables: Vec::new(),
             session,
             stats,
             uncommitted: None,

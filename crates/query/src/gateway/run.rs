@@ -96,6 +96,7 @@ impl<'a> Run<'a> {
             rows,
             snapshot: self.snapshot,
             missing,
+            tables: self.tables.iter().map(|id| self.catalog.tables[id].clone()).collect(),
             session: session.to_string(),
             stats: self.stats,
             uncommitted: None,
@@ -289,7 +290,7 @@ impl<'a> Run<'a> {
             for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
                 let partition = shard.partition;
                 let seen = Span::through(session.covered(partition));
-                if !ledger.entries(Shard { table: *table, partition }, seen, 1)?.is_empty() {
+                if !ledger.extents(Shard { table: *table, partition }, seen, 1)?.is_empty() {
                     let message = format!(
                         "partition {partition} is out of reach, and this session has seen its \
                          batches; ask without a session to accept an answer that lacks them"

@@ -36,6 +36,7 @@ pub struct Memo {
     folder: Folder,
     through: Snapshot,
     floor: Floor,
+    losses: usize,
     cells: Cells,
 }
 
@@ -137,6 +138,7 @@ impl Folding<'_> {
         self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
             memo.through <= self.piece.span.through
                 && memo.floor == self.reader.floor()
+                && memo.losses == self.reader.losses()
                 && memo.folder.numbers_like(folder)
         })
     }
@@ -144,8 +146,13 @@ impl Folding<'_> {
     fn remember(&self, folder: Folder, cells: Cells) {
         let key = (self.shard, self.plan.encoded.clone());
         let weight = cells.heap_bytes() + MEMO_BYTES + PLAN_SWELLING * key.1.len();
-        let memo =
-            Memo { floor: self.reader.floor(), folder, through: self.piece.span.through, cells };
+        let memo = Memo {
+            floor: self.reader.floor(),
+            losses: self.reader.losses(),
+            folder,
+            through: self.piece.span.through,
+            cells,
+        };
         self.worker.memos.put(key, memo, weight);
     }
 

@@ -57,6 +57,7 @@ impl Database {
         });
         let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
         let table = Arc::new(Table {
+            losses: Vec::new(),
             id: TableId(1),
             created: Snapshot(1),
             spec,

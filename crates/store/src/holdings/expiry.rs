@@ -29,11 +29,12 @@ impl Holdings {
         true
     }
 
-    /// A segment goes, unread, once all its batches have expired.
+    /// A segment goes, unread, once all its batches have expired or been given up.
     pub(super) fn drop_expired_segments(&mut self) {
-        let floor = self.floor;
-        for (end, segment) in self.segments.extract_if(.., |_, it| it.outline.last_expiry < floor) {
-            self.worn.remove(&end);
+        let is_spent =
+            |it: &&Arc<Segment>| it.outline.last_expiry < self.floor || it.outline.batches == 0;
+        for segment in Vec::from_iter(self.segments.values().filter(is_spent).cloned()) {
+            self.remove_segment(&segment);
             self.trash.push(segment.path.clone());
             // It vouched for its span, and now the log must.
             self.recorded = self.recorded.min(segment.span().after);

@@ -11,6 +11,7 @@
 //! segment is lost, and its entries with it, the cursor goes back to where it began.
 
 mod expiry;
+mod losses;
 mod policy;
 mod shipping;
 
@@ -20,8 +21,9 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Floor, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, Floor, Loss, Snapshot, Span, WriterId};
 
+pub use self::losses::is_given_up;
 use crate::{
     Wanted,
     batch::{Batch, CopyName, Listing, Position},
@@ -70,6 +72,10 @@ pub struct Holdings {
     cursor: Snapshot,
     /// Batches below it have expired, and are in none of the fields above.
     floor: Floor,
+    /// Batches that have been given up are not loose, and no segment has them unless it is doubtful.
+    losses: Vec<Arc<Loss>>,
+    /// The segments that may have such batches.
+    doubtful: BTreeSet<Snapshot>,
     /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
     pub is_fed: bool,
     /// The snapshot through which the entries have been handed to the disk.
@@ -92,7 +98,8 @@ impl Holdings {
 
     pub fn followed(&self) -> Snapshot {
         let before = |(snapshot, _): &Position| Snapshot(snapshot.0.saturating_sub(1));
-        self.lacking.first().map_or(self.cursor, before).min(self.cursor)
+        let held = self.lacking.first().map_or(self.cursor, before).min(self.cursor);
+        self.first_doubt().map_or(held, |doubt| doubt.min(held))
     }
 
     /// How many batches are committed through a snapshot that is not past the cursor, apart from
@@ -202,7 +209,7 @@ impl Holdings {
     }
 
     fn loosen(&mut self, batch: Batch) {
-        if self.floor.is_above(batch.times) {
+        if self.floor.is_above(batch.times) || is_given_up(&self.losses, &batch) {
             return;
         }
         if !self.copies.contains_key(&batch.id.copy_name()) {
@@ -270,14 +277,21 @@ impl Holdings {
             self.forget(batch);
         }
         for old in self.segments(segment.span()).cloned().collect::<Vec<_>>() {
-            self.segments.remove(&old.span().through);
-            self.worn.remove(&old.span().through);
+            self.remove_segment(&old);
             self.trash.extend((old.path != segment.path).then(|| old.path.clone()));
         }
+        self.doubt_if_touched(&segment);
         self.segments.insert(segment.span().through, Arc::new(segment));
         self.pass_segments();
         // The floor may have risen while it was being written.
         self.drop_expired_segments();
+    }
+
+    fn remove_segment(&mut self, segment: &Segment) {
+        let end = segment.span().through;
+        self.segments.remove(&end);
+        self.worn.remove(&end);
+        self.doubtful.remove(&end);
     }
 
     /// Strikes out all that goes with a batch that is no longer loose.
@@ -307,8 +321,7 @@ impl Holdings {
 
     pub fn lose(&mut self, segment: &Arc<Segment>) {
         if self.is_current(segment) {
-            self.segments.remove(&segment.span().through);
-            self.worn.remove(&segment.span().through);
+            self.remove_segment(segment);
             self.trash.push(segment.path.clone());
             self.cursor = self.cursor.min(segment.span().after);
             self.recorded = self.recorded.min(self.cursor);

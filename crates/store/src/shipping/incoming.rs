@@ -14,6 +14,7 @@ use super::{SegmentId, Unpacker};
 use crate::{
     batch::Batch,
     folder::Folder,
+    holdings::is_given_up,
     segment::{OpenSegment, Segment},
     source::Source,
 };
@@ -158,6 +159,7 @@ impl Checked {
             return Ok(false);
         }
         let floor = holdings.floor();
+        let losses = holdings.losses().to_vec();
         let segments = Vec::from_iter(holdings.segments(span).cloned());
         let mut known = Vec::from_iter(holdings.loose(span).map(|(batch, _)| batch.clone()));
         drop(holdings);
@@ -169,7 +171,7 @@ impl Checked {
         // A batch that is damaged in its segment is loose as well.
         known.dedup();
         let shipped = self.open.contents().into_iter().flat_map(|it| &it.listing.batches);
-        let counts = |batch: &&Batch| !floor.is_above(batch.times);
+        let counts = |batch: &&Batch| !floor.is_above(batch.times) && !is_given_up(&losses, batch);
         Ok(shipped.filter(counts).eq(known.iter().filter(counts)))
     }
 }

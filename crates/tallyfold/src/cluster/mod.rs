@@ -11,6 +11,7 @@
 //! ```
 
 mod admin;
+mod give_up;
 mod local;
 mod plan;
 mod process;
@@ -69,6 +70,8 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         node: NodeId,
     },
+    /// List a table's batches whose every copy is destroyed, and go on without them
+    GiveUp(give_up::Args),
 }
 
 #[derive(clap::Args)]
@@ -104,6 +107,7 @@ impl Command {
                 Ok(())
             }
             Self::Init { nodes, credentials } => admin::init(&nodes, &credentials).await,
+            Self::GiveUp(args) => give_up::run(args).await,
             Self::Retire { dir: Some(dir), node, .. } => local::retire(&dir, node).await,
             Self::Retire { url, credentials, node, .. } => {
                 admin::retire(url.map(|url| credentials.client(&url)).as_slice(), node).await

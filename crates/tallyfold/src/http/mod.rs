@@ -7,6 +7,7 @@ mod cluster;
 mod console;
 mod failure;
 mod forms;
+mod losses;
 mod metrics;
 mod query;
 mod server;
@@ -72,6 +73,8 @@ pub fn router(
             "/v1/tables/{table}/batches/{producer}/{seq}",
             put(batches::save).get(batches::fetch),
         )
+        .route("/v1/tables/{table}/lost", get(losses::list))
+        .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))

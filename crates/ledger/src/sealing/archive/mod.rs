@@ -159,12 +159,17 @@ impl Archive {
     pub fn lacking(&self, partition: PartitionId) -> Option<u64> {
         let known = self.known.lock();
         let shelves = known.shelves.iter().filter(|(shard, _)| shard.partition == partition);
-        let lacking = |shelf: &Shelf| shelf.lacking.values().map(|epoch| epoch.batches).sum::<u64>();
+        let lacking =
+            |shelf: &Shelf| shelf.lacking.values().map(|epoch| epoch.batches).sum::<u64>();
         shelves.map(|(_, shelf)| (!shelf.is_cut).then(|| lacking(shelf))).sum()
     }
 
     /// See [`crate::Follower::replay`].
-    pub async fn replay(self: &Arc<Self>, shard: Shard, after: Snapshot) -> Result<(Span, Vec<Entry>)> {
+    pub async fn replay(
+        self: &Arc<Self>,
+        shard: Shard,
+        after: Snapshot,
+    ) -> Result<(Span, Vec<Entry>)> {
         loop {
             let advanced = self.advanced.notified();
             let not_held = || Error::unavailable(format!("this node does not hold {shard}"));
@@ -212,7 +217,8 @@ impl Archive {
     /// The entries of a manifest that is durable here, if they have its epoch's digest.
     fn proven(&self, shard: Shard, epoch: &Epoch) -> Option<Vec<Entry>> {
         let through = epoch.span.through;
-        let is_held = |it: &Shelf| it.epochs.contains_key(&through) && !it.lacking.contains_key(&through);
+        let is_held =
+            |it: &Shelf| it.epochs.contains_key(&through) && !it.lacking.contains_key(&through);
         self.known.lock().shelves.get(&shard).is_some_and(is_held).then_some(())?;
         let entries = manifest::prove(epoch, &self.read(shard, epoch.into())?).ok();
         if entries.is_none() {

@@ -56,7 +56,9 @@ impl Archive {
         {
             match self.obtain(shard, epoch).await {
                 Ok(()) => has_gained = true,
-                Err(error) => tracing::debug!(%shard, span = %epoch.span, %error, "a manifest is lacking"),
+                Err(error) => {
+                    tracing::debug!(%shard, span = %epoch.span, %error, "a manifest is lacking")
+                }
             }
         }
         has_gained
@@ -76,7 +78,8 @@ impl Archive {
         let through = epoch.span.through;
         // A killed process may have left a file whose name is not yet durable.
         let is_here = move |it: &Self| {
-            it.read(shard, (&epoch).into()).is_some() && it.cluster.host.sync_folder(&folder(shard)).is_ok()
+            it.read(shard, (&epoch).into()).is_some()
+                && it.cluster.host.sync_folder(&folder(shard)).is_ok()
         };
         if !self.on_disk(is_here).await {
             let file = frame::seal(&(epoch.digest, self.fetch(shard, epoch).await?));
@@ -99,7 +102,8 @@ impl Archive {
         peers.retain(|&peer| peer != cluster.me.id);
         let from_ledger = cluster.fetch_manifest(ledgers, MakeManifest(shard, epoch), epoch);
         let from_peer = cluster.fetch_manifest(peers, ReadManifest(shard, (&epoch).into()), epoch);
-        let is_newest = self.known.lock().shelves.get(&shard).is_some_and(|it| it.sealed < epoch.span.through);
+        let is_newest =
+            self.known.lock().shelves.get(&shard).is_some_and(|it| it.sealed < epoch.span.through);
         // The ledger is near, but has forgotten all but the newest epochs.
         let (bytes, _) = match is_newest {
             true => from_ledger.or_else(|_| from_peer).await?,
@@ -119,7 +123,9 @@ impl Archive {
                 None => BTreeSet::new(),
                 Some(shelf) => {
                     let is_needed = |it| shelf.listed < it || shelf.epochs.contains_key(&it);
-                    let names = names.iter().filter(|name| !name.parse().map(Snapshot).is_ok_and(is_needed));
+                    let names = names
+                        .iter()
+                        .filter(|name| !name.parse().map(Snapshot).is_ok_and(is_needed));
                     names.map(|name| format!("{}/{name}", folder(shard))).collect()
                 }
             };

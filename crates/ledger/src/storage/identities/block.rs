@@ -16,7 +16,8 @@ const SPAN_BITS: u32 = 8;
 /// The fingerprint of an identity's block, and the identity's offset in it.
 pub fn place_of(batch: &BatchId) -> (u64, u32) {
     let hash = xxh3_64_with_seed(batch.producer.as_bytes(), 0).to_le_bytes();
-    let fingerprint = xxh3_64_with_seed(&[hash, (batch.seq >> OFFSET_BITS).to_le_bytes()].concat(), 0);
+    let fingerprint =
+        xxh3_64_with_seed(&[hash, (batch.seq >> OFFSET_BITS).to_le_bytes()].concat(), 0);
     (fingerprint & LAST_FINGERPRINT, (batch.seq % u64::from(OFFSETS)) as u32)
 }
 

@@ -85,7 +85,11 @@ impl Identities<'_> {
 
     /// Moves the cursor on by about so many blocks, or until it has seen them all. On its way it
     /// drops the blocks that are no longer needed.
-    pub(super) fn fold(&self, blocks: usize, is_needed: impl Fn(Whereabouts) -> bool) -> Result<()> {
+    pub(super) fn fold(
+        &self,
+        blocks: usize,
+        is_needed: impl Fn(Whereabouts) -> bool,
+    ) -> Result<()> {
         let cursor = self.index.get(&keys::fold_cursor(self.table))?;
         let mut cursor = cursor.map(|bytes| decode(&bytes)).transpose()?.unwrap_or(0);
         let mut left = blocks;

@@ -45,8 +45,8 @@ impl Lag {
 impl Past {
     fn step(&mut self, now: ShardReader, cursor: Snapshot) -> ShardReader {
         let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
-        // What was read under another floor can be read no more.
-        past.retain(|then| then.floor() == now.floor());
+        // What was read under another floor, or before a loss, can be read no more.
+        past.retain(|then| then.floor() == now.floor() && then.losses() == now.losses());
         if Snapshot::EMPTY < due && due <= now.through() {
             let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();
             past.push_back(now.clone());

@@ -22,6 +22,7 @@ use crate::{
 /// Rollups are numbered by dictionaries, and one manifest for both keeps them in step.
 #[derive(Serialize, Deserialize)]
 struct Manifest {
+    losses: usize,
     dictionaries: Vec<StoredKeys>,
     rollups: Vec<StoredRollup>,
 }
@@ -29,6 +30,8 @@ struct Manifest {
 pub struct ShardSummaries {
     context: Arc<Context>,
     shard: Shard,
+    /// See [`ShardReader::losses`]. After the next loss the shard's summaries begin again from nothing.
+    pub(super) losses: usize,
     checkpoint: Checkpoint,
     restored: OnceCell<()>,
     pub dictionaries: Dictionaries,
@@ -45,6 +48,7 @@ impl ShardSummaries {
             dictionaries: Dictionaries::new(context.clone(), shard),
             context,
             shard,
+            losses: reader.losses(),
             restored: OnceCell::new(),
             rollups: Mutex::default(),
             stored_views: Mutex::default(),
@@ -163,7 +167,8 @@ impl ShardSummaries {
     }
 
     async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
-        let Some(manifest) = self.checkpoint.manifest::<Manifest>().await else { return };
+        let manifest = self.checkpoint.manifest::<Manifest>().await;
+        let Some(manifest) = manifest.filter(|it| it.losses == self.losses) else { return };
         let has_file = self.checkpoint.listing().await;
         for stored in manifest.dictionaries {
             self.dictionaries.restore(table, &self.checkpoint, stored).await;
@@ -212,8 +217,11 @@ impl ShardSummaries {
             summaries.dictionaries.draft(retention, &mut draft).map(|keys| (draft, keys))
         };
         let (mut draft, mut keys) = self.context.host.compute(encode).await?;
-        let mut manifest =
-            Manifest { dictionaries: mem::take(&mut keys.entries), rollups: Vec::new() };
+        let mut manifest = Manifest {
+            losses: self.losses,
+            dictionaries: mem::take(&mut keys.entries),
+            rollups: Vec::new(),
+        };
         let mut rollups = self.rollups();
         rollups.retain(|rollup| is_numbered_by(&rollup.layout, &keys.lineages));
         for rollup in &rollups {

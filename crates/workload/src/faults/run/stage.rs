@@ -28,6 +28,8 @@ use crate::{
 
 /// Longer than any other fault lasts, yet not long to wait for.
 const REPLACE_AFTER_MS: u64 = 12_000;
+/// So few that every partition seals an epoch during each fault.
+const EPOCH_BATCHES: u64 = 16;
 /// How long the cluster may take over anything that it must do by itself.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -48,6 +50,7 @@ impl Stage {
         spec.base_port = Some(base_port);
         spec.options.push(format!("--relay-base-port={relay_port}"));
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
+        spec.options.push(format!("--set=epoch_batches={EPOCH_BATCHES}"));
         // So little that the questions with the most groups are spilled and shuffled.
         spec.options
             .extend(["--set=gather_bytes=200000", "--set=slice_bytes=50000"].map(Into::into));

@@ -1,0 +1,96 @@
+//! `tallyfold cluster give-up`: lists the batches whose every copy is destroyed, and gives them up.
+
+use std::{
+    io::{IsTerminal, stdin},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyfold_workload::client::Client;
+
+use crate::connect::{self, Connection};
+
+/// A little longer than a gateway may take.
+const TIMEOUT: Duration = Duration::from_secs(610);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    connect: connect::Args,
+    /// The table whose batches are lost
+    #[arg(long)]
+    table: String,
+    /// Do not ask, provided that exactly this many batches are listed
+    #[arg(long, value_name = "BATCHES")]
+    confirm: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    lost: Vec<Lost>,
+}
+
+#[derive(Deserialize)]
+struct Lost {
+    partition: u64,
+    batches: u64,
+    rows: u64,
+    listed: Vec<Batch>,
+    unlisted: Vec<Epoch>,
+}
+
+#[derive(Deserialize)]
+struct Batch {
+    producer: String,
+    seq: u64,
+    rows: u64,
+    snapshot: u64,
+}
+
+#[derive(Deserialize)]
+struct Epoch {
+    after: u64,
+    through: u64,
+    batches: u64,
+}
+
+pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
+    let connection = Connection::new(&connect);
+    let path = format!("/v1/tables/{table}/lost");
+    let listing = connection.request(async |it| it.with_timeout(TIMEOUT).get(&path).await).await?;
+    let Listing { lost } = serde_json::from_slice(&listing)?;
+    if lost.is_empty() {
+        println!("no batch of {table} is lost");
+        return Ok(());
+    }
+    lost.iter().for_each(print);
+    let batches: u64 = lost.iter().map(|lost| lost.batches).sum();
+    let confirmed = match confirm {
+        None if stdin().is_terminal() => {
+            println!("To give them up for good, type their number, {batches}:");
+            stdin().lines().next().transpose()?.and_then(|line| line.trim().parse().ok())
+        }
+        confirm => confirm,
+    };
+    if confirmed != Some(batches) {
+        bail!("nothing was given up; to give up these batches, add --confirm {batches}");
+    }
+    let path = format!("{path}/give-up");
+    let consent = json!({"batches": batches});
+    let post = async |it: &Client| it.with_timeout(TIMEOUT).post(&path, &consent).await;
+    let reply: Value = serde_json::from_slice(&connection.request(post).await?)?;
+    println!("{batches} batches are given up from snapshot {} on", reply["snapshot"]);
+    Ok(())
+}
+
+fn print(Lost { partition, batches, rows, listed, unlisted }: &Lost) {
+    println!("partition {partition} has lost {batches} batches with {rows} rows:");
+    for Batch { producer, seq, rows, snapshot } in listed {
+        println!("  {}/{seq}: {rows} rows, snapshot {snapshot}", producer.escape_debug());
+    }
+    for Epoch { after, through, batches } in unlisted {
+        println!("  {batches} batches of snapshots ({after}, {through}], whose names are lost too");
+    }
+}

@@ -1,0 +1,40 @@
+//! Listing a table's batches whose every copy is destroyed, and giving them up.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Path, Request, State},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyfold_node::json;
+
+use super::{Reply, Shared, within};
+
+/// Every holder reads the lists of its segments, which for a month of batches takes a while.
+const TIMEOUT: Duration = Duration::from_secs(600);
+const TOO_SLOW: &str = "the holders have not all been heard";
+
+pub async fn list(State(app): Shared, Path(table): Path<String>) -> Reply<Json<Value>> {
+    let (table, lost) = within(TIMEOUT, TOO_SLOW, app.node.front()?.steward.lost(&table)).await?;
+    Ok(Json(json!({"lost": Value::from_iter(lost.iter().map(|it| json::lost(&table, it)))})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Consent {
+    /// How many batches the operator has seen listed.
+    batches: u64,
+}
+
+pub async fn give_up(
+    State(app): Shared,
+    Path(table): Path<String>,
+    request: Request,
+) -> Reply<Json<Value>> {
+    let Consent { batches } = app.uploads.json(request).await?;
+    let giving_up = app.node.front()?.steward.give_up(&table, batches);
+    let snapshot = within(TIMEOUT, TOO_SLOW, giving_up).await?;
+    Ok(Json(json!({"snapshot": snapshot, "batches": batches})))
+}
