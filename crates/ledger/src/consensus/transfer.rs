@@ -20,7 +20,8 @@ use crate::{
     storage::{Head, Pair, Pairs, View},
 };
 
-const PAGE_BYTES: usize = 256 << 10;
+/// One page is on its way at a time, so with 30 ms between sites this makes about 30 MB a second.
+const PAGE_BYTES: usize = 1 << 20;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_TRIES: usize = 3;
 

@@ -24,4 +24,6 @@ mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
 pub use losses::{Inventory, Lost};
+#[cfg(test)]
+pub(crate) use sealer::closing;
 pub(crate) use sealer::start;

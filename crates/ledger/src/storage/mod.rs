@@ -15,6 +15,8 @@ mod keys;
 mod legacy;
 mod log;
 mod lsm_index;
+#[cfg(test)]
+mod measure;
 mod plain_index;
 mod records;
 mod replica;

@@ -8,5 +8,6 @@ mod members;
 mod on_disk;
 mod reseating;
 mod retention;
+mod sealing;
 mod starved;
 mod succession;

@@ -1,0 +1,286 @@
+//! The ledger forgets the records of old batches, and all that could be asked of them still can be.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use futures::future::join_all;
+use tallyfold_host::{Disk, DiskImage, Machine};
+use tallyfold_ledger::{Commit, Config, Cursor, Outcome, Step};
+use tallyfold_model::*;
+use tokio::{task::JoinHandle, time::sleep};
+
+use crate::harness::*;
+
+const SECOND: i64 = 1_000_000;
+
+fn small_epochs(config: &mut Config) {
+    config.epoch_batches = 8;
+    config.checkpoint_entries = 8;
+    config.seal_without_after = ms(20_000);
+}
+
+/// Twelve nodes. The voters are 0 to 2, and the shard's holders are none of them.
+struct Story {
+    cluster: Cluster,
+    feeds: BTreeMap<u32, JoinHandle<()>>,
+    writer: Writer,
+    shard: Shard,
+    holders: Vec<u32>,
+    start: i64,
+    saved: Vec<Entry>,
+}
+
+impl Story {
+    async fn new(retention_ms: Option<u64>) -> Self {
+        let cluster = Cluster::new(1, 12, 3, small_epochs).await;
+        let ledger = cluster.ledger(0);
+        let spec = TableSpec { retention: retention_ms.map(ms), ..table("s") };
+        soon(ledger.transact(Step::CreateTable(spec).into())).await.unwrap();
+        let layout = ledger.layout();
+        let apart = layout.partitions.iter().find(|(_, it)| it.holders().all(|node| node.0 > 2));
+        let (&partition, Partition { replicas, .. }) = apart.unwrap();
+        let mut story = Self {
+            feeds: BTreeMap::new(),
+            shard: Shard { table: ledger.catalog().table("s").unwrap().id, partition },
+            writer: Writer::open(ledger).await,
+            holders: replicas.iter().map(|node| node.0).collect(),
+            start: cluster.nodes[&0].machine.wall_clock_micros(),
+            saved: Vec::new(),
+            cluster,
+        };
+        story.holders.clone().into_iter().for_each(|holder| story.follow(holder));
+        story
+    }
+
+    fn follow(&mut self, node: u32) {
+        let follower = self.cluster.nodes[&node].follower.clone();
+        let feed = tokio::spawn(async move {
+            let mut cursor = Cursor::new();
+            while let Ok(update) = follower.next(&cursor).await {
+                cursor = update.partitions.iter().map(|it| (it.partition, it.span.through)).collect();
+            }
+        });
+        self.feeds.insert(node, feed).inspect(|old| old.abort());
+    }
+
+    fn kill(&mut self, node: u32) {
+        self.cluster.kill(node);
+        self.feeds.remove(&node).inspect(|feed| feed.abort());
+    }
+
+    /// A batch whose newest row is from so many seconds after the start.
+    fn request(&self, seq: u64, seconds: i64) -> Commit {
+        let time = self.start + seconds * SECOND;
+        Commit {
+            shard: self.shard,
+            batch: BatchId { producer: format!("p{}", seq % 3), seq },
+            rows: 1 + seq as u32 % 7,
+            extent: Extent { times: Some(TimeSpan { first: time, last: time }), ..Extent::default() },
+            ..self.writer.request(seq)
+        }
+    }
+
+    /// Saves three batches at a time, so that some share a snapshot.
+    async fn save(&mut self, seqs: Range<u64>, seconds: fn(u64) -> i64) {
+        for seqs in Vec::from_iter(seqs).chunks(3) {
+            let requests = Vec::from_iter(seqs.iter().map(|&seq| self.request(seq, seconds(seq))));
+            let commits = requests.iter().map(|it| self.writer.ledger.commit(it.clone()));
+            for (outcome, request) in soon(join_all(commits)).await.into_iter().zip(requests.clone()) {
+                let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
+                let Commit { batch, attempt, digest, rows, extent, .. } = request;
+                self.saved.push(Entry { batch, snapshot, attempt, digest, rows, extent });
+            }
+        }
+    }
+
+    fn sealed_batches(&self) -> usize {
+        let sealed = self.cluster.ledger(0).sealed(self.shard);
+        self.saved.iter().filter(|entry| entry.snapshot <= sealed).count()
+    }
+
+    fn manifests(&self, node: u32) -> usize {
+        let folder = format!("manifests/{}-{}", self.shard.table, self.shard.partition);
+        self.cluster.nodes[&node].machine.list(&folder).unwrap().len()
+    }
+
+    fn index_bytes(&self) -> usize {
+        let files = self.cluster.nodes[&0].machine.image().files.into_iter();
+        files.filter(|(path, _)| path.contains("/index-")).map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    /// Those of the saved batches that have not expired.
+    fn live(&self) -> Vec<Entry> {
+        let floor = self.cluster.ledger(0).catalog().tables[&self.shard.table].floor;
+        self.saved.iter().filter(|it| !floor.is_above(it.extent.times)).cloned().collect()
+    }
+
+    /// Checks a replica's counts and outlines at every snapshot. They need no holder.
+    fn check_counts(&self, node: u32) {
+        let ledger = self.cluster.ledger(node);
+        let live = self.live();
+        for at in (0..=ledger.applied().0).map(Snapshot) {
+            let then = Vec::from_iter(live.iter().filter(|entry| entry.snapshot <= at));
+            let amount: Amount = then.iter().map(|entry| Amount::of_batch(entry.rows)).sum();
+            let status = ledger.shards(self.shard.table, at).unwrap().pop().unwrap_or_default();
+            assert_eq!(Amount { batches: status.batches, rows: status.rows }, amount, "at {at}");
+            assert!(status.changed <= at && then.iter().all(|it| it.snapshot <= status.changed));
+
+            let just_then = Span { after: Snapshot(at.0.saturating_sub(1)), through: at };
+            let extents = ledger.extents(self.shard, just_then, usize::MAX).unwrap();
+            let new = Vec::from_iter(then.iter().filter(|entry| entry.snapshot == at));
+            assert_eq!(extents.is_empty(), new.is_empty(), "at {at}");
+            let is_outlined = |times| extents.iter().any(|it| it.times.unwrap().overlaps(times));
+            assert!(new.iter().all(|entry| is_outlined(entry.extent.times.unwrap())));
+        }
+    }
+
+    /// Checks a replica's listing, and that it finds each batch.
+    async fn check_entries(&self, node: u32) {
+        let ledger = self.cluster.ledger(node);
+        let newest = soon(ledger.newest()).await.unwrap();
+        let mut listed = all_entries(&ledger, self.shard, Span::through(newest)).await.unwrap();
+        listed.sort_by_key(|entry| entry.attempt);
+        assert_eq!(listed, self.live());
+        for entry in listed {
+            let found = ledger.find(self.shard.table, &entry.batch).await.unwrap();
+            assert_eq!(found, Some((self.shard.partition, entry)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_batch_is_a_duplicate_or_a_conflict_and_with_no_holder_neither() {
+    let mut story = Story::new(None).await;
+    story.save(0..60, |_| 0).await;
+    sleep(ms(5000)).await;
+    assert!(story.sealed_batches() >= 45);
+    assert!(story.index_bytes() < 15 * 130 + 45 * 30, "{}", story.index_bytes());
+    story.check_entries(1).await;
+
+    let ledger = story.cluster.ledger(1);
+    let first = story.saved[7].snapshot;
+    let same = story.request(7, 0);
+    let again = Commit { attempt: Attempt { serial: 999, ..same.attempt }, ..same.clone() };
+    let rival = Commit { digest: Digest([1; 16]), ..again.clone() };
+    assert_eq!(ledger.commit(same).await, Ok(Outcome::Saved(first)));
+    assert_eq!(ledger.commit(again.clone()).await, Ok(Outcome::Duplicate(first)));
+    assert_eq!(ledger.commit(rival).await, Ok(Outcome::Conflict));
+
+    let holders = story.holders.clone();
+    holders[1..].iter().for_each(|&holder| story.cluster.network.pause(NodeId(holder)));
+    assert_eq!(ledger.commit(again.clone()).await, Ok(Outcome::Duplicate(first)));
+    story.kill(holders[0]);
+    assert_eq!(ledger.commit(again).await.unwrap_err().code, Code::Unavailable);
+    let listing = ledger.entries(story.shard, Span::through(first), 9).await;
+    assert_eq!(listing.unwrap_err().code, Code::Unavailable);
+    story.save(60..63, |_| 0).await;
+    story.check_counts(0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_not_heard_of_a_sealed_batch_cannot_save_it_again() {
+    let mut story = Story::new(None).await;
+    let leader = story.cluster.leader(0).await;
+    let behind = if leader == 1 { 2 } else { 1 };
+    story.cluster.network.isolate(NodeId(behind));
+    let same = story.request(0, 0);
+    let again = Commit { attempt: Attempt { serial: 999, ..same.attempt }, ..same };
+    let ledger = story.cluster.ledger(behind);
+    let late = tokio::spawn(async move { ledger.commit(again).await });
+    story.save(0..30, |_| 0).await;
+    sleep(ms(8000)).await;
+    assert!(story.sealed_batches() > 0);
+    story.cluster.network.heal();
+    assert_eq!(soon(late).await.unwrap(), Ok(Outcome::Duplicate(story.saved[0].snapshot)));
+    story.check_entries(behind).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_dead_holder_delays_sealing_and_two_stop_it() {
+    let mut story = Story::new(None).await;
+    let [first, second, third] = story.holders[..] else { panic!() };
+    story.kill(first);
+    story.save(0..30, |_| 0).await;
+    sleep(ms(10_000)).await;
+    assert_eq!(story.sealed_batches(), 0);
+    sleep(ms(15_000)).await;
+    let sealed = story.sealed_batches();
+    assert!(sealed > 0);
+
+    story.kill(second);
+    story.save(30..60, |_| 0).await;
+    sleep(ms(60_000)).await;
+    assert_eq!(story.sealed_batches(), sealed);
+
+    for (holder, disk) in [(first, DiskImage::default()), (second, story.cluster.nodes[&second].machine.image())] {
+        story.cluster.restart_from(holder, disk).await;
+        story.follow(holder);
+        until(|| story.manifests(holder) == story.manifests(third)).await;
+    }
+    until(|| story.sealed_batches() >= 45).await;
+    story.kill(second);
+    story.kill(third);
+    story.check_entries(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotten_manifest_is_fetched_again_and_an_empty_voter_learns_every_identity() {
+    let mut story = Story::new(None).await;
+    story.save(0..60, |_| 0).await;
+    sleep(ms(5000)).await;
+    let [first, second, third] = story.holders[..] else { panic!() };
+    (0..5).for_each(|_| drop(story.cluster.nodes[&first].machine.flip_bit("manifests/")));
+    story.cluster.restart_from(2, DiskImage::default()).await;
+    sleep(ms(40_000)).await;
+    story.kill(second);
+    story.kill(third);
+    story.check_entries(2).await;
+    story.check_counts(2);
+
+    let follower = &story.cluster.nodes[&first].follower;
+    assert_eq!(follower.lacking_in_manifests(story.shard.partition), Some(0));
+    let mut replayed = Vec::new();
+    let mut after = Snapshot::EMPTY;
+    while after < story.cluster.ledger(0).sealed(story.shard) {
+        let (span, entries) = follower.replay(story.shard, after).await.unwrap();
+        after = span.through;
+        replayed.extend(entries);
+    }
+    replayed.sort_by_key(|entry| entry.attempt);
+    assert_eq!(replayed, story.saved[..story.sealed_batches()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_batches_expire_one_by_one_and_leave_nothing_behind() {
+    let mut story = Story::new(Some(120_000)).await;
+    let empty = story.index_bytes();
+    // They expire after 20, 80 and 140 seconds, and every epoch has some of each.
+    story.save(0..90, |seq| [-100, -40, 20][(seq * seq / 5 % 3) as usize]).await;
+    for pause_ms in [5000, 40_000, 60_000] {
+        sleep(ms(pause_ms)).await;
+        story.check_counts(0);
+        story.check_entries(0).await;
+    }
+    let expired = story.saved.remove(0);
+    assert!(!story.live().is_empty() && story.sealed_batches() > 60);
+    assert_eq!(story.cluster.ledger(0).find(story.shard.table, &expired.batch).await, Ok(None));
+    story.save(0..1, |_| 20).await;
+
+    sleep(ms(60_000)).await;
+    assert_eq!(story.live(), []);
+    assert!(story.index_bytes() < empty + 80, "{}", story.index_bytes());
+    assert!(story.holders.iter().all(|&holder| story.manifests(holder) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_takes_its_manifests_along() {
+    let mut story = Story::new(None).await;
+    let empty = story.index_bytes();
+    story.save(0..30, |_| 0).await;
+    sleep(ms(5000)).await;
+    assert!(story.manifests(story.holders[0]) > 0);
+    let drop = Step::DropTable { id: story.shard.table, name: "s".into() };
+    soon(story.cluster.ledger(0).transact(drop.into())).await.unwrap();
+    sleep(ms(5000)).await;
+    assert!(story.index_bytes() < empty + 20);
+    assert!(story.holders.iter().all(|&holder| story.manifests(holder) == 0));
+}
