@@ -74,9 +74,9 @@ struct World {
     is_healing: bool,
     is_seal_sent: bool,
     is_release_sent: bool,
-    /// A second commit is on its way, whose sender had not seen the first.
-    is_sent_again: bool,
-    /// The workers whose ledger has swept the records away no longer get a manifest from it.
+    /// A second commit is on its way, whose sender has checked so many records.
+    sent_again: Option<usize>,
+    /// Some voter may have swept the record away.
     was_sealed: bool,
     is_counted_twice: bool,
 }
@@ -185,13 +185,17 @@ impl World {
             Action::SendRelease if self.has(Record::Replace) => {
                 self.is_release_sent |= rules == Rules::NoHandOver || self.is_whole(rules);
             }
-            // A gateway that has seen the commit finds its record, or else asks the holders.
-            Action::SendAgain(known) => {
-                self.is_sent_again |= !self.log[..known].contains(&Record::Commit);
+            // A gateway that has seen the commit finds its record, or its filter sends it to the holders.
+            Action::SendAgain(known) if !self.log[..known].contains(&Record::Commit) => {
+                self.sent_again = Some(known);
             }
-            Action::CommitAgain if self.is_sent_again && self.leader.is_some() => {
-                self.is_counted_twice |= self.has(Record::Seal) && rules == Rules::NoHorizon;
-                self.is_sent_again = false;
+            Action::CommitAgain if self.leader.is_some() => {
+                let Some(checked) = self.sent_again.take() else { return false };
+                let first = self.log.iter().position(|&record| record == Record::Commit);
+                let horizon = first.filter(|_| self.has(Record::Seal)).map_or(0, |at| at + 1);
+                let has_record = first.is_some() && !self.has(Record::Seal);
+                let is_refused = has_record || (checked < horizon && rules != Rules::NoHorizon);
+                self.is_counted_twice |= first.is_some() && !is_refused;
             }
             _ => return false,
         }
@@ -227,27 +231,33 @@ impl Model for Rules {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(KEPT, |_, it: &World| !it.was_sealed || (it.has(Record::Seal) && it.copies() > 0)),
-            Property::always(TWICE_KEPT, |_, it: &World| !it.was_sealed || it.is_healing || it.copies() > 1),
-            Property::always(COUNTED_ONCE, |_, it: &World| !it.is_counted_twice),
-            Property::sometimes("a partition moves and seals with a replica dead", |_, it: &World| {
-                it.log.len() == 5 && it.copies() == 2 && !it.is_healing
+            Property::always(KEPT, |_, it: &World| {
+                !it.was_sealed || (it.has(Record::Seal) && it.copies() > 0)
             }),
+            Property::always(TWICE_KEPT, |_, it: &World| {
+                !it.was_sealed || it.is_healing || it.copies() > 1
+            }),
+            Property::always(COUNTED_ONCE, |_, it: &World| !it.is_counted_twice),
+            Property::sometimes(
+                "a partition moves and seals with a replica dead",
+                |_, it: &World| it.log.len() == 5 && it.copies() == 2 && !it.is_healing,
+            ),
         ]
     }
 }
 
 const KEPT: &str = "a sealed record is kept";
-const TWICE_KEPT: &str = "until a disk is lost, it has as many copies as a batch is acknowledged on";
+const TWICE_KEPT: &str =
+    "until a disk is lost, it has as many copies as a batch is acknowledged on";
 const COUNTED_ONCE: &str = "a batch counts once";
 
 /// Whether the search finds a history that breaks one of the claims.
 fn fails(rules: Rules) -> bool {
     let checker = rules.checker().finish_when(HasDiscoveries::AnyFailures).threads(4);
     let checker = checker.spawn_bfs().join();
-    let broken = [KEPT, TWICE_KEPT, COUNTED_ONCE].into_iter().find_map(|claim| {
-        checker.discovery(claim).map(|path| (claim, path.into_actions()))
-    });
+    let broken = [KEPT, TWICE_KEPT, COUNTED_ONCE]
+        .into_iter()
+        .find_map(|claim| checker.discovery(claim).map(|path| (claim, path.into_actions())));
     println!("{rules:?}: {} states, {broken:?}", checker.unique_state_count());
     assert!(!checker.discoveries().is_empty(), "the model never gets anywhere");
     broken.is_some()

@@ -203,7 +203,12 @@ impl View {
 }
 
 /// The epoch of some records, unless there are none.
-pub(crate) fn closing(state: &State, shard: Shard, after: Snapshot, records: &[Record]) -> Option<Closing> {
+pub(crate) fn closing(
+    state: &State,
+    shard: Shard,
+    after: Snapshot,
+    records: &[Record],
+) -> Option<Closing> {
     let table = state.catalog.tables.get(&shard.table)?;
     let last = records.last()?;
     let entries = || records.iter().map(|record| &record.entry);

@@ -38,7 +38,13 @@ fn setting(name: &str) -> String {
 
 fn member(id: u32) -> Member {
     let roles = Roles { ledger: true, gateway: true, worker: true };
-    Member { id: NodeId(id), site: format!("s{id}"), peer: format!("n{id}:1"), roles, retiring: false }
+    Member {
+        id: NodeId(id),
+        site: format!("s{id}"),
+        peer: format!("n{id}:1"),
+        roles,
+        retiring: false,
+    }
 }
 
 fn host(root: &Path, id: u32) -> (Host, Storage) {
@@ -72,7 +78,12 @@ fn disk_bytes(path: &Path) -> u64 {
 struct Open(Vec<Vec<Record>>);
 
 impl Records for Open {
-    fn find(&self, _: TableId, _: &BatchId, _: impl Fn(PartitionId, &Entry) -> bool) -> Result<Option<Entry>> {
+    fn find(
+        &self,
+        _: TableId,
+        _: &BatchId,
+        _: impl Fn(PartitionId, &Entry) -> bool,
+    ) -> Result<Option<Entry>> {
         Ok(None)
     }
 
@@ -127,7 +138,8 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
     layout.partitions.extend((1..PARTITIONS).map(|id| (PartitionId(id), first.clone())));
 
     let mut chance = SmallRng::seed_from_u64(1);
-    let sizes = Vec::from_iter((0..4096).map(|_| (0..METERS).filter(|_| chance.random_bool(0.99)).count()));
+    let sizes =
+        Vec::from_iter((0..4096).map(|_| (0..METERS).filter(|_| chance.random_bool(0.99)).count()));
     let mut order = Vec::from_iter(0..producers);
     let mut seqs = vec![0; producers as usize];
     let mut open = Open(vec![Vec::new(); PARTITIONS as usize]);
@@ -139,9 +151,14 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
         order.shuffle(&mut chance);
         for &producer in &order {
             let seq = &mut seqs[producer as usize];
-            *seq = if is_arbitrary { chance.random() } else { *seq + 1 + u64::from(chance.random_bool(0.01)) };
+            *seq = if is_arbitrary {
+                chance.random()
+            } else {
+                *seq + 1 + u64::from(chance.random_bool(0.01))
+            };
             let rows = sizes[chance.random_range(0..sizes.len())] as u32;
-            let commit = commit(writer, serial, producer, *seq, rows, first_time + 1000 * serial as i64);
+            let commit =
+                commit(writer, serial, producer, *seq, rows, first_time + 1000 * serial as i64);
             let shard = commit.shard;
             samples.extend((serial < 100).then(|| commit.batch.clone()));
             serial += 1;
@@ -187,9 +204,13 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
     let is_named = |batch| !view.identities(TABLE).look_up(batch).unwrap().is_empty();
     assert!(samples.iter().all(is_named));
     let began = Instant::now();
-    let strangers = Vec::from_iter((0..100_000).map(|seq| BatchId { producer: format!("s{seq}"), seq }));
+    let strangers =
+        Vec::from_iter((0..100_000).map(|seq| BatchId { producer: format!("s{seq}"), seq }));
     let false_hits = strangers.iter().filter(|it| is_named(it)).count();
-    println!("a look-up takes {:.1?}, and {false_hits} in 100,000 are false", began.elapsed() / 100_000);
+    println!(
+        "a look-up takes {:.1?}, and {false_hits} in 100,000 are false",
+        began.elapsed() / 100_000
+    );
 }
 
 #[test]
@@ -260,6 +281,9 @@ fn sealed_history() {
             () = load => {}
             () = caught_up(&empty) => {}
         }
-        println!("under 1,000 commits a second, an empty disk is caught up in {:.1?}", began.elapsed());
+        println!(
+            "under 1,000 commits a second, an empty disk is caught up in {:.1?}",
+            began.elapsed()
+        );
     });
 }

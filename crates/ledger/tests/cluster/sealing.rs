@@ -56,7 +56,8 @@ impl Story {
         let feed = tokio::spawn(async move {
             let mut cursor = Cursor::new();
             while let Ok(update) = follower.next(&cursor).await {
-                cursor = update.partitions.iter().map(|it| (it.partition, it.span.through)).collect();
+                cursor =
+                    update.partitions.iter().map(|it| (it.partition, it.span.through)).collect();
             }
         });
         self.feeds.insert(node, feed).inspect(|old| old.abort());
@@ -74,7 +75,10 @@ impl Story {
             shard: self.shard,
             batch: BatchId { producer: format!("p{}", seq % 3), seq },
             rows: 1 + seq as u32 % 7,
-            extent: Extent { times: Some(TimeSpan { first: time, last: time }), ..Extent::default() },
+            extent: Extent {
+                times: Some(TimeSpan { first: time, last: time }),
+                ..Extent::default()
+            },
             ..self.writer.request(seq)
         }
     }
@@ -84,7 +88,9 @@ impl Story {
         for seqs in Vec::from_iter(seqs).chunks(3) {
             let requests = Vec::from_iter(seqs.iter().map(|&seq| self.request(seq, seconds(seq))));
             let commits = requests.iter().map(|it| self.writer.ledger.commit(it.clone()));
-            for (outcome, request) in soon(join_all(commits)).await.into_iter().zip(requests.clone()) {
+            for (outcome, request) in
+                soon(join_all(commits)).await.into_iter().zip(requests.clone())
+            {
                 let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
                 let Commit { batch, attempt, digest, rows, extent, .. } = request;
                 self.saved.push(Entry { batch, snapshot, attempt, digest, rows, extent });
@@ -211,7 +217,9 @@ async fn one_dead_holder_delays_sealing_and_two_stop_it() {
     sleep(ms(60_000)).await;
     assert_eq!(story.sealed_batches(), sealed);
 
-    for (holder, disk) in [(first, DiskImage::default()), (second, story.cluster.nodes[&second].machine.image())] {
+    for (holder, disk) in
+        [(first, DiskImage::default()), (second, story.cluster.nodes[&second].machine.image())]
+    {
         story.cluster.restart_from(holder, disk).await;
         story.follow(holder);
         until(|| story.manifests(holder) == story.manifests(third)).await;

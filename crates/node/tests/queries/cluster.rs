@@ -12,8 +12,8 @@ use std::{
 use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
-use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_ingest::{Format, Receipt};
+use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_ingest::{Format, Receipt, Steward};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
@@ -61,6 +61,7 @@ impl Setup {
 pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
+    Setup { name: "sealed", nodes: 4, sites: 2, tune: |it| it.ledger.epoch_batches = 1 },
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
     Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
     SHUFFLED,
@@ -125,6 +126,8 @@ pub struct Reply {
     pub rows: Vec<Vec<Value>>,
     pub snapshot: Snapshot,
     pub missing: Vec<Value>,
+    #[serde(default)]
+    pub given_up: Vec<Value>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -177,10 +180,23 @@ impl Cluster {
     }
 
     /// Kills a node, and starts it again on its disk.
-    pub async fn restart(&mut self, NodeId(id): NodeId) {
+    pub async fn restart(&mut self, node: NodeId) {
+        self.begin_life(node, MemoryMachine::restart).await;
+    }
+
+    /// Kills a node, and starts it again on another disk.
+    pub async fn restart_from(&mut self, node: NodeId, disk: DiskImage) {
+        self.begin_life(node, |machine| machine.restart_from(disk)).await;
+    }
+
+    async fn begin_life(
+        &mut self,
+        NodeId(id): NodeId,
+        next: impl FnOnce(&MemoryMachine) -> MemoryMachine,
+    ) {
         let (host, machine) = (&mut self.hosts[id as usize], &mut self.machines[id as usize]);
         host.stop();
-        *machine = machine.restart();
+        *machine = next(machine);
         let node = self.setup.boot(id, machine, &self.wires).await;
         *host = node.host().clone();
         if let Ok(front) = node.front() {
@@ -218,6 +234,10 @@ impl Cluster {
 
     pub fn gateway(&self, nth: usize) -> &Gateway {
         &self.fronts[nth % self.fronts.len()].gateway
+    }
+
+    pub fn steward(&self) -> &Steward {
+        &self.front().steward
     }
 
     /// How many files all nodes have spilled to, and not yet closed.

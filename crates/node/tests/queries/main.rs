@@ -9,6 +9,7 @@
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under standing questions.
+//! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
@@ -25,6 +26,7 @@ mod crowds;
 mod darkness;
 mod dialect;
 mod frozen;
+mod losses;
 mod medley;
 mod random;
 mod repeats;
@@ -62,6 +64,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("darkness", darkness::STORIES),
+        ("losses", losses::STORIES),
     ] {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));

@@ -6,6 +6,7 @@ mod damage;
 mod density;
 mod expiry;
 mod forgery;
+mod losses;
 mod meters;
 mod shipping;
 mod stories;

@@ -23,7 +23,10 @@ struct Filter {
 impl Filter {
     fn new() -> Self {
         let host = Host::new(MemoryMachine::new(0));
-        Self { index: index::open(&Storage::Plain, &host, "index".into()).unwrap(), added: Vec::new() }
+        Self {
+            index: index::open(&Storage::Plain, &host, "index".into()).unwrap(),
+            added: Vec::new(),
+        }
     }
 
     fn identities(&self) -> Identities<'_> {
@@ -60,7 +63,8 @@ impl Filter {
     }
 
     fn bytes_each(&self) -> f64 {
-        let sizes = self.index.all().map(Result::unwrap).map(|(key, value)| key.len() + value.len());
+        let sizes =
+            self.index.all().map(Result::unwrap).map(|(key, value)| key.len() + value.len());
         sizes.sum::<usize>() as f64 / self.added.len() as f64
     }
 }

@@ -1,0 +1,183 @@
+//! Every copy of some batches is destroyed, and an operator gives them up.
+//!
+//! The lost rows are in the workers' rollups and in the gateways' caches by then, and must leave those too.
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use serde_json::{Value, json};
+use tallyfold_host::{Disk, DiskImage};
+use tallyfold_model::{Code, NodeId};
+use tallyfold_query::{OnUnreachable, Question, SummaryConfig};
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, catch_up},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("rotten_batches_are_listed_and_leave_every_summary", || rot().boxed_local()),
+    ("wiped_replicas_lose_their_manifests_too", || wipe().boxed_local()),
+];
+
+/// So many nodes that the replicas of one partition are no gateways.
+const SEALING: Setup = Setup {
+    name: "sealing",
+    nodes: 12,
+    sites: 3,
+    tune: |it| {
+        it.ledger.epoch_batches = 6;
+        it.store.segment_batches = 4;
+        it.store.merge_fan_in = 1000;
+        it.ingest.scrub_bytes_per_second = 1 << 20;
+        it.query.summaries = SummaryConfig::EAGER;
+    },
+};
+const SUMS: &str = "SELECT count(*), sum(n), count(DISTINCT n) FROM t";
+
+/// One producer's batches, each with its seq as its one row, in a partition that is on no gateway.
+struct Scene {
+    cluster: Cluster,
+    producer: String,
+    replicas: Vec<NodeId>,
+}
+
+impl Scene {
+    async fn start() -> Result<Self> {
+        let cluster = Cluster::start(&SEALING).await;
+        cluster.ask("CREATE TABLE t (n INT)", None).await?;
+        cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {SUMS}"), None).await?;
+        for producer in 0..4 {
+            cluster.save("t", &format!("p{producer}"), 0, "n\n").await?;
+        }
+        let layout = cluster.layout();
+        let homes = cluster.partitions_of("t").await?.into_iter();
+        let mut homes =
+            homes.map(|((name, _), home)| (name, layout.partitions[&home].replicas.clone()));
+        let apart = homes.find(|(_, replicas)| replicas.iter().all(|node| node.0 > 2));
+        let (producer, replicas) = apart.context("every partition is on a gateway")?;
+        Ok(Self { cluster, producer, replicas })
+    }
+
+    /// Says how many were new.
+    async fn save(&self, seqs: Range<u64>) -> Result<usize> {
+        let mut new = 0;
+        for seq in seqs {
+            let receipt = self.cluster.save("t", &self.producer, seq, &format!("n\n{seq}")).await?;
+            new += usize::from(!receipt.duplicate);
+        }
+        catch_up().await;
+        Ok(new)
+    }
+
+    /// Asks every gateway twice, so that each has the answer in its cache. Returns what is given up.
+    async fn expect(&self, seqs: impl Iterator<Item = u64> + Clone) -> Result<Vec<Value>> {
+        let count = seqs.clone().count();
+        let expected = json!([[count, seqs.sum::<u64>(), count]]);
+        let mut given_up = Vec::new();
+        for _ in 0..6 {
+            let reply = self.cluster.ask(SUMS, None).await?;
+            ensure!(json!(reply.rows) == expected, "{:?} is not {expected}", reply.rows);
+            given_up = reply.given_up;
+        }
+        Ok(given_up)
+    }
+
+    async fn becomes_healthy(&self) -> Result<()> {
+        sleep(Duration::from_secs(10)).await;
+        let status = self.cluster.steward().status().await;
+        ensure!(status.healthy, "{status:?}");
+        Ok(())
+    }
+}
+
+fn is_first_segment(path: &str) -> bool {
+    path.rsplit('/').next().is_some_and(|name| name.starts_with("0-") && name.ends_with(".segment"))
+}
+
+async fn rot() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(1..31).await?;
+    ensure!(scene.expect(1..31).await?.is_empty());
+    let before = scene.cluster.ask(SUMS, None).await?.snapshot;
+    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
+
+    // Each replica loses its oldest segment, and one of them is down besides.
+    let backup = scene.cluster.machines[scene.replicas[0].0 as usize].image();
+    for &replica in &scene.replicas {
+        let disk = &scene.cluster.machines[replica.0 as usize];
+        let first = disk.image().files.into_keys().find(|it| is_first_segment(it));
+        disk.remove(&first.context("nothing was flushed")?)?;
+    }
+    for replica in scene.replicas.clone() {
+        scene.cluster.restart(replica).await;
+    }
+    catch_up().await;
+    scene.cluster.wires.isolate(scene.replicas[2]);
+    let doubt =
+        scene.cluster.steward().lost("t").await.err().context("a silent holder was passed over")?;
+    ensure!(doubt.code == Code::Unavailable, "{doubt}");
+    scene.cluster.wires.heal();
+    catch_up().await;
+
+    let (_, lost) = scene.cluster.steward().lost("t").await?;
+    let lost = Vec::from_iter(lost.iter().flat_map(|it| &it.entries).map(|it| it.batch.seq));
+    ensure!((2..29).contains(&lost.len()), "{lost:?}");
+    let wrong_count = scene.cluster.steward().give_up("t", lost.len() as u64 + 1).await;
+    ensure!(wrong_count.is_err_and(|error| error.code == Code::Conflict));
+    scene.cluster.steward().give_up("t", lost.len() as u64).await?;
+
+    let left = (1..31).filter(|seq| !lost.contains(seq));
+    let given_up = scene.expect(left.clone()).await?;
+    ensure!(given_up.len() == 1 && given_up[0]["batches"] == lost.len(), "{given_up:?}");
+    let look_back = scene.cluster.ask(SUMS, Some(before)).await;
+    ensure!(look_back.is_err_and(|error| error.code == Code::Expired));
+    ensure!(scene.cluster.partitions_of("t").await?.len() == 34 - lost.len());
+    scene.becomes_healthy().await?;
+
+    // A backup brings the rows back, with a rollup that has them. They stay given up.
+    scene.cluster.restart_from(scene.replicas[0], backup).await;
+    scene.becomes_healthy().await?;
+    scene.replicas[1..].iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
+    catch_up().await;
+    let afresh = Question {
+        as_of: Some(scene.cluster.ask(SUMS, None).await?.snapshot),
+        ..Question::new(SUMS)
+    };
+    ensure!(scene.cluster.put(afresh).await?.rows[0][0] == left.count());
+    scene.cluster.wires.heal();
+    catch_up().await;
+
+    let rows_lost = lost.iter().filter(|&&seq| seq > 0).count();
+    ensure!(scene.save(1..31).await? == rows_lost, "just the lost identities are free");
+    scene.expect(1..31).await.map(drop)
+}
+
+async fn wipe() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(1..31).await?;
+    scene.expect(1..31).await?;
+    for replica in scene.replicas.clone() {
+        scene.cluster.restart_from(replica, DiskImage::default()).await;
+    }
+    catch_up().await;
+    scene.save(31..50).await?;
+    let refused = Question { on_unreachable: OnUnreachable::Refuse, ..Question::new(SUMS) };
+    ensure!(scene.cluster.put(refused).await.is_err_and(|error| error.code == Code::Unavailable));
+    ensure!(scene.save(1..2).await.is_err(), "a sealed identity cannot be judged");
+
+    let (table, lost) = scene.cluster.steward().lost("t").await?;
+    let [lost] = &lost[..] else { anyhow::bail!("{lost:?}") };
+    let amount = lost.loss.amount(table.floor);
+    ensure!((amount.batches, amount.rows) == (31, 30) && !lost.unlisted.is_empty(), "{lost:?}");
+    scene.cluster.steward().give_up("t", 31).await?;
+    ensure!(scene.expect(31..50).await?[0]["rows"] == 30);
+    scene.becomes_healthy().await?;
+
+    ensure!(scene.save(1..50).await? == 30);
+    scene.expect(1..50).await?;
+    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
+    Ok(())
+}
