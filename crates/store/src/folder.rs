@@ -48,6 +48,9 @@ pub struct Folder {
     pub log: Mutex<Log>,
     /// Never held through I/O.
     pub holdings: Mutex<Holdings>,
+    /// The span that is being flushed or compacted. Whoever gives a segment its name, or empties the
+    /// trash, holds this lock meanwhile. It is not held while rows are coded.
+    pub span_in_compaction: tokio::sync::Mutex<Option<Span>>,
     /// Wakes the readers that wait for entries or copies.
     pub advanced: Notify,
     pub may_need_upkeep: Notify,
@@ -68,6 +71,7 @@ impl Folder {
             log: Mutex::new(Log::new(&path)),
             path,
             holdings: Mutex::default(),
+            span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
             may_need_upkeep: Notify::new(),
             removed: CancellationToken::new(),

@@ -17,6 +17,8 @@ const SAMPLE_BATCHES: usize = 4;
 const BREAK_BITS: f64 = 8.0;
 /// Series must save this share of all bits. Less is not worth giving up the order of the rows.
 const LEAST_SAVING: f64 = 1.0 / 8.0;
+/// Series that never come back must have this many rows on average.
+const SHORTEST_LONE_RUN: usize = 4;
 
 /// A column that may describe series.
 struct Candidate<'a> {
@@ -66,10 +68,11 @@ impl Series {
         let candidates: Vec<_> = columns.map(|it| Candidate::new(it, sample_rows)).collect();
         let chosen = choose(&candidates, sample_rows, ticks)?;
         // A column that stood still in the sample may turn out to be a measurement.
-        [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
-            let numbering = Numbering::of(chosen, rows, rows * 3 / 4)?;
-            Some(numbering.into_series(chosen, ticks))
-        })
+        let (chosen, numbering) = [&chosen[..], &chosen[..1]].into_iter().find_map(|chosen| {
+            let columns = Vec::from_iter(chosen.iter().map(|it| it.codes));
+            Some((chosen, Numbering::of(&columns, rows, rows * 3 / 4)?))
+        })?;
+        numbering.do_tuples_last().then(|| numbering.into_series(chosen, ticks))
     }
 }
 
@@ -81,7 +84,7 @@ fn choose<'a>(
 ) -> Option<Vec<&'a Candidate<'a>>> {
     let most_tuples = rows * 3 / 4;
     let alone = candidates.iter().filter_map(|candidate| {
-        let numbering = Numbering::of(&[candidate], rows, most_tuples)?;
+        let numbering = Numbering::of(&[candidate.codes], rows, most_tuples)?;
         Some((candidate, numbering))
     });
     let mut alone: Vec<_> = alone.collect();
@@ -98,7 +101,10 @@ fn choose<'a>(
             bits += candidate.bits;
             continue;
         }
-        let joint = Numbering::of(&chosen, rows, most_tuples);
+        // The numbers stand for all the columns so far, so a step costs no more in a wide table.
+        let numbers = best.of_row.iter().map(|&number| i64::from(number)).collect();
+        let so_far = Comparable { codes: numbers, index: None };
+        let joint = Numbering::of(&[&so_far, candidate.codes], rows, most_tuples);
         match joint.filter(|joint| joint.is_better(candidate.bits, &best, bits, ticks)) {
             Some(joint) => {
                 best = joint;
@@ -125,15 +131,14 @@ struct Numbering {
 
 impl Numbering {
     /// Numbers the tuples of the first `rows`, unless there are over `most` of them.
-    fn of(columns: &[&Candidate], rows: usize, most: usize) -> Option<Self> {
-        let columns: Vec<&Comparable> = columns.iter().map(|it| it.codes).collect();
+    fn of(columns: &[&Comparable], rows: usize, most: usize) -> Option<Self> {
         let mut numbering = Self {
             of_row: Vec::with_capacity(rows),
             first_rows: Vec::new(),
             next: Vec::new(),
             breaks: 0,
         };
-        let mut tuples = Tuples { columns: &columns, codes: Vec::new(), numbers: HashTable::new() };
+        let mut tuples = Tuples { columns, codes: Vec::new(), numbers: HashTable::new() };
         // Rows that point to the same values have the same tuple, which spares nearly all comparisons.
         let index = columns[0].index.filter(|&index| {
             columns.iter().all(|it| it.index.is_some_and(|other| std::ptr::eq(index, other)))
@@ -195,6 +200,13 @@ impl Numbering {
             std::mem::replace(&mut last_tick[**number as usize], **tick) == **tick
         };
         self.of_row.iter().zip(&ticks.of_row).filter(is_repeat).count() < rows / 64
+    }
+
+    /// Whether the tuples come back, or else have long runs. The few lines of an order do neither, and
+    /// what a block keeps for each series would outweigh them.
+    fn do_tuples_last(&self) -> bool {
+        let returns = || self.of_row.chunk_by(|a, b| a == b).count() - self.len();
+        self.of_row.len() >= self.len() * SHORTEST_LONE_RUN || returns() >= self.len() / 8
     }
 
     /// Whether this numbering, which has one more column of `more_bits`, is better than `before`.

@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Guard, SeqNo, SequenceNumberCounter, compaction::Leveled,
+    config::PinningPolicy,
 };
 use parking_lot::{Mutex, RwLock};
 use tallyfold_model::{Code, Error, Result};
@@ -44,9 +45,12 @@ impl LsmIndex {
     pub fn open(folder: &Path) -> Result<Self> {
         let open = || {
             let seqnos = SequenceNumberCounter::default();
-            let config = lsm_tree::Config::new(folder, seqnos.clone(), Default::default());
-            let tree =
-                config.use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES))).open()?;
+            // A table's index and filter are cached in parts, or a miss would read all of one.
+            let tree = lsm_tree::Config::new(folder, seqnos.clone(), Default::default())
+                .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+                .index_block_partitioning_policy(PinningPolicy::all(true))
+                .filter_block_partitioning_policy(PinningPolicy::all(true))
+                .open()?;
             seqnos.fetch_max(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
             lsm_tree::Result::Ok(Self {
                 tree,

@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_ingest::{Format, Receipt, Steward};
+use tallyfold_ingest::{Format, Intake, Receipt, Steward};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
@@ -179,6 +179,10 @@ impl Cluster {
         Self { setup, wires, ledger, machines, hosts, fronts, requests: AtomicUsize::new(0) }
     }
 
+    pub fn kill(&self, NodeId(id): NodeId) {
+        self.hosts[id as usize].stop();
+    }
+
     /// Kills a node, and starts it again on its disk.
     pub async fn restart(&mut self, node: NodeId) {
         self.begin_life(node, MemoryMachine::restart).await;
@@ -238,6 +242,10 @@ impl Cluster {
 
     pub fn steward(&self) -> &Steward {
         &self.front().steward
+    }
+
+    pub fn intake(&self, nth: usize) -> &Intake {
+        &self.fronts[nth % self.fronts.len()].intake
     }
 
     /// How many files all nodes have spilled to, and not yet closed.

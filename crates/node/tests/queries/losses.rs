@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use serde_json::{Value, json};
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_model::{Code, NodeId};
+use tallyfold_model::{Code, NodeId, PartitionId};
 use tallyfold_query::{OnUnreachable, Question, SummaryConfig};
 use tokio::time::sleep;
 
@@ -30,6 +30,7 @@ const SEALING: Setup = Setup {
     tune: |it| {
         it.ledger.epoch_batches = 6;
         it.store.segment_batches = 4;
+        it.store.log_slack_bytes = 0;
         it.store.merge_fan_in = 1000;
         it.ingest.scrub_bytes_per_second = 1 << 20;
         it.query.summaries = SummaryConfig::EAGER;
@@ -37,35 +38,30 @@ const SEALING: Setup = Setup {
 };
 const SUMS: &str = "SELECT count(*), sum(n), count(DISTINCT n) FROM t";
 
-/// One producer's batches, each with its seq as its one row, in a partition that is on no gateway.
+/// A scattered table, in which each batch has its seq as its one row.
 struct Scene {
     cluster: Cluster,
-    producer: String,
+    /// A partition that is on no gateway, and its replicas.
+    partition: PartitionId,
     replicas: Vec<NodeId>,
 }
 
 impl Scene {
     async fn start() -> Result<Self> {
         let cluster = Cluster::start(&SEALING).await;
-        cluster.ask("CREATE TABLE t (n INT)", None).await?;
+        cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')", None).await?;
         cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {SUMS}"), None).await?;
-        for producer in 0..4 {
-            cluster.save("t", &format!("p{producer}"), 0, "n\n").await?;
-        }
         let layout = cluster.layout();
-        let homes = cluster.partitions_of("t").await?.into_iter();
-        let mut homes =
-            homes.map(|((name, _), home)| (name, layout.partitions[&home].replicas.clone()));
-        let apart = homes.find(|(_, replicas)| replicas.iter().all(|node| node.0 > 2));
-        let (producer, replicas) = apart.context("every partition is on a gateway")?;
-        Ok(Self { cluster, producer, replicas })
+        let apart = layout.partitions.iter().find(|(_, it)| it.holders().all(|node| node.0 > 2));
+        let (&partition, held) = apart.context("every partition is on a gateway")?;
+        Ok(Self { cluster, partition, replicas: held.replicas.clone() })
     }
 
     /// Says how many were new.
     async fn save(&self, seqs: Range<u64>) -> Result<usize> {
         let mut new = 0;
         for seq in seqs {
-            let receipt = self.cluster.save("t", &self.producer, seq, &format!("n\n{seq}")).await?;
+            let receipt = self.cluster.save("t", "p", seq, &format!("n\n{seq}")).await?;
             new += usize::from(!receipt.duplicate);
         }
         catch_up().await;
@@ -99,8 +95,8 @@ fn is_first_segment(path: &str) -> bool {
 
 async fn rot() -> Result<()> {
     let mut scene = Scene::start().await?;
-    scene.save(1..31).await?;
-    ensure!(scene.expect(1..31).await?.is_empty());
+    scene.save(0..120).await?;
+    ensure!(scene.expect(0..120).await?.is_empty());
     let before = scene.cluster.ask(SUMS, None).await?.snapshot;
     ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
 
@@ -124,17 +120,17 @@ async fn rot() -> Result<()> {
 
     let (_, lost) = scene.cluster.steward().lost("t").await?;
     let lost = Vec::from_iter(lost.iter().flat_map(|it| &it.entries).map(|it| it.batch.seq));
-    ensure!((2..29).contains(&lost.len()), "{lost:?}");
+    ensure!((2..30).contains(&lost.len()), "{lost:?}");
     let wrong_count = scene.cluster.steward().give_up("t", lost.len() as u64 + 1).await;
     ensure!(wrong_count.is_err_and(|error| error.code == Code::Conflict));
     scene.cluster.steward().give_up("t", lost.len() as u64).await?;
 
-    let left = (1..31).filter(|seq| !lost.contains(seq));
+    let left = (0..120).filter(|seq| !lost.contains(seq));
     let given_up = scene.expect(left.clone()).await?;
     ensure!(given_up.len() == 1 && given_up[0]["batches"] == lost.len(), "{given_up:?}");
     let look_back = scene.cluster.ask(SUMS, Some(before)).await;
     ensure!(look_back.is_err_and(|error| error.code == Code::Expired));
-    ensure!(scene.cluster.partitions_of("t").await?.len() == 34 - lost.len());
+    ensure!(scene.cluster.partitions_of("t").await?.len() == 120 - lost.len());
     scene.becomes_healthy().await?;
 
     // A backup brings the rows back, with a rollup that has them. They stay given up.
@@ -150,34 +146,39 @@ async fn rot() -> Result<()> {
     scene.cluster.wires.heal();
     catch_up().await;
 
-    let rows_lost = lost.iter().filter(|&&seq| seq > 0).count();
-    ensure!(scene.save(1..31).await? == rows_lost, "just the lost identities are free");
-    scene.expect(1..31).await.map(drop)
+    ensure!(scene.save(0..120).await? == lost.len(), "just the lost identities are free");
+    scene.expect(0..120).await.map(drop)
 }
 
 async fn wipe() -> Result<()> {
     let mut scene = Scene::start().await?;
-    scene.save(1..31).await?;
-    scene.expect(1..31).await?;
+    scene.save(0..120).await?;
+    scene.expect(0..120).await?;
+    let mut doomed = scene.cluster.partitions_of("t").await?;
+    doomed.retain(|_, partition| *partition == scene.partition);
+    let doomed = Vec::from_iter(doomed.into_keys().map(|(_, seq)| seq));
     for replica in scene.replicas.clone() {
         scene.cluster.restart_from(replica, DiskImage::default()).await;
     }
     catch_up().await;
-    scene.save(31..50).await?;
+    scene.save(120..200).await?;
     let refused = Question { on_unreachable: OnUnreachable::Refuse, ..Question::new(SUMS) };
     ensure!(scene.cluster.put(refused).await.is_err_and(|error| error.code == Code::Unavailable));
-    ensure!(scene.save(1..2).await.is_err(), "a sealed identity cannot be judged");
+    let replay = scene.save(doomed[0]..doomed[0] + 1).await;
+    ensure!(replay.is_err(), "a sealed identity cannot be judged");
 
     let (table, lost) = scene.cluster.steward().lost("t").await?;
     let [lost] = &lost[..] else { anyhow::bail!("{lost:?}") };
-    let amount = lost.loss.amount(table.floor);
-    ensure!((amount.batches, amount.rows) == (31, 30) && !lost.unlisted.is_empty(), "{lost:?}");
-    scene.cluster.steward().give_up("t", 31).await?;
-    ensure!(scene.expect(31..50).await?[0]["rows"] == 30);
+    let batches = lost.loss.amount(table.floor).batches;
+    ensure!(batches == doomed.len() as u64 && !lost.unlisted.is_empty(), "{lost:?}");
+    scene.cluster.steward().give_up("t", batches).await?;
+    ensure!(
+        scene.expect((0..200).filter(|seq| !doomed.contains(seq))).await?[0]["rows"] == batches
+    );
     scene.becomes_healthy().await?;
 
-    ensure!(scene.save(1..50).await? == 30);
-    scene.expect(1..50).await?;
+    ensure!(scene.save(0..200).await? == doomed.len());
+    scene.expect(0..200).await?;
     ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
     Ok(())
 }

@@ -83,7 +83,9 @@ impl Archive {
         };
         if !self.on_disk(is_here).await {
             let file = frame::seal(&(epoch.digest, self.fetch(shard, epoch).await?));
-            self.on_disk(move |it| it.cluster.host.replace(&path(shard, through), &file)).await?;
+            let write = move |it: &Self| it.cluster.host.replace(&path(shard, through), &file);
+            // A write that fails may leave its draft behind.
+            self.on_disk(write).await.inspect_err(|_| self.known.lock().is_untidy = true)?;
         }
         if let Some(shelf) = self.known.lock().shelves.get_mut(&shard) {
             shelf.lacking.remove(&through);

@@ -1,8 +1,9 @@
 //! A block of the identity filter, and the page that packs many of them.
 
+use smallvec::{SmallVec, smallvec};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{BatchId, Error, PartitionId, Result, Snapshot, Span};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A block has the seqs of one producer that differ only in so many low bits.
 const OFFSET_BITS: u32 = 10;
@@ -15,9 +16,10 @@ const SPAN_BITS: u32 = 8;
 
 /// The fingerprint of an identity's block, and the identity's offset in it.
 pub fn place_of(batch: &BatchId) -> (u64, u32) {
-    let hash = xxh3_64_with_seed(batch.producer.as_bytes(), 0).to_le_bytes();
-    let fingerprint =
-        xxh3_64_with_seed(&[hash, (batch.seq >> OFFSET_BITS).to_le_bytes()].concat(), 0);
+    let mut block = [0; 16];
+    block[..8].copy_from_slice(&xxh3_64(batch.producer.as_bytes()).to_le_bytes());
+    block[8..].copy_from_slice(&(batch.seq >> OFFSET_BITS).to_le_bytes());
+    let fingerprint = xxh3_64(&block);
     (fingerprint & LAST_FINGERPRINT, (batch.seq % u64::from(OFFSETS)) as u32)
 }
 
@@ -35,7 +37,7 @@ pub struct Block {
     pub fingerprint: u64,
     pub whereabouts: Whereabouts,
     /// The first offset of each run of seqs, and the one after its last. Runs are sorted and apart.
-    runs: Vec<(u32, u32)>,
+    runs: SmallVec<[(u32, u32); 2]>,
 }
 
 impl Block {
@@ -44,7 +46,7 @@ impl Block {
         let (fingerprint, offset) = place_of(batch);
         let span = Span { after: Snapshot(snapshot.0.saturating_sub(1)), through: snapshot };
         let whereabouts = Whereabouts { partition: Some(partition), span };
-        Self { fingerprint, whereabouts, runs: vec![(offset, offset + 1)] }
+        Self { fingerprint, whereabouts, runs: smallvec![(offset, offset + 1)] }
     }
 
     pub fn has(&self, offset: u32) -> bool {
@@ -52,12 +54,12 @@ impl Block {
     }
 
     /// Takes in a block with the same fingerprint.
-    pub fn include(&mut self, other: Self) {
+    pub fn include(&mut self, other: &Self) {
         let Whereabouts { partition, span } = &mut self.whereabouts;
         *partition = partition.filter(|&ours| other.whereabouts.partition == Some(ours));
         span.after = span.after.min(other.whereabouts.span.after);
         span.through = span.through.max(other.whereabouts.span.through);
-        self.runs.extend(other.runs);
+        self.runs.extend_from_slice(&other.runs);
         self.runs.sort();
         self.runs.dedup_by(|next, run| {
             let touches = next.0 <= run.1;
@@ -69,6 +71,18 @@ impl Block {
     }
 }
 
+/// Sorts blocks by their fingerprints, and makes one of those that share theirs.
+pub fn combine(blocks: &mut Vec<Block>) {
+    blocks.sort_by_key(|block| block.fingerprint);
+    blocks.dedup_by(|next, block| {
+        let is_same = next.fingerprint == block.fingerprint;
+        if is_same {
+            block.include(next);
+        }
+        is_same
+    });
+}
+
 /// Packs blocks, which are sorted by fingerprint, column by column.
 pub fn encode_page(blocks: &[Block]) -> Vec<u8> {
     let spans = || blocks.iter().map(|block| block.whereabouts.span);
@@ -78,7 +92,7 @@ pub fn encode_page(blocks: &[Block]) -> Vec<u8> {
     let range = if blocks.len() > 1 { latest - earliest } else { 0 };
     let shift = (u64::BITS - range.leading_zeros()).saturating_sub(SPAN_BITS);
 
-    let mut columns: [Vec<i64>; 7] = Default::default();
+    let mut columns = [(); 7].map(|()| Vec::<i64>::with_capacity(blocks.len()));
     let [steps, partitions, starts, lengths, run_counts, gaps, run_lengths] = &mut columns;
     let first_fingerprint = blocks.first().map_or(0, |block| block.fingerprint);
     let mut previous = first_fingerprint;

@@ -14,12 +14,10 @@ mod block;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, btree_map::Entry};
-
 use tallyfold_model::{BatchId, Result, Shard, TableId};
 
 pub(crate) use self::block::Whereabouts;
-use self::block::{Block, LAST_FINGERPRINT, decode_page, encode_page, place_of};
+use self::block::{Block, LAST_FINGERPRINT, combine, decode_page, encode_page, place_of};
 use super::{Index, Writes, decode, encode, keys};
 use crate::rules::Record;
 
@@ -30,15 +28,6 @@ const PAGE_BLOCKS: usize = 256;
 pub(super) const FOLDED_FOR_EACH_NEW: usize = 32;
 /// So many pages are folded in one write.
 const STRETCH_PAGES: usize = 64;
-
-type Blocks = BTreeMap<u64, Block>;
-
-fn include(blocks: &mut Blocks, block: Block) {
-    match blocks.entry(block.fingerprint) {
-        Entry::Occupied(known) => known.into_mut().include(block),
-        Entry::Vacant(gap) => drop(gap.insert(block)),
-    }
-}
 
 /// The filter of one table. Only the sweeper writes to it.
 pub(crate) struct Identities<'a> {
@@ -68,15 +57,14 @@ impl Identities<'_> {
         records: impl Iterator<Item = &'a Record>,
         writes: &mut Writes,
     ) -> Result<usize> {
-        let mut blocks = Blocks::new();
-        for Record { entry, .. } in records {
-            include(&mut blocks, Block::of(&entry.batch, shard.partition, entry.snapshot));
-        }
+        let block = |it: &Record| Block::of(&it.entry.batch, shard.partition, it.entry.snapshot);
+        let mut blocks = Vec::from_iter(records.map(block));
+        combine(&mut blocks);
         let count = blocks.len();
-        for (fingerprint, mut block) in blocks {
-            let key = keys::block(self.table, fingerprint);
+        for mut block in blocks {
+            let key = keys::block(self.table, block.fingerprint);
             if let Some(waiting) = self.index.get(&key)? {
-                decode_page(&waiting, |_| true)?.into_iter().for_each(|it| block.include(it));
+                decode_page(&waiting, |_| true)?.iter().for_each(|it| block.include(it));
             }
             writes.insert(key, Some(encode_page(&[block]).into()));
         }
@@ -118,11 +106,11 @@ impl Identities<'_> {
         is_needed: impl Fn(Whereabouts) -> bool,
     ) -> Result<(u64, usize)> {
         let mut writes = Writes::new();
-        let mut blocks = Blocks::new();
+        let mut blocks = Vec::new();
         let mut end = LAST_FINGERPRINT;
         for pair in self.pages_from(start).take(STRETCH_PAGES) {
             let (key, page) = pair?;
-            decode_page(&page, |_| true)?.into_iter().for_each(|it| include(&mut blocks, it));
+            blocks.extend(decode_page(&page, |_| true)?);
             end = keys::fingerprint_in(&key).clamp(start, LAST_FINGERPRINT);
             writes.insert(key, None);
         }
@@ -130,11 +118,12 @@ impl Identities<'_> {
         let waiting = keys::block(self.table, start)..keys::block(self.table, end + 1);
         for pair in self.index.range(waiting) {
             let (key, block) = pair?;
-            decode_page(&block, |_| true)?.into_iter().for_each(|it| include(&mut blocks, it));
+            blocks.extend(decode_page(&block, |_| true)?);
             writes.insert(key, None);
         }
 
-        let blocks = Vec::from_iter(blocks.into_values().filter(|it| is_needed(it.whereabouts)));
+        combine(&mut blocks);
+        blocks.retain(|block| is_needed(block.whereabouts));
         let pages = blocks.len().div_ceil(PAGE_BLOCKS).max(1);
         for nth in 1..=pages {
             let own = &blocks[blocks.len() * (nth - 1) / pages..blocks.len() * nth / pages];
