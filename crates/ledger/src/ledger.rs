@@ -251,6 +251,17 @@ impl Ledger {
         self.0.state(|state| state.seals(shard).sealed)
     }
 
+    /// The newest snapshot that is sealed in any shard.
+    pub fn horizon(&self) -> Snapshot {
+        let newest = |state: &State| state.shards.keys().map(|&table| state.horizon(table)).max();
+        self.0.state(newest).unwrap_or_default()
+    }
+
+    /// About how many batches have yet to be closed in an epoch. It grows while sealing is held up.
+    pub fn open_batches(&self) -> u64 {
+        self.0.state(State::open_batches)
+    }
+
     /// The batches of a shard of which no holder has a copy. Fails if a holder that gives no
     /// inventory might have one.
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(

@@ -80,7 +80,7 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
         load.fault_healed();
     }
     sleep(Duration::from_secs(1)).await;
-    ensure!(sealed(world, |_| true)?.iter().any(|&it| it > 0), "nothing was ever sealed");
+    ensure!(scene::ledger(world)?.horizon() > Snapshot::EMPTY, "nothing was ever sealed");
     Ok(())
 }
 
@@ -88,7 +88,7 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
 fn progress(world: &World, step: Step, partition: PartitionId, holder: NodeId) -> Result<Vec<u64>> {
     match step {
         Step::Closed => Ok(vec![scene::ledger(world)?.last_closing(partition).0]),
-        Step::Sealed => sealed(world, |other| other == partition),
+        Step::Sealed => sealed(world, partition),
         Step::Kept => {
             let disk = world.machine(holder);
             let files = |shard| Ok(disk.list(&format!("manifests/{shard}"))?.len() as u64);
@@ -97,17 +97,11 @@ fn progress(world: &World, step: Step, partition: PartitionId, holder: NodeId) -
     }
 }
 
-/// How far each shard of some partitions is sealed.
-fn sealed(world: &World, is_wanted: impl Fn(PartitionId) -> bool) -> Result<Vec<u64>> {
+/// How far each shard of a partition is sealed.
+fn sealed(world: &World, partition: PartitionId) -> Result<Vec<u64>> {
     let ledger = scene::ledger(world)?;
-    let mut sealed = Vec::new();
-    for &partition in ledger.layout().partitions.keys().filter(|&&it| is_wanted(it)) {
-        for &table in ledger.catalog().tables.keys() {
-            let Snapshot(through) = ledger.sealed(Shard { table, partition });
-            sealed.push(through);
-        }
-    }
-    Ok(sealed)
+    let sealed = |&table| ledger.sealed(Shard { table, partition }).0;
+    Ok(ledger.catalog().tables.keys().map(sealed).collect())
 }
 
 async fn strike(world: &World, blow: Blow, victim: NodeId, backup: DiskImage) {

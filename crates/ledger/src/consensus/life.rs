@@ -118,7 +118,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         fresh.keep_only(&view)?;
         Ok((Arc::new(view), Log::rewrite(&host, &path, &salvage)?, salvage))
     };
-    let (view, segments, salvage) = node.host.io(start_afresh).await?;
+    let (view, segments, salvage) = node.suspect_index(node.host.io(start_afresh).await)?;
 
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());

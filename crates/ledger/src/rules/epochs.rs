@@ -105,6 +105,18 @@ impl State {
         self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.horizon)
     }
 
+    /// About how many batches are in no closed epoch.
+    pub fn open_batches(&self) -> u64 {
+        let open = self.shards.iter().flat_map(|(&table, statuses)| {
+            statuses.values().map(move |status| {
+                let closed =
+                    self.seals(Shard { table, partition: status.partition }).closed_batches;
+                status.batches_ever().saturating_sub(closed).min(status.batches)
+            })
+        });
+        open.sum()
+    }
+
     /// Does nothing unless the epoch is the shard's next, and was listed under the present floor.
     /// Under an older floor it might have records that some replica has already swept away.
     pub(super) fn close(&mut self, at: Snapshot, closing: Closing, records: &mut impl Records) {

@@ -58,6 +58,11 @@ impl Ages {
 }
 
 impl ShardStatus {
+    /// Its running total of batches, which counts the expired too.
+    pub(crate) fn batches_ever(&self) -> u64 {
+        self.batches.saturating_add(self.ages.expired.batches)
+    }
+
     /// An outline of the batches of a span that counted at its end and have expired since, unless
     /// there are certainly none.
     pub(crate) fn lost(&self, span: Span) -> Option<Extent> {

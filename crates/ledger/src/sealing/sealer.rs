@@ -109,7 +109,8 @@ impl Sealer {
         let seals = view.head.state.seals(shard);
         let mut through = seals.closed;
         if !pending.is_empty() {
-            let partition = &view.head.state.layout.partitions[&shard.partition];
+            let partition = view.head.state.layout.partitions.get(&shard.partition);
+            let Some(partition) = partition else { return Ok(()) };
             let ask = async |holder| (holder, self.proof(holder, shard, &pending).await);
             let proofs = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
             let first_left = pending.get(sealable(partition, |holder| proofs[&holder]));
@@ -152,8 +153,8 @@ fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
 fn closable_through(state: &State, shard: Shard, closed: u64, epoch_batches: u64) -> Option<u64> {
     let status = state.status(shard)?;
     let kept_open = epoch_batches / 2;
-    let last = (status.batches + status.ages.expired.batches).saturating_sub(kept_open);
-    (status.batches > kept_open && last >= closed + epoch_batches).then_some(last)
+    let last = status.batches_ever().saturating_sub(kept_open);
+    (status.batches > kept_open && last.saturating_sub(closed) >= epoch_batches).then_some(last)
 }
 
 impl View {

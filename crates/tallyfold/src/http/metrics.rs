@@ -84,6 +84,10 @@ fn node(registry: &mut Registry, node: &Node) {
     if let Ok(ledger) = node.ledger() {
         let applied = ConstGauge::new(ledger.applied().0 as i64);
         registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);
+        let horizon = ConstGauge::new(ledger.horizon().0 as i64);
+        registry.register("ledger_sealed_snapshot", "The newest snapshot that is sealed", horizon);
+        let open = ConstGauge::new(ledger.open_batches() as i64);
+        registry.register("ledger_open_batches", "Batches that are in no epoch yet", open);
         let leads = ConstGauge::new(i64::from(ledger.leader() == Some(me.id)));
         registry.register("ledger_leader", "Whether this node leads the ledger", leads);
         let elections = ConstCounter::new(ledger.elections());

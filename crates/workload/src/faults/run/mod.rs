@@ -104,6 +104,10 @@ async fn take_all(nemesis: &mut Nemesis<'_>, steps: &[Step]) -> Result<()> {
         }
     }
     sleep(nemesis.lasts / 2).await;
+    let metrics = nemesis.stage.gateways[0].metrics().await?;
+    let sealed = metrics.total("tallyfold_ledger_sealed_snapshot");
+    eprintln!("sealed through snapshot {sealed} of {}", metrics.total("tallyfold_ledger_snapshot"));
+    ensure!(sealed > 0.0, "no epoch was sealed");
     Ok(())
 }
 
