@@ -318,3 +318,8 @@ The tests ran their chores as fast as everything else. Repair now waits only for
 **One late sync could unseat a healthy leader.** A leader hands over when eight more appends have waited for its own disk than for a follower's. But eight appends are in flight at once, and one sync holds up
 them all, so under load a single hiccup counted eight times. With all disks equally slow and their speed varying, a simulated minute had two elections. The test of the hand-over had one client that waited for each answer, so its
 appends never overlapped, and nothing counted elections. Appends that overlap now count as one, and [a test](../crates/ledger/tests/cluster/failover.rs) counts elections under load.
+
+## While sealing was built
+
+**A manifest's draft stayed on the disk** (seed 256). A write failed at the sync of its folder, the next failed at the sync of its draft, and the third found the first one's file good. Drafts were cleared only when the catalog or the layout changed.
+No test had two failures in a row at different steps. The simulation's audit, which compares the replicas' manifests byte for byte, found it. A failed write now brings on a clearing.

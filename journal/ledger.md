@@ -108,6 +108,8 @@ faster disk was firing.
 
 ## Storage
 
+Old records have since been [sealed](sealing.md), and fjall has given way to its own tree.
+
 - **The log is our own**, on the host's `Disk`, so that the simulation tears and rots the same files that a real node writes. It is short
   (checkpoints every 4,096 entries, 8,192 kept) and all in memory. Each frame names the entry before it: without that, losing a frame that
   overwrote a suffix would join new entries to old ones.

@@ -7,7 +7,7 @@ the merge. For everything else we took a library, and departed from that only wi
 | --- | --- | --- |
 | SQL, expressions, all that follows the aggregate | DataFusion 55.3, Arrow 59 | 55.3 and not 56: the crates that serve `pg_catalog` to psql work with it unpatched |
 | consensus | openraft 0.10 | its traps are in [ledger.md](ledger.md) and [returning-voter.md](returning-voter.md) |
-| the ledger's index | fjall 3 | checks a checksum on every block that it reads |
+| the ledger's index | lsm-tree 3, which is fjall [without its journal](sealing.md#the-index) | checks a checksum on every block that it reads |
 | long integer columns | pco | |
 | HTTP, command line, logs | axum, clap, tracing | |
 | tests | sqllogictest, proptest, stateright | |
