@@ -49,7 +49,7 @@ The newest half epoch stays open, so that befalls only a gateway that was far be
 ## Identities
 
 An exact set cannot meet the budget: a random 64-bit seq is 8 B before it says whose it is or where. So the ledger keeps a superset, and a hit is settled by the partition. A false hit costs a round trip,
-or a 503 while that partition is out of reach; at the full scale about one pair of blocks clashes in 35 days.
+or a 503 while that partition is out of reach; at the full scale about four pairs of blocks clash in 35 days, which touches two batches in a million.
 
 | layout | why not |
 | --- | --- |
@@ -59,8 +59,8 @@ or a 503 while that partition is out of reach; at the full scale about one pair 
 | pages of blocks, written in place | an epoch of arbitrary seqs touches 8,192 pages |
 | **pages, and waiting blocks that a cursor folds in** | built |
 
-The first four were rejected by this arithmetic and not built. A block is a 44-bit hash of the producer and of the seq's high bits, the runs of its low ten bits, a partition and a span of snapshots.
-The span only has to lead to a few manifests, so each page rounds its spans outwards to about eight bits. For a scattered table a block says "several partitions", and a replay asks them all.
+The first four were rejected by this arithmetic and not built. A block is a 40-bit hash of the producer and of the seq's high bits, the runs of its low ten bits, a partition and a span of snapshots.
+The span only has to lead to a few manifests, so each page rounds its spans outwards to about seven bits. For a scattered table a block says "several partitions", and a replay asks them all.
 
 ## The timeline
 

@@ -24,10 +24,14 @@ use crate::{
     sealing::closing,
 };
 
-/// The full scale: a thousand batches a second, of 500 meters each, over so many partitions.
+/// That of a real node.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// The full scale: a thousand batches a second, from 2,000 meters of which 98% report.
 const PARTITIONS: u32 = 200;
 const BATCHES_IN_A_TICK: u64 = 35;
-const METERS: u32 = 500;
+const METERS: u32 = 2000;
 const EPOCH_BATCHES: usize = Config::USUAL_EPOCH_BATCHES as usize;
 const EPOCHS_TO_A_CHECKPOINT: u64 = 16;
 const TABLE: TableId = TableId(0);
@@ -139,7 +143,7 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
 
     let mut chance = SmallRng::seed_from_u64(1);
     let sizes =
-        Vec::from_iter((0..4096).map(|_| (0..METERS).filter(|_| chance.random_bool(0.99)).count()));
+        Vec::from_iter((0..4096).map(|_| (0..METERS).filter(|_| chance.random_bool(0.98)).count()));
     let mut order = Vec::from_iter(0..producers);
     let mut seqs = vec![0; producers as usize];
     let mut open = Open(vec![Vec::new(); PARTITIONS as usize]);

@@ -8,11 +8,11 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A block has the seqs of one producer that differ only in so many low bits.
 const OFFSET_BITS: u32 = 10;
 const OFFSETS: u32 = 1 << OFFSET_BITS;
-/// Among three billion counted batches, about one pair of blocks shares a fingerprint.
-const FINGERPRINT_BITS: u32 = 44;
+/// Among three billion counted batches, about four pairs of blocks share a fingerprint.
+const FINGERPRINT_BITS: u32 = 40;
 pub const LAST_FINGERPRINT: u64 = (1 << FINGERPRINT_BITS) - 1;
 /// A page rounds its spans outwards, until they take about so many bits.
-const SPAN_BITS: u32 = 8;
+const SPAN_BITS: u32 = 7;
 
 /// The fingerprint of an identity's block, and the identity's offset in it.
 pub fn place_of(batch: &BatchId) -> (u64, u32) {
