@@ -22,6 +22,8 @@ pub struct Config {
     /// How many log entries lie between two checkpoints of the state. Twice as many are kept for
     /// replicas that lag; one that lags by more is sent the whole state.
     pub checkpoint_entries: u64,
+    /// Fewer entries are kept if they take more than this, and more than the whole state does.
+    pub kept_log_bytes: u64,
     /// About how many batches an epoch has. Between a half and one and a half times as many of each
     /// shard's newest batches keep their records in the ledger.
     pub epoch_batches: u64,
@@ -44,6 +46,7 @@ impl Config {
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),
             checkpoint_entries: 4096,
+            kept_log_bytes: 4 << 20,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             seal_without_after: Duration::from_secs(60),
         }

@@ -87,6 +87,7 @@ async fn sweep(node: Arc<Node>) {
     loop {
         sleep(SWEEP_PAUSE).await;
         let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
+        life.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
         let replica = life.replica.clone();
         drop(life);
         if replica.needs_sweep(&view) {

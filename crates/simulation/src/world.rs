@@ -130,6 +130,7 @@ impl World {
         config.ingest.replace_after = REPLACE_AFTER;
         config.ledger.replace_voter_after = REPLACE_AFTER;
         config.ledger.seal_without_after = REPLACE_AFTER;
+        config.ledger.kept_log_bytes = 1024;
         config.ledger.epoch_batches = state.epoch_batches;
         if state.is_cramped {
             config.ledger.checkpoint_entries = 8;

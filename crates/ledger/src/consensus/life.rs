@@ -48,6 +48,22 @@ pub(crate) struct Life {
 }
 
 impl Life {
+    /// Has Raft purge all but about so many bytes of its log, once that is half as long again. Raft
+    /// itself goes by the number of entries, and under load one entry has hundreds of batches.
+    pub async fn trim_log(&self, kept_bytes: u64) {
+        // A replica that is being sent the state will need all the log that follows it.
+        if self.transfers.is_sending()
+            || self.log.last_beyond(kept_bytes + kept_bytes / 2).is_none()
+        {
+            return;
+        }
+        // Raft purges only what its last checkpoint covers, so this may take effect at the next call.
+        let _ = self.raft.trigger().snapshot().await;
+        if let Some(index) = self.log.last_beyond(kept_bytes) {
+            let _ = self.raft.trigger().purge_log(index).await;
+        }
+    }
+
     /// Whether this replica has lately heard from a leader, or as leader from a quorum. Only a hint.
     pub fn is_in_touch(&self) -> bool {
         let metrics = self.raft.metrics();

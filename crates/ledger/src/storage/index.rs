@@ -20,6 +20,8 @@ pub(crate) trait Index: Send + Sync {
     fn range(&self, keys: Range<Bytes>) -> Pairs;
     /// Readers, and the next life, see all of the writes or none.
     fn write(&self, writes: Writes) -> Result<()>;
+    /// About how much it held at the last sync.
+    fn size_bytes(&self) -> u64;
     /// Makes all earlier writes durable.
     fn sync(&self) -> Result<()>;
 }

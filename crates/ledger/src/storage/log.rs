@@ -133,6 +133,17 @@ impl Log {
         self.memory.lock().entries.last()
     }
 
+    /// The index of the newest entry whose commands, with those of all later ones, take more than this.
+    pub fn last_beyond(&self, bytes: u64) -> Option<u64> {
+        let mut total = 0;
+        let memory = self.memory.lock();
+        let beyond = memory.entries.kept.iter().rfind(|entry| {
+            total += command_bytes(entry) as u64;
+            total > bytes
+        });
+        beyond.map(|entry| entry.log_id.index)
+    }
+
     /// Waits until the log on disk is at least as good as one that ends in `id`.
     pub async fn synced(&self, id: Option<LogId>) {
         let purged = self.memory.lock().entries.purged;
@@ -143,6 +154,13 @@ impl Log {
 
     async fn enqueue(&self, write: Write) -> io::Result<()> {
         self.writes.send(write).await.map_err(|_| io::Error::other("the log cannot be written"))
+    }
+}
+
+fn command_bytes(entry: &LogEntry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(commands) => commands.0.len(),
+        _ => 0,
     }
 }
 
@@ -238,9 +256,7 @@ impl RaftLogReader<Types> for Log {
         let mut bytes = 0;
         entries.retain(|entry| {
             let fits = bytes < MESSAGE_BYTES;
-            if let EntryPayload::Normal(commands) = &entry.payload {
-                bytes += commands.0.len();
-            }
+            bytes += command_bytes(entry);
             fits
         });
         Ok(entries)

@@ -145,6 +145,10 @@ impl Index for LsmIndex {
         Ok(())
     }
 
+    fn size_bytes(&self) -> u64 {
+        self.tree.disk_space()
+    }
+
     fn sync(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
         self.flush_and_compact().map_err(blame)

@@ -43,6 +43,10 @@ impl Index for PlainIndex {
         Ok(())
     }
 
+    fn size_bytes(&self) -> u64 {
+        self.host.open(&self.path).and_then(|file| file.size()).unwrap_or(0)
+    }
+
     fn sync(&self) -> Result<()> {
         Ok(self.host.replace(&self.path, &frame::seal(&*self.pairs.lock()))?)
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tallyfold_ledger::Cursor;
+use tallyfold_ledger::{Commit, Cursor};
 use tallyfold_model::*;
 use tallyfold_net::Weather;
 use tokio::time::{Instant, sleep, timeout};
@@ -158,4 +158,24 @@ fn no_acknowledged_batch_is_lost_moved_or_doubled_in_a_storm() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(storm(seed));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_of_few_large_entries_is_purged_by_its_bytes() {
+    let mut cluster = Cluster::new(1, 3, 3, |config| config.kept_log_bytes = 100_000).await;
+    cluster.save(0, 0..10).await;
+    let old_disk = cluster.nodes[&2].machine.image();
+    let writer = Writer::open(cluster.ledger(0)).await;
+    // A replay takes room in the log and none in the state. These take about 4 MB, in 200 entries.
+    let replay =
+        Commit { batch: BatchId { producer: "p".repeat(1000), seq: 10 }, ..writer.request(10) };
+    for _ in 0..200 {
+        soon(join_all((0..20).map(|_| writer.ledger.commit(replay.clone())))).await;
+    }
+    sleep(ms(5000)).await;
+    let files = cluster.nodes[&0].machine.image().files;
+    let log = files.iter().filter(|(path, _)| path.contains("/log/"));
+    assert!(log.map(|(_, file)| file.len()).sum::<usize>() < 1_500_000);
+    cluster.restart_from(2, old_disk).await;
+    cluster.check(0..3).await;
 }
