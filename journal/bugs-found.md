@@ -319,6 +319,11 @@ The tests ran their chores as fast as everything else. Repair now waits only for
 them all, so under load a single hiccup counted eight times. With all disks equally slow and their speed varying, a simulated minute had two elections. The test of the hand-over had one client that waited for each answer, so its
 appends never overlapped, and nothing counted elections. Appends that overlap now count as one, and [a test](../crates/ledger/tests/cluster/failover.rs) counts elections under load.
 
+## By timing the saving of a web log
+
+**A log took 18 µs a row to save, where 54f7501 took 11.** Its rows seldom repeat a series, so a delta context grew to 24,000 slots, and was packed again with pco at every batch on four nodes.
+A collector's 2,000 meters are too few for pco to be tried, so the benchmark never showed it. A context now uses only the quick codings, and the log takes 8 µs.
+
 ## While sealing was built
 
 **A manifest's draft stayed on the disk** (seed 256). A write failed at the sync of its folder, the next failed at the sync of its draft, and the third found the first one's file good. Drafts were cleared only when the catalog or the layout changed.
