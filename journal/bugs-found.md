@@ -328,3 +328,8 @@ A collector's 2,000 meters are too few for pco to be tried, so the benchmark nev
 
 **The feed's saving rested on slow planning.** A page of the ledger's news lingers so as to leave with the query that needs it, but nothing made the query wait for the page. Planning happened to take longer.
 With a cached plan the query came first, the worker asked for the page, and the main number rose by 7%. No test could see it, since planning takes no time on a simulated clock. A run now [waits for the pages](repeated-queries.md#what-went-wrong) that are being made.
+
+## While sealing was built
+
+**A manifest's draft stayed on the disk** (seed 256). A write failed at the sync of its folder, the next failed at the sync of its draft, and the third found the first one's file good. Drafts were cleared only when the catalog or the layout changed.
+No test had two failures in a row at different steps. The simulation's audit, which compares the replicas' manifests byte for byte, found it. A failed write now brings on a clearing.

@@ -161,7 +161,7 @@ impl Node {
     }
 
     /// A snapshot that holds all that was acknowledged before this call. This replica has applied it.
-    pub async fn read(&self, lane: Lane) -> Result<Snapshot> {
+    pub async fn linearizable_read(&self, lane: Lane) -> Result<Snapshot> {
         let (snapshot, _) = self.submit_in(lane, Vec::new()).await?;
         self.reached(snapshot).await;
         Ok(snapshot)

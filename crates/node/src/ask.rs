@@ -169,6 +169,7 @@ impl Front {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
         });
         Ok(Answer {
+            tables: Vec::new(),
             columns: query.columns,
             rows: rows.boxed(),
             cached: None,

@@ -124,6 +124,7 @@ pub fn snapshot_of(reply: &[u8]) -> Result<u64, Failure> {
 /// The answer in a reply's messages.
 pub fn parse(reply: &[u8]) -> Result<Answer, Failure> {
     let mut answer = Answer {
+        given_up: Vec::new(),
         columns: Vec::new(),
         rows: Vec::new(),
         snapshot: 0,

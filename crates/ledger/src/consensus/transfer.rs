@@ -20,7 +20,8 @@ use crate::{
     storage::{Head, Pair, Pairs, View},
 };
 
-const PAGE_BYTES: usize = 256 << 10;
+/// One page is on its way at a time, so with 30 ms between sites this makes about 30 MB a second.
+const PAGE_BYTES: usize = 1 << 20;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_TRIES: usize = 3;
 
@@ -112,7 +113,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         let incoming = slot.as_mut().filter(|at| at.transfer == transfer && number <= at.pages);
         let incoming = incoming.ok_or_else(|| Error::unavailable("that transfer was given up"))?;
         let index = incoming.view.index.clone();
-        node.host.io(move || index.insert(records)).await?;
+        let writes = records.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        node.host.io(move || index.write(writes)).await?;
         incoming.pages = incoming.pages.max(number + 1);
 
         let Some(head) = head else { return Ok(None) };

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::{Index, Pair, Pairs, frame};
+use super::{Index, Pairs, Writes, frame};
 
 pub(super) struct PlainIndex {
     host: Host,
@@ -32,15 +32,19 @@ impl Index for PlainIndex {
         Box::new(self.pairs.lock().range(keys).map(copy).collect::<Vec<_>>().into_iter())
     }
 
-    fn insert(&self, pairs: Vec<Pair>) -> Result<()> {
-        self.pairs.lock().extend(pairs);
+    fn write(&self, writes: Writes) -> Result<()> {
+        let mut pairs = self.pairs.lock();
+        for (key, value) in writes {
+            match value {
+                Some(value) => pairs.insert(key, value),
+                None => pairs.remove(&key),
+            };
+        }
         Ok(())
     }
 
-    fn remove(&self, keys: Vec<Bytes>) -> Result<()> {
-        let mut pairs = self.pairs.lock();
-        keys.iter().for_each(|key| drop(pairs.remove(key)));
-        Ok(())
+    fn size_bytes(&self) -> u64 {
+        self.host.open(&self.path).and_then(|file| file.size()).unwrap_or(0)
     }
 
     fn sync(&self) -> Result<()> {

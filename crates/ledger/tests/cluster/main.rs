@@ -9,5 +9,6 @@ mod members;
 mod on_disk;
 mod reseating;
 mod retention;
+mod sealing;
 mod starved;
 mod succession;

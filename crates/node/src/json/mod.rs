@@ -5,11 +5,17 @@
 
 pub(crate) mod value;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tallyfold_model::{ClusterKey, ColumnType, KeySet, Result, Snapshot};
+use tallyfold_ledger::{Epoch, Lost};
+use tallyfold_model::{
+    Amount, ClusterKey, ColumnType, Entry, Extent, KeySet, Loss, PartitionId, Result, Snapshot,
+    Table,
+};
 use tallyfold_query::{Answer, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, OutputColumn};
 use tallyfold_summary::Bound;
@@ -23,7 +29,7 @@ pub fn answer(
     asked: Instant,
     trace: bool,
 ) -> impl Stream<Item = Result<Bytes>> + Send {
-    let Answer { columns, rows, cached, snapshot, missing, session, stats, .. } = answer;
+    let Answer { columns, rows, cached, snapshot, missing, tables, session, stats, .. } = answer;
     let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
     let mut is_first = true;
     let rows = encoded(rows, cached, "json".into(), value::rows).map_ok(move |rows| {
@@ -35,6 +41,7 @@ pub fn answer(
             snapshot,
             complete: missing.is_empty(),
             missing: missing.iter().map(gap).collect(),
+            given_up: given_up(&tables, snapshot),
             session,
             query_id: stats.query().to_string(),
             stats: Costs::of(&stats, asked, trace),
@@ -54,6 +61,8 @@ struct Closing {
     snapshot: Snapshot,
     complete: bool,
     missing: Vec<Value>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    given_up: Vec<Value>,
     session: String,
     query_id: String,
     stats: Costs,
@@ -135,24 +144,52 @@ fn text(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("it is plain data")
 }
 
-/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
 pub(crate) fn gap(missing: &Missing) -> Value {
-    let spec = &missing.table.spec;
-    let keys = match (&missing.extent.keys, spec.cluster_by) {
+    let amount = Amount { batches: missing.batches, rows: missing.rows };
+    let mut gap = outline(&missing.table, missing.partition, amount, &missing.extent);
+    gap["after"] = json!(missing.after);
+    gap
+}
+
+/// What a snapshot does without of some tables, and would otherwise still hold.
+pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
+    let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
+    let felt =
+        losses.filter(|(table, it)| it.snapshot <= snapshot && it.amount(table.floor).batches > 0);
+    let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
+        let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+        described["snapshot"] = json!(loss.snapshot);
+        described
+    };
+    felt.map(describe).collect()
+}
+
+/// The batches of a partition that could be given up.
+pub fn lost(table: &Table, Lost { loss, entries, unlisted }: &Lost) -> Value {
+    let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
+    let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
+    let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+    described["listed"] = entries.iter().map(batch).collect();
+    described["unlisted"] = unlisted.iter().map(epoch).collect();
+    described
+}
+
+/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
+fn outline(table: &Table, partition: PartitionId, amount: Amount, extent: &Extent) -> Value {
+    let spec = &table.spec;
+    let keys = match (&extent.keys, spec.cluster_by) {
         (KeySet::Only(keys), Some(at)) => {
             keys.iter().map(|key| value::key(key, spec.columns[at].column_type)).collect()
         }
         _ => Value::Null,
     };
     let time = |micros: i64| value::key(&ClusterKey::Number(micros.into()), ColumnType::Timestamp);
-    let times =
-        missing.extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
+    let times = extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
     json!({
         "table": spec.name,
-        "partition": missing.partition,
-        "after": missing.after,
-        "batches": missing.batches,
-        "rows": missing.rows,
+        "partition": partition,
+        "batches": amount.batches,
+        "rows": amount.rows,
         "cluster_by": keys,
         "times": times,
     })

@@ -11,6 +11,7 @@
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `darkness::*` takes a partition away from under cached partials.
+//! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
@@ -29,6 +30,7 @@ mod darkness;
 mod dialect;
 mod frozen;
 mod leader_loss;
+mod losses;
 mod medley;
 mod random;
 mod repeats;
@@ -70,6 +72,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("darkness", darkness::STORIES),
+        ("losses", losses::STORIES),
     ] {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));

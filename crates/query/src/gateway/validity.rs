@@ -28,7 +28,7 @@ impl Footprint {
 
 impl Shared {
     /// Whether two snapshots, in either order, have the same rows within a footprint. Fails with
-    /// `Expired` if the table's retention watermark has risen.
+    /// `Expired` if the table's retention watermark has risen, or batches have been given up.
     pub fn is_unchanged(
         &self,
         Footprint { table, region }: &Footprint,
@@ -57,9 +57,9 @@ impl Shared {
         span: Span,
     ) -> Result<bool> {
         let shard = Shard { table: table.id, partition };
-        let batches = self.ledger.entries(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        let batches = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
         Ok(batches.len() >= MOST_BATCHES_LOOKED_AT
-            || batches.iter().any(|batch| region.meets(&batch.extent)))
+            || batches.iter().any(|extent| region.meets(extent)))
     }
 }
 

@@ -24,6 +24,7 @@ use crate::{
 pub struct Memo {
     folder: Folder,
     floor: Floor,
+    losses: usize,
     through: Snapshot,
     /// The fold of every batch through that snapshot.
     pub cells: Cells,
@@ -51,6 +52,7 @@ impl Folding<'_> {
         self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
             memo.through <= self.piece.span.through
                 && memo.floor == self.reader.floor()
+                && memo.losses == self.reader.losses()
                 && memo.folder.numbers_like(folder)
         })
     }
@@ -78,6 +80,7 @@ impl Folding<'_> {
                 cells: self.whole(export).await?,
                 folder: export.folder.clone(),
                 floor: self.reader.floor(),
+                losses: self.reader.losses(),
                 through,
                 sketches: None,
                 margins: Vec::new(),

@@ -4,7 +4,7 @@
 //! changed, and runs the plan if so. The others wait for that. So a text runs once at a time, at the
 //! newest snapshot, and the more clients ask it, the more each run answers.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{StreamExt, stream};
@@ -203,7 +203,10 @@ impl CachedQuery {
         stats.costs().rows_covered = rows_covered;
         stats.costs().row_bytes = row_bytes;
         let batch = (rows.num_rows() > 0).then(|| rows.clone());
+        let ids = BTreeSet::from_iter(self.footprints.iter().map(|it| it.table.id));
+        let tables = ids.iter().filter_map(|id| statement.catalog.tables.get(id).cloned());
         Answer {
+            tables: tables.collect(),
             columns: self.plan.columns.clone(),
             rows: stream::iter(batch).map(|rows| Ok(RecordBatch::clone(&rows))).boxed(),
             cached: Some(CachedRows { entry: entry.clone(), rows }),
