@@ -1,4 +1,4 @@
-//! A copy is a batch's rows, encoded once by the gateway. These are the ways in which one travels.
+//! A copy is a batch's rows, encoded once by the node that takes it. These are the ways in which one travels.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Sna
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
 
-use crate::steward::survey::Probe;
+use crate::{bases::ProducerHash, steward::survey::Probe};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -66,9 +66,24 @@ pub struct Keep {
 pub enum Form {
     /// The bytes to store.
     Whole(Bytes),
-    /// Coded against the context that an earlier attempt left, or against an empty one. The replica
-    /// stores it whole, so that every stored copy stands alone.
-    Delta { after: Option<Attempt>, coded: Bytes },
+    /// The replica stores it whole, so that every stored copy stands alone.
+    Delta {
+        against: Reference,
+        /// Given if the context that this delta leaves becomes its producer's base.
+        renews_base: Option<ProducerHash>,
+        coded: Bytes,
+    },
+}
+
+/// The context that a delta was coded against.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Reference {
+    /// An empty one. The context that results is the producer's [base](crate::bases), if it has none.
+    Empty(ProducerHash),
+    /// The producer's base, which this attempt left. It stays for others to use.
+    Base(ProducerHash, Attempt),
+    /// The one that the sender's last delta for this producer left. It is used up.
+    Previous(Attempt),
 }
 
 impl Form {
@@ -78,11 +93,11 @@ impl Form {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kept {
     Durable,
     /// Nothing was stored, as the delta did not give the rows that the digest names.
-    SendWhole,
+    Undecodable,
 }
 
 impl Request for Keep {

@@ -1,32 +1,38 @@
 //! The way of a batch (check, place, copy, commit) and the upkeep of its copies ever after.
 //!
 //! - [`check`] turns a client's bytes into a table's rows.
-//! - The [`Intake`], on each gateway, copies them to a partition's workers and has the ledger
-//!   commit them.
+//! - The [`Intake`], on each gateway and worker, copies them to a partition's workers and has the
+//!   ledger commit them. A worker reaches the ledger by a [`Relay`] through its site's gateway.
 //! - The [`Replica`], on each worker, takes the copies, learns from the ledger which of them count,
 //!   and fetches those that it lacks.
 //! - The [`Steward`], on the ledger's leader, decides which workers keep which partition.
 //!
 //! This crate must not know about HTTP or SQL, nor how a disk is laid out.
 
+mod bases;
 mod budget;
 mod check;
 mod copies;
 mod intake;
+mod relay;
 mod replica;
 mod shelf;
 mod steward;
 
 use std::time::Duration;
 
+pub use bases::DeltaBases;
 pub use check::{Format, check};
 pub use intake::{Intake, Receipt};
+pub use relay::Relay;
 pub use replica::Replica;
 pub use steward::{ClusterStatus, NodeStatus, PartitionStatus, Steward};
 
 /// What an operator may tune.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Where producers reach this node. Without it, the node is never named as their home.
+    pub url: Option<String>,
     /// The largest body that is taken as a batch.
     pub largest_batch_bytes: usize,
     /// The most memory that one batch's rows may take. All that are unpacked at once take twice this.
@@ -50,6 +56,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            url: None,
             largest_batch_bytes: 64 << 20,
             unpacked_bytes: 256 << 20,
             budget_bytes: 256 << 20,

@@ -35,6 +35,14 @@ impl<K: Ord + Clone, V> Shelf<K, V> {
         Self { free_bytes: total_bytes, entries: BTreeMap::new(), queue: BTreeMap::new(), puts: 0 }
     }
 
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.entries.get(key).map(|entry| &entry.value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.entries.iter().map(|(key, entry)| (key, &entry.value))
+    }
+
     pub fn take(&mut self, key: &K) -> Option<V> {
         let entry = self.entries.remove(key)?;
         self.queue.remove(&entry.turn);

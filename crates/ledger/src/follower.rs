@@ -158,7 +158,7 @@ impl Follower {
             if let Some(refusal) = cluster.refusal.get() {
                 return Err(refusal.clone());
             }
-            if let Some(source) = self.best_source().filter(|_| cluster.id.initialized()) {
+            if let Some(source) = self.source().filter(|_| cluster.id.initialized()) {
                 match self.poll(source, cursor, hold).await {
                     Ok(Some(update)) => {
                         // A replica that had nothing to tell was right to be silent.
@@ -196,7 +196,8 @@ impl Follower {
         }
     }
 
-    fn best_source(&self) -> Option<NodeId> {
+    /// The replica that is polled: a gateway of this site, unless those have failed lately.
+    pub fn source(&self) -> Option<NodeId> {
         let (me, mut shunned) = (&self.0.cluster.me, self.0.shunned.lock());
         shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
         let layout = self.layout();

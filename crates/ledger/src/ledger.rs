@@ -246,6 +246,11 @@ impl Ledger {
         }
     }
 
+    /// The partition that all of a producer's batches go to, if there is just one.
+    pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
+        self.0.state(|state| state.homes.get(&table)?.of_producer(producer))
+    }
+
     /// Asks that a batch count.
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
         check_producer(&commit.batch)?;

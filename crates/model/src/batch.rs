@@ -30,7 +30,7 @@ impl fmt::Display for BatchId {
 /// tries at the same batch can never be mistaken for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt {
-    /// The gateway's life.
+    /// The life of the gateway that named it.
     pub writer: WriterId,
     /// Counts up within that life.
     pub serial: u64,

@@ -74,6 +74,16 @@ impl Net {
         );
     }
 
+    /// Like [`Self::serve`], and gives each call of the handler a clone of `state`.
+    pub fn serve_with<S, R, F>(&self, state: S, handler: fn(S, NodeId, R) -> F)
+    where
+        S: Clone + Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        self.serve(move |from, request| handler(state.clone(), from, request));
+    }
+
     /// Asks a node, which may be this one. After `Timeout` or `Unavailable` the request may or may
     /// not have been handled, and may be yet.
     pub fn call<R: Request>(

@@ -3,8 +3,8 @@
 //! | role | runs |
 //! | --- | --- |
 //! | ledger | a voting replica of the ledger, and the steward |
-//! | gateway | a replica of the ledger that need not vote, the steward, and the [`Front`] |
-//! | worker | the store, a follower of the ledger, the keeper of copies, and the query worker |
+//! | gateway | a replica of the ledger that need not vote, the steward, the [`Front`], and an intake for batches |
+//! | worker | the store, a follower of the ledger, the keeper of copies, the query worker, and an intake too |
 //!
 //! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
 //! node that production does.
@@ -15,13 +15,14 @@ mod front;
 pub mod json;
 mod system;
 pub mod tabular;
+mod tokens;
 
 use std::sync::Arc;
 
 use tallyfold_host::Host;
-use tallyfold_ingest::{Intake, Replica, Steward};
+use tallyfold_ingest::{DeltaBases, Intake, Relay, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
-use tallyfold_model::{Code, Error, Member, Result};
+use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker};
 use tallyfold_sql::Planner;
@@ -31,6 +32,9 @@ use tokio::sync::Semaphore;
 pub use ask::{Caller, in_pieces, written};
 pub use facts::Facts;
 pub use front::{Front, Listed};
+pub use tokens::TOKEN_LEASE;
+
+use self::tokens::Tokens;
 
 /// All that a node needs to be told.
 pub struct Config {
@@ -65,6 +69,8 @@ pub struct Node {
     ledger: Option<Ledger>,
     front: Option<Front>,
     worker: Option<(Store, Follower)>,
+    intake: Option<Intake>,
+    tokens: Option<Tokens>,
 }
 
 impl Node {
@@ -73,8 +79,19 @@ impl Node {
         let Config { ledger: ledger_config, storage, store, ingest, query, planner } = config;
         let me = ledger_config.me.clone();
         let (planner, memory) = (Arc::new(planner), Memory::new(&query));
-        let mut node =
-            Self { me: me.clone(), host: host.clone(), ledger: None, front: None, worker: None };
+        let mut node = Self {
+            me: me.clone(),
+            host: host.clone(),
+            ledger: None,
+            front: None,
+            worker: None,
+            intake: None,
+            tokens: None,
+        };
+        let bases = match me.roles.worker {
+            true => Some(DeltaBases::open(&ingest, host.clone()).await),
+            false => None,
+        };
 
         if me.roles.keeps_ledger() {
             let ledger =
@@ -83,7 +100,13 @@ impl Node {
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
-                    intake: Intake::start(&ingest, host.clone(), net.clone(), ledger.clone()),
+                    intake: Intake::on_gateway(
+                        &ingest,
+                        host.clone(),
+                        net.clone(),
+                        ledger.clone(),
+                        bases.clone(),
+                    ),
                     gateway: Gateway::start(
                         host.clone(),
                         net,
@@ -100,12 +123,27 @@ impl Node {
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });
+            node.intake = node.front.as_ref().map(|front| front.intake.clone());
+            node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
             node.ledger = Some(ledger);
         }
-        if me.roles.worker {
+        if let Some(bases) = bases {
             let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
-            Replica::start(&ingest, host.clone(), net.clone(), store.clone(), follower.clone());
+            Replica::start(
+                &ingest,
+                host.clone(),
+                net.clone(),
+                store.clone(),
+                follower.clone(),
+                bases.clone(),
+            );
+            if !me.roles.gateway {
+                let relay = Relay::new(net.clone(), follower.clone());
+                node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));
+                node.intake =
+                    Some(Intake::on_worker(&ingest, host.clone(), net.clone(), relay, bases));
+            }
             Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
             node.worker = Some((store, follower));
         }
@@ -125,6 +163,18 @@ impl Node {
     /// What it offers to clients, if it is a gateway.
     pub fn front(&self) -> Result<&Front> {
         self.front.as_ref().ok_or_else(|| self.lacks("gateway"))
+    }
+
+    /// Where it takes batches, if it is a gateway or a worker.
+    pub fn intake(&self) -> Result<&Intake> {
+        self.intake.as_ref().ok_or_else(|| self.lacks("gateway or worker"))
+    }
+
+    /// The rights of a token, unless it is unknown or has been revoked for a [`TOKEN_LEASE`]. The
+    /// caller sets a timeout.
+    pub async fn rights(&self, token: TokenHash) -> Result<Option<Rights>> {
+        let tokens = self.tokens.as_ref().ok_or_else(|| self.lacks("ledger, gateway or worker"))?;
+        Ok(tokens.check(token).await?.map(|(rights, _)| rights))
     }
 
     /// Its replica of the ledger, if it has one.

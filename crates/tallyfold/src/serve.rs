@@ -72,9 +72,9 @@ async fn serve(settings: &Settings) -> Result<()> {
     let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
 
     let sandboxes = sandbox::pool(settings)?;
-    let node =
-        Node::start(config(settings, me.clone(), sandboxes.clone()), host.clone(), net.clone())
-            .await?;
+    let mut config = config(settings, me.clone(), sandboxes.clone());
+    config.ingest.url = settings.url(clients.local_addr()?);
+    let node = Node::start(config, host.clone(), net.clone()).await?;
     if let Ok(front) = node.front() {
         host.spawn(front.clone().warm_up());
     }

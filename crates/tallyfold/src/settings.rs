@@ -1,6 +1,6 @@
 //! A node's settings: defaults, overridden by a TOML file, overridden by flags.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ pub struct Args {
     /// Where it listens for clients [default: 127.0.0.1:7001]
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
+    /// Where producers reach it, if that is not where it listens
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_http: Option<String>,
     /// Where a gateway listens for PostgreSQL's clients [default: the port after that of --http]
     #[arg(long, value_name = "HOST:PORT")]
     pg: Option<String>,
@@ -81,7 +84,7 @@ pub enum Role {
     Ledger,
     /// Takes batches and queries from clients
     Gateway,
-    /// Stores, scans and merges
+    /// Takes batches, and stores, scans and merges
     Worker,
 }
 
@@ -97,6 +100,7 @@ pub struct Settings {
     pub peer: String,
     pub advertise: Option<String>,
     pub http: String,
+    pub advertise_http: Option<String>,
     pub pg: Option<String>,
     pub seeds: Vec<String>,
     pub certs: Option<PathBuf>,
@@ -148,6 +152,7 @@ impl Default for Settings {
             peer: "127.0.0.1:7000".into(),
             advertise: None,
             http: "127.0.0.1:7001".into(),
+            advertise_http: None,
             pg: None,
             seeds: Vec::new(),
             certs: None,
@@ -235,11 +240,29 @@ impl Settings {
         self.certs.is_none() && !self.insecure
     }
 
+    /// The URL under which this node is named to producers, if they can be expected to reach it.
+    /// `listening` is the address of its HTTP socket.
+    pub fn url(&self, listening: SocketAddr) -> Option<String> {
+        let peer = self.advertise.as_ref().unwrap_or(&self.peer);
+        let (peer_host, _) = peer.rsplit_once(':')?;
+        let is_cluster_local = peer_host == "localhost"
+            || peer.parse::<SocketAddr>().is_ok_and(|peer| peer.ip().is_loopback());
+        let with_port = |host| format!("{host}:{}", listening.port());
+        let address = match &self.advertise_http {
+            Some(address) => address.clone(),
+            None if listening.ip().is_unspecified() => with_port(peer_host),
+            None if listening.ip().is_loopback() && !is_cluster_local => return None,
+            None => with_port(self.http.rsplit_once(':')?.0),
+        };
+        let scheme = if self.certs.is_some() { "https" } else { "http" };
+        Some(format!("{scheme}://{address}"))
+    }
+
     /// This node as the others should know it.
     pub fn member(&self) -> Result<Member> {
         let peer = self.advertise.as_ref().unwrap_or(&self.peer).clone();
         ensure!(
-            !peer.parse::<std::net::SocketAddr>().is_ok_and(|at| at.ip().is_unspecified()),
+            !peer.parse::<SocketAddr>().is_ok_and(|at| at.ip().is_unspecified()),
             "other nodes cannot reach this one at {peer}; give its address with --advertise"
         );
         let is = |role| self.roles.contains(&role);
@@ -256,6 +279,25 @@ mod tests {
     use serde_json::{Map, Value, from_value, json};
 
     use super::*;
+
+    #[test]
+    fn a_node_is_named_to_producers_only_by_an_address_that_they_can_reach() {
+        let url = |peer: &str, http: &str, advertise_http: Option<&str>| {
+            let advertise_http = advertise_http.map(Into::into);
+            let settings = Settings {
+                peer: peer.into(),
+                http: http.into(),
+                advertise_http,
+                ..Settings::default()
+            };
+            settings.url(http.parse().unwrap()).unwrap_or_default()
+        };
+        assert_eq!(url("127.0.0.1:1", "127.0.0.1:2", None), "http://127.0.0.1:2");
+        assert_eq!(url("a7:1", "0.0.0.0:2", None), "http://a7:2");
+        assert_eq!(url("a7:1", "10.0.0.7:2", None), "http://10.0.0.7:2");
+        assert_eq!(url("a7:1", "127.0.0.1:2", None), "");
+        assert_eq!(url("a7:1", "127.0.0.1:2", Some("proxy:80")), "http://proxy:80");
+    }
 
     #[test]
     fn the_document_has_every_setting_with_its_default() {

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -59,9 +59,30 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt, Failure> {
+        Ok(self.put_for_hint(table, producer, seq, format, body).await?.receipt)
+    }
+
+    /// Saves a batch, and also says where its producer should send the next.
+    pub async fn put_for_hint(
+        &self,
+        table: &str,
+        producer: &str,
+        seq: u64,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Saved, Failure> {
         let url = format!("{}{}", self.url, batch_path(table, producer, seq));
         let request = self.http.put(url).header("content-type", format.content_type()).body(body);
-        parse(&self.send(request).await?)
+        let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
+        let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
+        let home = home.map(String::from);
+        Ok(Saved { receipt: parse(&body_of(response).await?)?, home })
+    }
+
+    /// A client of another node of the same cluster, unless its token would travel without TLS.
+    pub fn sibling(&self, url: &str) -> Option<Self> {
+        let is_secure = |url: &str| url.starts_with("https://");
+        (is_secure(url) == is_secure(&self.url)).then(|| Self { url: url.into(), ..self.clone() })
     }
 
     /// Asks a question, or runs DDL.
@@ -149,12 +170,15 @@ fn escaped(name: &str) -> String {
 }
 
 async fn send(request: RequestBuilder) -> Result<Bytes, Failure> {
+    body_of(request.send().await?).await
+}
+
+async fn body_of(response: Response) -> Result<Bytes, Failure> {
     #[derive(Deserialize)]
     struct Envelope {
         error: Refusal,
     }
 
-    let response = request.send().await?;
     let status = response.status();
     let body = response.bytes().await?;
     if status.is_success() {
@@ -258,6 +282,15 @@ pub struct Receipt {
     pub rows: u64,
     /// Whether it had been saved before.
     pub duplicate: bool,
+}
+
+/// All of the reply to a saved batch.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Its body.
+    pub receipt: Receipt,
+    /// The URL in its header `Tallyfold-Home`.
+    pub home: Option<String>,
 }
 
 /// A query with its options. `None` leaves the choice to the gateway.

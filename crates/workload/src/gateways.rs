@@ -1,14 +1,19 @@
 //! A cluster's gateways, used as a careful client uses them: in turn, passing over any that has
 //! stopped answering, and trying again elsewhere when that is safe.
+//!
+//! A batch goes to the home that the reply to its producer's last one named. If that fails, the home
+//! is forgotten and the batch goes to a gateway, whose reply names a new one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Client, Failure, Format, Question, Receipt};
+use crate::client::{Client, Failure, Format, Question, Receipt, Saved};
 
 /// How long a request is tried again before the client gives up.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -27,25 +32,40 @@ pub struct Tried<T> {
 /// The gateways of one cluster.
 #[derive(Debug)]
 pub struct Gateways {
-    all: Vec<Arc<Gateway>>,
+    all: Vec<Arc<Node>>,
     // Apart, so that neither can fall into step with the other and favour one gateway.
     write_turn: AtomicUsize,
     query_turn: AtomicUsize,
+    /// None if hints are ignored.
+    homes: Option<Mutex<Homes>>,
 }
 
 #[derive(Debug)]
-struct Gateway {
+struct Node {
     client: Client,
     silent: AtomicBool,
+}
+
+#[derive(Debug)]
+struct Homes {
+    by_url: HashMap<String, Arc<Node>>,
+    /// By table and producer.
+    of_producer: HashMap<(String, String), Arc<Node>>,
 }
 
 impl Gateways {
     /// There must be at least one.
     pub fn new(clients: impl IntoIterator<Item = Client>) -> Self {
-        let gateway = |client| Arc::new(Gateway { client, silent: false.into() });
-        let all: Vec<_> = clients.into_iter().map(gateway).collect();
+        let all: Vec<_> = clients.into_iter().map(Node::new).collect();
         assert!(!all.is_empty(), "a cluster has a gateway");
-        Self { all, write_turn: 0.into(), query_turn: 0.into() }
+        let by_url = all.iter().map(|node| (node.client.url().into(), node.clone())).collect();
+        let homes = Some(Homes { by_url, of_producer: HashMap::new() }.into());
+        Self { all, write_turn: 0.into(), query_turn: 0.into(), homes }
+    }
+
+    /// The same gateways, to which all batches go in turn.
+    pub fn ignoring_hints(self) -> Self {
+        Self { homes: None, ..self }
     }
 
     /// Each gateway, whether or not it answers.
@@ -67,11 +87,22 @@ impl Gateways {
         body: &Bytes,
         timeout: Duration,
     ) -> Tried<Receipt> {
+        let key = (table.to_owned(), producer.to_owned());
+        let home =
+            self.homes.as_ref().and_then(|homes| homes.lock().of_producer.get(&key).cloned());
+        let home = home.filter(|home| !home.silent.load(Relaxed));
+        let gateways = std::iter::repeat_with(|| self.next(&self.write_turn).clone());
         let attempt = |client: &Client| {
             let client = client.with_timeout(timeout);
-            async move { client.put(table, producer, seq, Format::Arrow, body.clone()).await }
+            async move { client.put_for_hint(table, producer, seq, Format::Arrow, body.clone()).await }
         };
-        self.persist(&self.write_turn, attempt, Failure::is_retryable).await
+        let nodes = home.into_iter().chain(gateways);
+        let Tried { outcome, retries } = persist(nodes, attempt, Failure::is_retryable).await;
+        let hint = outcome.as_ref().ok().and_then(|saved| saved.home.as_deref());
+        if let Some(homes) = &self.homes {
+            homes.lock().follow(key, hint, &self.all[0].client);
+        }
+        Tried { outcome: outcome.map(|Saved { receipt, .. }| receipt), retries }
     }
 
     /// Asks, and goes elsewhere only if a gateway is silent: a refusal is the cluster's answer.
@@ -81,39 +112,66 @@ impl Gateways {
             async move { client.ask_unparsed(question).await }
         };
         let is_silence = |failure: &Failure| matches!(failure, Failure::Unanswered(_));
-        self.persist(&self.query_turn, attempt, is_silence).await
-    }
-
-    async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
-        &self,
-        turn: &AtomicUsize,
-        attempt: impl Fn(&Client) -> Attempt,
-        is_worth_retrying: impl Fn(&Failure) -> bool,
-    ) -> Tried<T> {
-        let (began, mut pause, mut retries) = (Instant::now(), FIRST_PAUSE, 0);
-        loop {
-            let gateway = self.next(turn);
-            let outcome = attempt(&gateway.client).await;
-            if let Err(Failure::Unanswered(_)) = outcome {
-                gateway.pass_over();
-            }
-            if !outcome.as_ref().is_err_and(&is_worth_retrying) || began.elapsed() > PATIENCE {
-                return Tried { outcome, retries };
-            }
-            sleep(pause).await;
-            (pause, retries) = (LONGEST_PAUSE.min(pause * 2), retries + 1);
-        }
+        let gateways = std::iter::repeat_with(|| self.next(&self.query_turn).clone());
+        persist(gateways, attempt, is_silence).await
     }
 
     /// The next in turn that is not silent, or simply the next if all are.
-    fn next(&self, turn: &AtomicUsize) -> &Arc<Gateway> {
+    fn next(&self, turn: &AtomicUsize) -> &Arc<Node> {
         let next = || &self.all[turn.fetch_add(1, Relaxed) % self.all.len()];
         let mut candidates = std::iter::repeat_with(next).take(self.all.len());
         candidates.find(|gateway| !gateway.silent.load(Relaxed)).unwrap_or_else(next)
     }
 }
 
-impl Gateway {
+/// Tries one of endless `nodes` after another.
+async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
+    mut nodes: impl Iterator<Item = Arc<Node>>,
+    attempt: impl Fn(&Client) -> Attempt,
+    is_worth_retrying: impl Fn(&Failure) -> bool,
+) -> Tried<T> {
+    let began = Instant::now();
+    let mut pause = FIRST_PAUSE;
+    let mut retries = 0;
+    loop {
+        let node = nodes.next().expect("the gateways take turns for ever");
+        let outcome = attempt(&node.client).await;
+        if let Err(Failure::Unanswered(_)) = outcome {
+            node.pass_over();
+        }
+        if !outcome.as_ref().is_err_and(&is_worth_retrying) || began.elapsed() > PATIENCE {
+            return Tried { outcome, retries };
+        }
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+        retries += 1;
+    }
+}
+
+impl Homes {
+    fn follow(&mut self, key: (String, String), hint: Option<&str>, gateway: &Client) {
+        match hint.and_then(|url| self.node_at(url, gateway)) {
+            Some(home) => self.of_producer.insert(key, home),
+            None => self.of_producer.remove(&key),
+        };
+    }
+
+    /// A new node is used only once it has answered, since a firewall may let through only gateways.
+    fn node_at(&mut self, url: &str, gateway: &Client) -> Option<Arc<Node>> {
+        if !self.by_url.contains_key(url) {
+            let node = Node::new(gateway.sibling(url)?);
+            node.pass_over();
+            self.by_url.insert(url.into(), node);
+        }
+        self.by_url.get(url).cloned()
+    }
+}
+
+impl Node {
+    fn new(client: Client) -> Arc<Self> {
+        Arc::new(Self { client, silent: false.into() })
+    }
+
     /// Leaves it out until it is ready, as a load balancer would.
     fn pass_over(self: &Arc<Self>) {
         if self.silent.swap(true, Relaxed) {
@@ -121,9 +179,9 @@ impl Gateway {
         }
         let watched = Arc::downgrade(self);
         tokio::spawn(async move {
-            while let Some(gateway) = watched.upgrade() {
-                if gateway.client.with_timeout(LONGEST_PAUSE).get("/readyz").await.is_ok() {
-                    return gateway.silent.store(false, Relaxed);
+            while let Some(node) = watched.upgrade() {
+                if node.client.with_timeout(LONGEST_PAUSE).get("/readyz").await.is_ok() {
+                    return node.silent.store(false, Relaxed);
                 }
                 sleep(LONGEST_PAUSE).await;
             }

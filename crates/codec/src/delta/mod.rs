@@ -10,8 +10,9 @@
 //! - each measure, as far as it differs from the prediction (`measure`).
 //!
 //! Coding a batch gives both sides the same new context. If theirs were not the same, or two series
-//! had one hash, the reader gets an error or other rows, so the caller must check a digest. Nothing
-//! in this coding is ever stored, so it is free to change between versions.
+//! had one hash, the reader gets an error or other rows, so the caller must check a digest. No
+//! delta is ever stored, and a stored context that is misread costs only bytes. So this coding is free
+//! to change between versions.
 
 mod labels;
 mod measure;
@@ -73,6 +74,25 @@ impl DeltaContext {
     /// How many series it remembers.
     pub fn series(&self) -> usize {
         self.slots
+    }
+
+    /// The columns that name its series.
+    pub fn labels(&self) -> Labels {
+        self.labels
+    }
+
+    /// Writes it, to be stored.
+    pub fn write(&self, out: &mut Writer) {
+        out.varint(self.labels.0);
+        out.varint(self.slots as u64);
+        out.bytes(&self.names);
+        out.bytes(&self.notes);
+    }
+
+    /// The inverse of [`Self::write`].
+    pub fn read(input: &mut Reader) -> Result<Self> {
+        let (labels, slots) = read_header(input)?;
+        Ok(Self { labels, slots, names: input.bytes()?.into(), notes: input.bytes()?.into() })
     }
 
     /// How many rows a delta has, without decoding it.
@@ -172,7 +192,7 @@ impl DeltaContext {
     }
 }
 
-/// A delta's labels, and how many rows it has.
+/// The labels of a delta or a context, and how many rows or series it has.
 fn read_header(input: &mut Reader) -> Result<(Labels, usize)> {
     let labels = Labels(input.varint()?);
     match input.count()? {

@@ -1,15 +1,15 @@
-//! Codes a copy as a delta against what this gateway has sent the same replicas before.
+//! Codes a copy as a delta against what the same replicas have been sent before.
 //!
-//! For each producer and shard, the gateway and each replica keep the same [`DeltaContext`], named by
+//! For each producer and shard, the sender and each replica keep the same [`DeltaContext`], named by
 //! the attempt that made it. A producer's deltas thus form a chain. The next link is coded as soon as
 //! the last one is, without a wait for the replicas, so a backfill gains as much as live batches do.
 //!
-//! Contexts are in memory only, and nobody checks who still has one: a replica that lacks it asks for
-//! the whole copy, and then the next batch begins a new chain. Each gateway has its own contexts, so
-//! gateways need not agree on anything.
+//! Chains are in memory only, and nobody checks who still has one: a replica that lacks a link says
+//! so, and then the next batch begins a new chain. Each sender has its own chains, so senders need not
+//! agree on anything. One that is itself a replica begins a chain from the producer's
+//! [base](crate::bases), and any other from nothing.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,34 +22,42 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{DeltaContext, Labels, Reader};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Shard, Table, TableId};
-use tokio::time::{Instant, timeout};
-use xxhash_rust::xxh3::xxh3_64;
+use tallyfold_model::{Attempt, Catalog, Shard, Table};
+use tokio::time::timeout;
 
-use super::write::Parcel;
+use super::{study::Studies, write::Parcel};
 use crate::{
-    copies::{self, Form},
+    DeltaBases,
+    bases::{Base, ProducerHash},
+    copies::{self, Form, Reference},
     shelf::Shelf,
 };
 
-/// A table's labels are tried out at first, and again at pauses that double up to the longest.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(120);
-/// How long a trial waits for the next batch of the producer that it has picked.
-const SAMPLE_WAIT: Duration = Duration::from_secs(900);
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
 const LARGEST_COPY_BYTES: usize = 1 << 20;
 /// Producers share this many locks, so that few of them ever wait for another's batch.
 const LOCKS: usize = 1024;
 /// How long a batch waits for its producer's earlier ones to be coded, before it begins a new chain.
 const LONGEST_LOCK_WAIT: Duration = Duration::from_millis(50);
+/// A base is renewed after so many deltas. It is about as large as one copy, so that adds a
+/// sixty-fourth to what the replicas write.
+const DELTAS_PER_BASE: u32 = 64;
 
 pub struct DeltaEncoder {
     host: Host,
     chains: Mutex<Shelf<(Shard, String), Chain>>,
     /// One of these is held while a producer's chain is off the shelf.
     locks: Vec<tokio::sync::Mutex<()>>,
-    studies: Arc<Mutex<BTreeMap<TableId, Study>>>,
+    studies: Studies,
+    /// Only a worker has them.
+    bases: Option<DeltaBases>,
+}
+
+/// The replicas that a delta is sent to.
+#[derive(Clone, Copy)]
+pub struct Audience {
+    pub includes_us: bool,
+    pub all_answer: bool,
 }
 
 /// A copy as a delta.
@@ -57,15 +65,121 @@ pub struct DeltaEncoder {
 pub struct Delta {
     pub form: Form,
     is_chain_broken: Arc<AtomicBool>,
+    coder: Coder,
+    shard: Shard,
+    producer: ProducerHash,
+    /// The producer's base as it was before this delta, and where that is kept.
+    base: Option<(Base, DeltaBases)>,
 }
 
 /// The end of a producer's chain of deltas.
-#[derive(Default)]
 struct Chain {
-    /// The last attempt, which names the context that it leaves with the replicas.
-    last: Option<Attempt>,
-    context: DeltaContext,
+    reference: Reference,
+    context: Arc<DeltaContext>,
+    deltas_since_base: u32,
     is_broken: Arc<AtomicBool>,
+}
+
+/// A copy, ready to be coded against any context.
+#[derive(Clone)]
+struct Coder {
+    host: Host,
+    table: Arc<Table>,
+    labels: Labels,
+    copy: Bytes,
+    rows: usize,
+}
+
+impl DeltaEncoder {
+    pub fn new(host: Host, budget_bytes: usize, bases: Option<DeltaBases>) -> Self {
+        Self {
+            studies: Studies::new(host.clone()),
+            host,
+            chains: Shelf::new(budget_bytes).into(),
+            locks: std::iter::repeat_with(Default::default).take(LOCKS).collect(),
+            bases,
+        }
+    }
+
+    pub fn forget_dropped_tables(&self, catalog: &Catalog) {
+        self.studies.forget_dropped_tables(catalog);
+    }
+
+    /// The copy as a delta, if that is worth sending. It is coded from the copy and not from the
+    /// client's rows, so a replica that finds the right digest in it has proven the whole copy too.
+    pub async fn encode(
+        &self,
+        table: &Arc<Table>,
+        shard: Shard,
+        attempt: Attempt,
+        parcel: &Parcel,
+        audience: Audience,
+    ) -> Option<Delta> {
+        let Parcel { batch, copy, rows, .. } = parcel;
+        if copy.len() > LARGEST_COPY_BYTES {
+            return None;
+        }
+        let producer = ProducerHash::of(&batch.producer);
+        let bases = self.bases.as_ref().filter(|_| audience.includes_us);
+        let find_base = || bases?.get(shard, producer);
+        let used_before = find_base().map(|base| base.context.labels());
+        let labels = self.studies.labels(table, &batch.producer, copy, used_before)?;
+        let coder = Coder {
+            host: self.host.clone(),
+            table: table.clone(),
+            labels,
+            copy: copy.clone(),
+            rows: *rows as usize,
+        };
+
+        let _locked = timeout(LONGEST_LOCK_WAIT, self.locks[producer.index(LOCKS)].lock()).await;
+        let base = find_base().filter(|base| base.context.labels() == labels);
+        let key = (shard, batch.producer.clone());
+        let chain = self.chains.lock().take(&key).filter(|chain| !chain.is_broken.load(Relaxed));
+        let chain = chain.unwrap_or_else(|| Chain::begin(producer, base.as_ref()));
+        let (coded, context) = coder.encode(chain.context.clone()).await?;
+
+        // A replica that misses a renewal would come back with a base that nobody else has.
+        let renews = bases.is_some() && audience.all_answer && chain.wants_renewal(base.as_ref());
+        let renews_base = renews.then_some(producer);
+        if let Some(bases) = bases {
+            bases.note_delta(shard, attempt, chain.reference, renews_base, &context);
+        }
+        let bytes = context.bytes();
+        let longer = Chain {
+            reference: Reference::Previous(attempt),
+            context,
+            deltas_since_base: if renews { 0 } else { chain.deltas_since_base.saturating_add(1) },
+            is_broken: chain.is_broken.clone(),
+        };
+        self.chains.lock().put(key, longer, bytes);
+        Some(Delta {
+            form: Form::Delta { against: chain.reference, renews_base, coded },
+            is_chain_broken: chain.is_broken,
+            coder,
+            shard,
+            producer,
+            base: base.zip(bases.cloned()),
+        })
+    }
+}
+
+impl Chain {
+    fn begin(producer: ProducerHash, base: Option<&Base>) -> Self {
+        let (reference, context) = match base {
+            Some(base) => (Reference::Base(producer, base.attempt), base.context.clone()),
+            None => (Reference::Empty(producer), Arc::default()),
+        };
+        Self { reference, context, deltas_since_base: 0, is_broken: Arc::default() }
+    }
+
+    /// Whether the next link should become the base. A producer's very first batch never does, so
+    /// one that sends only once costs the disks nothing.
+    fn wants_renewal(&self, base: Option<&Base>) -> bool {
+        let is_first = matches!(self.reference, Reference::Empty(_));
+        let is_stored = base.is_some_and(|base| base.is_stored);
+        !is_first && (!is_stored || self.deltas_since_base >= DELTAS_PER_BASE)
+    }
 }
 
 impl Delta {
@@ -73,109 +187,42 @@ impl Delta {
     pub fn break_chain(&self) {
         self.is_chain_broken.store(true, Relaxed);
     }
-}
 
-/// What is known of a table's columns.
-struct Study {
-    /// None if its batches do not resemble each other.
-    labels: Option<Labels>,
-    /// What the last trial found.
-    found: Option<Option<Labels>>,
-    /// A producer and its last copy, for the next trial.
-    sample: Option<(String, Bytes)>,
-    /// When to pick a new sample.
-    due: Instant,
-    pause: Duration,
-}
-
-impl Study {
-    /// One odd producer must not cost all the others their contexts, so only the first guess gives
-    /// way to a single trial.
-    fn conclude(&mut self, found: Option<Labels>) {
-        if self.found.replace(found).is_none_or(|before| before == found) {
-            self.labels = found;
-        }
-    }
-}
-
-impl DeltaEncoder {
-    pub fn new(host: Host, budget_bytes: usize) -> Self {
-        Self {
-            host,
-            chains: Shelf::new(budget_bytes).into(),
-            locks: std::iter::repeat_with(Default::default).take(LOCKS).collect(),
-            studies: Arc::default(),
+    /// Says that a replica lacks the context that one form of this copy was coded against.
+    pub fn was_undecodable(&self, form: &Form) {
+        self.break_chain();
+        if let Form::Delta { against: Reference::Base(..), .. } = form
+            && let Some((_, bases)) = &self.base
+        {
+            bases.discard(self.shard, self.producer);
         }
     }
 
-    /// The copy as a delta, if that is worth sending. It is coded from the copy and not from the
-    /// client's rows, so a replica that finds the right digest in it has proven the whole copy too.
-    pub async fn encode(
-        &self,
-        catalog: &Catalog,
-        table: &Arc<Table>,
-        shard: Shard,
-        attempt: Attempt,
-        parcel: &Parcel,
-    ) -> Option<Delta> {
-        let Parcel { batch, copy, .. } = parcel;
-        if copy.len() > LARGEST_COPY_BYTES {
-            return None;
-        }
-        self.studies.lock().retain(|table, _| catalog.tables.contains_key(table));
-        let labels = self.study(table, &batch.producer, copy)?;
+    /// The same copy against the producer's base, for a replica that has lost the chain.
+    pub async fn against_base(&self) -> Option<Form> {
+        let Form::Delta { against: Reference::Previous(_), .. } = self.form else { return None };
+        let (base, _) = self.base.as_ref()?;
+        let (coded, _) = self.coder.encode(base.context.clone()).await?;
+        let against = Reference::Base(self.producer, base.attempt);
+        Some(Form::Delta { against, renews_base: None, coded })
+    }
+}
 
-        let lock = &self.locks[xxh3_64(batch.producer.as_bytes()) as usize % LOCKS];
-        let _locked = timeout(LONGEST_LOCK_WAIT, lock.lock()).await;
-        let key = (shard, batch.producer.clone());
-        let chain = self.chains.lock().take(&key).filter(|chain| !chain.is_broken.load(Relaxed));
-        let Chain { last, context, is_broken } = chain.unwrap_or_default();
-        let work_bytes = copies::delta_work_bytes(&table.spec, parcel.rows as usize, &context);
-        let table = table.clone();
-        let whole = copy.clone();
-        let code = move || context.encode(labels, &unpack(&table, &whole)?).ok();
-        let (coded, context) = self.host.bulk_of(work_bytes, code).await?;
+impl Coder {
+    /// The delta and the context that it leaves, unless the whole copy is clearly shorter.
+    async fn encode(&self, context: Arc<DeltaContext>) -> Option<(Bytes, Arc<DeltaContext>)> {
+        let work_bytes = copies::delta_work_bytes(&self.table.spec, self.rows, &context);
+        let Self { table, labels, copy, .. } = self.clone();
+        let code = move || context.encode(labels, &unpack(&table, &copy)?).ok();
+        let (coded, next) = self.host.bulk_of(work_bytes, code).await?;
         // A first batch has nothing to lean on, and may cost a little for the sake of the next.
-        if coded.len() > copy.len() + copy.len() / 8 {
-            return None;
-        }
-
-        let bytes = context.bytes();
-        let chain = Chain { last: Some(attempt), context, is_broken: is_broken.clone() };
-        self.chains.lock().put(key, chain, bytes);
-        let form = Form::Delta { after: last, coded: coded.into() };
-        Some(Delta { form, is_chain_broken: is_broken })
-    }
-
-    /// The table's labels as they are known now. Two batches of one producer start a trial, which
-    /// runs in the background.
-    fn study(&self, table: &Arc<Table>, producer: &str, copy: &Bytes) -> Option<Labels> {
-        let (mut studies, now) = (self.studies.lock(), Instant::now());
-        let study = studies.entry(table.id).or_insert_with(|| {
-            let labels = Some(Labels::guess(&table.spec.arrow_schema()));
-            Study { labels, found: None, sample: None, due: now, pause: FIRST_PAUSE }
-        });
-        if let Some((_, earlier)) = study.sample.take_if(|(sampled, _)| sampled == producer) {
-            (study.due, study.pause) = (now + study.pause, LONGEST_PAUSE.min(2 * study.pause));
-            let (id, table, later, in_use) = (table.id, table.clone(), copy.clone(), study.labels);
-            let trial = move || {
-                Labels::find(in_use, &unpack(&table, &earlier)?, &unpack(&table, &later)?).ok()
-            };
-            let (host, studies) = (self.host.clone(), self.studies.clone());
-            self.host.spawn(async move {
-                if let Some(found) = host.bulk(trial).await {
-                    studies.lock().entry(id).and_modify(|study| study.conclude(found));
-                }
-            });
-        } else if now >= study.due {
-            (study.sample, study.due) = (Some((producer.into(), copy.clone())), now + SAMPLE_WAIT);
-        }
-        study.labels
+        let is_short = coded.len() <= self.copy.len() + self.copy.len() / 8;
+        is_short.then(|| (coded.into(), Arc::new(next)))
     }
 }
 
 /// The rows of a copy, unless they are too many to be coded as a delta.
-fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
+pub fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
     let mut reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
     reader.rows(&table.spec.arrow_schema(), None).ok().filter(DeltaContext::takes)
 }

@@ -1,13 +1,20 @@
-//! A gateway's side of saving a batch: admit, check, place, copy, commit, acknowledge.
+//! Saving a batch, on a gateway or a worker: admit, check, place, copy, commit, acknowledge.
 //!
-//! The gateway reads its own replica of the ledger, which may be behind. A new batch needs no more
+//! Both take the same steps, and differ only in how they reach the [`ledger`]. A batch is cheapest at
+//! one of its own replicas, which has two copies to send and not three, so producers get a [`hint`].
+//!
+//! The node's view of the ledger may be behind. A new batch needs no more
 //! than that, since the ledger refuses a commit that rests on an old table or layout. Any *other*
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
 //! anew, so it is given only after a look at the newest snapshot.
 
 mod delta;
+mod hint;
+mod ledger;
 mod pack;
 mod place;
+mod relayed;
+mod study;
 mod window;
 mod write;
 mod writer;
@@ -21,9 +28,12 @@ use tallyfold_ledger::{Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
-use self::{delta::DeltaEncoder, pack::Packer, window::Window, writer::Writer};
+use self::{
+    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
+    window::Window, writer::Writer,
+};
 use crate::{
-    Config, Format,
+    Config, DeltaBases, Format, Relay,
     budget::ByteBudget,
     copies::{self, Fetch},
 };
@@ -51,8 +61,8 @@ struct Shared {
     config: Config,
     host: Host,
     net: Net,
-    ledger: Ledger,
-    writer: Writer,
+    ledger: LedgerClient,
+    urls: Urls,
     packer: Packer,
     deltas: DeltaEncoder,
     budget: ByteBudget,
@@ -62,24 +72,52 @@ struct Shared {
 }
 
 impl Intake {
-    /// Starts taking batches on a node that keeps the ledger.
-    pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
-        let shared = Arc::new(Shared {
+    /// Starts taking batches on a gateway, and relaying the commits of workers. It has `bases` if it
+    /// is a worker too.
+    pub fn on_gateway(
+        config: &Config,
+        host: Host,
+        net: Net,
+        ledger: Ledger,
+        bases: Option<DeltaBases>,
+    ) -> Self {
+        let writer = Writer::start(&host, ledger.clone());
+        relayed::serve(&net, &ledger, &writer);
+        Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, bases)
+    }
+
+    /// Starts taking batches on a worker that is no gateway.
+    pub fn on_worker(
+        config: &Config,
+        host: Host,
+        net: Net,
+        relay: Relay,
+        bases: DeltaBases,
+    ) -> Self {
+        let ledger = LedgerClient::Worker(Box::new(Relayed::new(relay, bases.clone())));
+        Self::start(config, host, net, ledger, Some(bases))
+    }
+
+    fn start(
+        config: &Config,
+        host: Host,
+        net: Net,
+        ledger: LedgerClient,
+        bases: Option<DeltaBases>,
+    ) -> Self {
+        Self(Arc::new(Shared {
             config: config.clone(),
-            host: host.clone(),
-            net,
-            writer: Writer::new(ledger.clone()),
             ledger,
+            urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
             packer: Packer::new(host.clone(), config.unpacked_bytes),
-            deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes),
+            deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
             window: Window::new(),
             stragglers: ByteBudget::new(config.budget_bytes / 4),
-        });
-        let intake = Self(shared.clone());
-        host.spawn(async move { shared.writer.keep_fencing().await });
-        intake
+            host,
+            net,
+        }))
     }
 
     /// Saves a batch, or finds it saved. After a retryable error it may or may not be.
@@ -127,8 +165,11 @@ impl Intake {
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        // Only a shortcut: if this replica cannot tell, the commit will.
-        let saved = self.0.ledger.find(table.id, batch).unwrap_or_default();
+        // Only a shortcut: if this node cannot tell, the commit will.
+        let saved = match self.0.ledger.may_be_replay(table.id, batch) {
+            true => self.0.ledger.find(table.id, batch).await.unwrap_or_default(),
+            false => None,
+        };
         let turn = self.0.window.enter().await?;
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
@@ -146,7 +187,7 @@ impl Intake {
         let Shared { host, net, ledger, .. } = &*self.0;
         ledger.newest().await?;
         let table = ledger.catalog().table(table)?.clone();
-        let (partition, entry) = ledger.find(table.id, batch)?.ok_or_else(|| {
+        let (partition, entry) = ledger.find(table.id, batch).await?.ok_or_else(|| {
             Error::new(
                 Code::UnknownBatch,
                 format!("batch {batch} has not been saved, or has expired"),

@@ -1,4 +1,4 @@
-//! How many batches a gateway has on their way to the workers at once.
+//! How many batches a node has on their way to the workers at once.
 //!
 //! More than the cluster can work on only lengthens its queues, until copies time out and are sent
 //! again, and the ledger's heartbeats wait behind them. So the excess waits here, where it costs

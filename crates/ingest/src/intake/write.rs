@@ -13,7 +13,12 @@ use tallyfold_model::{
     Table,
 };
 
-use super::{Receipt, Shared, conflict, delta::Delta, place::place, window::Turn};
+use super::{
+    Receipt, Shared, conflict,
+    delta::{Audience, Delta},
+    place::place,
+    window::Turn,
+};
 use crate::copies::{Form, Keep, Kept, until};
 
 const MOST_TRIES: u32 = 6;
@@ -45,7 +50,7 @@ impl Shared {
         let (mut failures, mut turn) = (BTreeMap::new(), Some(turn));
         let mut last_error = Error::unavailable("the cluster kept changing under this batch");
         for tries in 0..MOST_TRIES {
-            let attempt = self.writer.begin().await?;
+            let attempt = self.ledger.begin_attempt().await?;
             let layout = self.ledger.layout();
             let handicap = |id, it: &_| (!self.seems_reachable(it), failures.get(&id).copied());
             let (id, partition) = place(&layout, home, batch, handicap)
@@ -56,9 +61,10 @@ impl Shared {
             let form = Form::Whole(copy.clone());
             let keep = Keep { shard, attempt: attempt.name, since, digest, form };
             let mut delta = None;
-            if tries == 0 && partition.replicas != [self.net.me()] {
-                let catalog = self.ledger.catalog();
-                delta = self.deltas.encode(&catalog, table, shard, attempt.name, &parcel).await;
+            if failures.is_empty() && partition.replicas != [self.net.me()] {
+                let audience = self.audience(partition);
+                self.deltas.forget_dropped_tables(&self.ledger.catalog());
+                delta = self.deltas.encode(table, shard, attempt.name, &parcel, audience).await;
             }
             if let Err(error) = self.copy(&layout, partition, &keep, delta.as_ref(), tries).await {
                 delta.iter().for_each(Delta::break_chain);
@@ -84,8 +90,8 @@ impl Shared {
                     return Ok(Receipt { snapshot, rows, duplicate: true });
                 }
                 Outcome::Conflict => return Err(conflict(batch)),
-                Outcome::Stale => drop(self.ledger.newest().await?),
-                Outcome::Fenced => self.writer.was_fenced(name.writer).await,
+                Outcome::Stale => self.ledger.newest().await?,
+                Outcome::Fenced => self.ledger.was_fenced(name).await,
             }
         }
         Err(last_error)
@@ -133,7 +139,8 @@ impl Shared {
         Ok(())
     }
 
-    /// Has one replica make a copy durable, from the delta if it can.
+    /// Has one replica make a copy durable: from the delta, or else from one against the producer's
+    /// base, or else from the whole copy.
     fn send(
         &self,
         to: NodeId,
@@ -146,21 +153,34 @@ impl Shared {
         // A replica on this node takes the whole copy, which costs no network and no decoding.
         let delta = delta.filter(|_| to != net.me()).cloned();
         async move {
+            let offer = async |form| net.call(to, &Keep { form, ..whole.clone() }, timeout).await;
             if let Some(delta) = delta {
-                let keep = Keep { form: delta.form.clone(), ..whole };
-                match net.call(to, &keep, timeout).await? {
-                    Kept::Durable => return Ok(()),
-                    Kept::SendWhole => delta.break_chain(),
+                if offer(delta.form.clone()).await? == Kept::Durable {
+                    return Ok(());
+                }
+                delta.was_undecodable(&delta.form);
+                if let Some(form) = delta.against_base().await {
+                    if offer(form.clone()).await? == Kept::Durable {
+                        return Ok(());
+                    }
+                    delta.was_undecodable(&form);
                 }
             }
             match net.call(to, &whole, timeout).await? {
                 Kept::Durable => Ok(()),
-                Kept::SendWhole => Err(Error::corrupt(format!("{to} asks for what it was sent"))),
+                Kept::Undecodable => Err(Error::corrupt(format!("{to} refuses a whole copy"))),
             }
         }
     }
 
-    fn seems_reachable(&self, partition: &Partition) -> bool {
+    fn audience(&self, partition: &Partition) -> Audience {
+        Audience {
+            includes_us: partition.replicas.contains(&self.net.me()),
+            all_answer: self.answering(&partition.replicas) == partition.replicas.len(),
+        }
+    }
+
+    pub(super) fn seems_reachable(&self, partition: &Partition) -> bool {
         self.answering(&partition.replicas) >= partition.write_quorum()
     }
 

@@ -2,10 +2,17 @@
 //!
 //! A worker may delete an uncommitted copy only once its attempt can never be committed. One ledger
 //! record says so for many: the *fence*, below which every attempt of this writer is over.
+//!
+//! Every worker has to hear of every fence, so only gateways are writers. A worker that takes batches
+//! [leases](Lease) a run of names from one, which holds its fence below them for a time. If the worker
+//! is too slow for that, or the gateway restarts, the ledger refuses the commit and the worker tries
+//! again. So no clock has to be right.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Attempt, Result, WriterId};
 use tokio::time::{Instant, sleep};
@@ -16,6 +23,7 @@ const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
 const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
 
 pub struct Writer {
+    host: Host,
     ledger: Ledger,
     /// Opening a writer fences the one before, so only one task may be doing it.
     id: tokio::sync::Mutex<Option<WriterId>>,
@@ -29,25 +37,61 @@ struct Serials {
     highest_abandoned: Option<u64>,
 }
 
+/// Names for one worker's attempts, which nobody else is given.
+#[derive(Serialize, Deserialize)]
+pub struct Lease {
+    pub writer: WriterId,
+    pub serials: Range<u64>,
+}
+
+impl Lease {
+    /// How long a worker begins attempts under one lease.
+    pub const USED_FOR: Duration = Duration::from_secs(20);
+    /// How long the gateway holds its fence back, which leaves the last attempt ample time.
+    const HELD_FOR: Duration = Duration::from_secs(60);
+}
+
 /// An attempt that is under way. Dropping it, wherever the task stands, abandons it.
 pub struct OpenAttempt<'a> {
     pub name: Attempt,
-    writer: &'a Writer,
+    /// None if the name is leased, and so is fenced when its lease ends.
+    writer: Option<&'a Writer>,
     is_committed: bool,
 }
 
 impl Writer {
-    pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, id: None.into(), serials: Mutex::default() }
+    pub fn start(host: &Host, ledger: Ledger) -> Arc<Self> {
+        let writer =
+            Self { host: host.clone(), ledger, id: None.into(), serials: Mutex::default() };
+        let writer = Arc::new(writer);
+        host.spawn(writer.clone().keep_fencing());
+        writer
     }
 
     pub async fn begin(&self) -> Result<OpenAttempt<'_>> {
         let writer = self.id().await?;
+        let name = Attempt { writer, serial: self.open(1).start };
+        Ok(OpenAttempt { name, writer: Some(self), is_committed: false })
+    }
+
+    pub async fn lease(self: Arc<Self>, count: u16) -> Result<Lease> {
+        let writer = self.id().await?;
+        let serials = self.open(count.max(1).into());
+        let first = serials.start;
+        self.host.clone().spawn(async move {
+            sleep(Lease::HELD_FOR).await;
+            self.serials.lock().open.remove(&first);
+        });
+        Ok(Lease { writer, serials })
+    }
+
+    /// Takes the next serials. The fence stays below them until the first is no longer open.
+    fn open(&self, count: u64) -> Range<u64> {
         let mut serials = self.serials.lock();
-        let serial = serials.next;
-        serials.next += 1;
-        serials.open.insert(serial);
-        Ok(OpenAttempt { name: Attempt { writer, serial }, writer: self, is_committed: false })
+        let first = serials.next;
+        serials.next += count;
+        serials.open.insert(first);
+        first..serials.next
     }
 
     /// Makes the next attempt open a new writer, since someone took this gateway for dead.
@@ -55,7 +99,7 @@ impl Writer {
         self.id.lock().await.take_if(|id| *id == writer);
     }
 
-    pub async fn keep_fencing(&self) {
+    async fn keep_fencing(self: Arc<Self>) {
         // Opening a writer is what fences the attempts of this gateway's last life.
         while self.id().await.is_err() {
             sleep(FENCE_ABANDONED_EVERY).await;
@@ -93,6 +137,10 @@ impl Writer {
 }
 
 impl OpenAttempt<'_> {
+    pub fn leased(name: Attempt) -> Self {
+        Self { name, writer: None, is_committed: false }
+    }
+
     pub fn committed(mut self) {
         self.is_committed = true;
     }
@@ -100,7 +148,8 @@ impl OpenAttempt<'_> {
 
 impl Drop for OpenAttempt<'_> {
     fn drop(&mut self) {
-        let mut serials = self.writer.serials.lock();
+        let Some(writer) = self.writer else { return };
+        let mut serials = writer.serials.lock();
         serials.open.remove(&self.name.serial);
         if !self.is_committed {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));

@@ -1,10 +1,10 @@
 //! The delta contexts that a replica keeps, each under the attempt whose delta left it.
 //!
-//! A gateway sends a producer's next delta without waiting for the reply to the last. So the context
+//! A sender sends a producer's next delta without waiting for the reply to the last. So the context
 //! that a delta needs may be missing only because the delta before it is still being decoded, or has
 //! been overtaken on the way. It is then worth a short wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyfold_codec::DeltaContext;
@@ -17,11 +17,11 @@ use crate::shelf::Shelf;
 /// How long a delta waits for the one before it to arrive. A context that is really lost costs this
 /// much more than the round trip for the whole copy.
 const ARRIVAL_WAIT: Duration = Duration::from_millis(5);
-/// How long it then waits for that one to be decoded. This is well within the gateway's patience.
+/// How long it then waits for that one to be decoded. This is well within the sender's patience.
 const DECODING_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Contexts {
-    shelf: Mutex<Shelf<Attempt, DeltaContext>>,
+    shelf: Mutex<Shelf<Attempt, Arc<DeltaContext>>>,
     /// The attempts that have arrived and may yet leave a context, each with a signal for its end.
     announced: Mutex<BTreeMap<Attempt, CancellationToken>>,
 }
@@ -42,9 +42,8 @@ impl Contexts {
         Announced { contexts: self, attempt }
     }
 
-    /// The context that an attempt has left, or is about to. With no attempt, it is an empty one.
-    pub async fn take(&self, after: Option<Attempt>) -> Option<DeltaContext> {
-        let Some(after) = after else { return Some(DeltaContext::default()) };
+    /// The context that an attempt has left, or is about to.
+    pub async fn take(&self, after: Attempt) -> Option<Arc<DeltaContext>> {
         if let Some(context) = self.take_once_decoded(after).await {
             return Some(context);
         }
@@ -52,7 +51,7 @@ impl Contexts {
         self.take_once_decoded(after).await
     }
 
-    async fn take_once_decoded(&self, after: Attempt) -> Option<DeltaContext> {
+    async fn take_once_decoded(&self, after: Attempt) -> Option<Arc<DeltaContext>> {
         let decoded = self.announced.lock().get(&after).cloned();
         if let Some(decoded) = decoded {
             timeout(DECODING_WAIT, decoded.cancelled()).await.ok();
@@ -62,7 +61,7 @@ impl Contexts {
 }
 
 impl Announced<'_> {
-    pub fn put(self, context: DeltaContext) {
+    pub fn put(self, context: Arc<DeltaContext>) {
         let bytes = context.bytes();
         self.contexts.shelf.lock().put(self.attempt, context, bytes);
     }

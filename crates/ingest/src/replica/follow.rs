@@ -37,6 +37,7 @@ impl Replica {
                 let is_ours = partition.is_some_and(|it| it.is_held_by(self.net.me()));
                 if !is_ours || !catalog.tables.contains_key(&shard.table) {
                     self.store.remove(shard);
+                    self.bases.forget(shard);
                 }
             }
             if let Some(fences) = fences {

@@ -34,7 +34,7 @@ use tokio::{
 };
 
 use self::{contexts::Contexts, throttle::Throttle};
-use crate::{Config, budget::ByteBudget};
+use crate::{Config, DeltaBases, budget::ByteBudget};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -49,8 +49,9 @@ pub struct Replica {
     follower: Follower,
     view: watch::Sender<View>,
     budget: ByteBudget,
-    /// What the last delta of each producer, from each gateway, has left for the next.
+    /// What the last delta of each producer, from each sender, has left for the next.
     contexts: Contexts,
+    bases: DeltaBases,
     /// The copies that have arrived and are not yet on the disk.
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
@@ -79,7 +80,14 @@ struct View {
 
 impl Replica {
     /// Runs until the host stops. It must be the only caller of the follower's `next`.
-    pub fn start(config: &Config, host: Host, net: Net, store: Store, follower: Follower) {
+    pub fn start(
+        config: &Config,
+        host: Host,
+        net: Net,
+        store: Store,
+        follower: Follower,
+        bases: DeltaBases,
+    ) {
         let replica = Arc::new(Self {
             host: host.clone(),
             net,
@@ -88,6 +96,7 @@ impl Replica {
             view: watch::Sender::default(),
             budget: ByteBudget::new(config.budget_bytes),
             contexts: Contexts::new(config.delta_contexts_budget_bytes),
+            bases,
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),

@@ -1,4 +1,4 @@
-//! What a worker answers: a gateway's new copy, a peer's call for old ones, the steward's probe.
+//! What a worker answers: a new copy, a peer's call for old ones, the steward's probe.
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
-    copies::{self, Fetch, Form, Keep, Kept},
+    copies::{self, Fetch, Form, Keep, Kept, Reference},
     steward::survey::{Probe, Report},
 };
 
@@ -60,16 +60,18 @@ impl Replica {
                 let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
                 (self.host.bulk(check).await?, None)
             }
-            Form::Delta { after, coded } => {
-                let Some(last) = self.contexts.take(after).await else {
-                    return Ok(Kept::SendWhole);
+            Form::Delta { against, renews_base, coded } => {
+                let Some(last) = self.context(shard, against).await else {
+                    return Ok(Kept::Undecodable);
                 };
                 let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
                 let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
                 let expand = move || copies::expand(&table.spec, &last, &coded, digest);
                 let Ok((copy, next)) = self.host.bulk_of(work_bytes, expand).await else {
-                    return Ok(Kept::SendWhole);
+                    return Ok(Kept::Undecodable);
                 };
+                let next = Arc::new(next);
+                self.bases.note_delta(shard, attempt, against, renews_base, &next);
                 announced.put(next);
                 let room = self.budget.admit(copy.len())?;
                 (copy, Some(room))
@@ -78,7 +80,18 @@ impl Replica {
         self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
     }
 
-    /// Whether a whole copy needs no check here. This node's own gateway has just made the copy and
+    async fn context(&self, shard: Shard, reference: Reference) -> Option<Arc<DeltaContext>> {
+        match reference {
+            Reference::Empty(_) => Some(Arc::default()),
+            Reference::Previous(attempt) => self.contexts.take(attempt).await,
+            Reference::Base(producer, attempt) => {
+                let base = self.bases.get(shard, producer)?;
+                (base.attempt == attempt).then_some(base.context)
+            }
+        }
+    }
+
+    /// Whether a whole copy needs no check here. This node's own intake has just made the copy and
     /// its digest from the same rows, and cannot commit it until another replica has proven it.
     fn is_proven_elsewhere(&self, from: NodeId, shard: Shard) -> bool {
         let view = self.view.borrow();

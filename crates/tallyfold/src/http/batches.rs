@@ -7,17 +7,20 @@ use arrow::{
 use axum::{
     Json,
     extract::{Path, Query, Request, State, rejection::PathRejection},
-    http::{HeaderMap, HeaderName, StatusCode, header},
+    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
     response::IntoResponse,
 };
 use futures::TryStreamExt;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_model::{BatchId, Code, Error, Snapshot};
 use tallyfold_node::Listed;
 
 use super::{Failure, Reply, Shared, TIMEOUT, body, within};
+
+/// Names the node to which the producer had best send its next batch.
+const HOME: HeaderName = HeaderName::from_static("tallyfold-home");
 
 #[derive(Deserialize)]
 pub struct Name {
@@ -30,20 +33,24 @@ pub async fn save(
     State(app): Shared,
     name: Result<Path<Name>, PathRejection>,
     request: Request,
-) -> Reply<Json<Value>> {
+) -> Reply {
     let understood = || -> Reply<_> {
         let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
-        Ok((app.node.front()?, name.0, format(request.headers())?))
+        Ok((app.node.intake()?, name.0, format(request.headers())?))
     };
-    let (front, Name { table, producer, seq }, format) = match understood() {
+    let (intake, Name { table, producer, seq }, format) = match understood() {
         Ok(understood) => understood,
         Err(why) => return Err(body::decline(request, why).await),
     };
     let upload = app.uploads.batch(request).await?;
-    let saving = front.intake.save(&table, BatchId { producer, seq }, format, upload.bytes.clone());
+    let batch = BatchId { producer: producer.clone(), seq };
+    let saving = intake.save(&table, batch, format, upload.bytes.clone());
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
-    Ok(Json(json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate})))
+    let home = intake.home_url(&table, &producer).await;
+    let hint = home.and_then(|url| HeaderValue::from_str(&url).ok()).map(|url| [(HOME, url)]);
+    let receipt = json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate});
+    Ok((hint, Json(receipt)).into_response())
 }
 
 fn format(headers: &HeaderMap) -> Reply<Format> {

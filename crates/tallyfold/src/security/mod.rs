@@ -3,27 +3,24 @@
 //! A node is open or secure, with nothing in between. An open one asks for nothing, and so stays on
 //! loopback. A secure one has a folder of certificates, speaks only TLS, and wants a token.
 //!
-//! Tokens are kept in the ledger, as hashes, and looked up in the gateway's own replica. So that a
-//! replica which lags cannot honour a revoked token, it is believed only for a [`LEASE`] after it
-//! was known to be current, and a change of tokens waits that long before it is acknowledged. The
-//! root token is the exception: it must work before there is a ledger, so its hash is in the folder.
+//! Tokens are kept in the ledger, as hashes. A node believes what it knows of one for a
+//! [`TOKEN_LEASE`], so a change of tokens waits that long before it is acknowledged. The root token is
+//! the exception: it must work before there is a ledger, so its hash is in the folder.
 
 pub mod certs;
 pub mod tokens;
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result, Rights, Token, TokenHash};
-use tallyfold_node::Node;
-use tokio::time::{Instant, sleep, timeout};
+use tallyfold_node::{Node, TOKEN_LEASE};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::certs::Keys;
 
-const LEASE: Duration = Duration::from_secs(1);
 /// Allows for clocks that run at different speeds.
-const LEASE_AND_SLACK: Duration = Duration::from_millis(1200);
+const LEASE_AND_SLACK: Duration = TOKEN_LEASE.saturating_add(Duration::from_millis(200));
 /// Longer than an election.
 const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -32,13 +29,11 @@ const PATIENCE: Duration = Duration::from_secs(4);
 pub struct Guard {
     node: Node,
     keys: Option<Arc<Keys>>,
-    /// The replica has every change that was made before then.
-    current_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Guard {
     pub fn new(node: Node, keys: Option<Keys>) -> Self {
-        Self { node, keys: keys.map(Arc::new), current_at: Arc::default() }
+        Self { node, keys: keys.map(Arc::new) }
     }
 
     /// On a secure node, the TLS that clients must use. `protocol` is its name in ALPN.
@@ -57,18 +52,12 @@ impl Guard {
         if hash == keys.root {
             return Ok(Rights::ALL);
         }
-        let (ledger, now) = (self.node.ledger()?, Instant::now());
-        if self.current_at.lock().is_none_or(|then| now > then + LEASE) {
-            let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
-            timeout(PATIENCE, ledger.newest()).await.map_err(cut_off)??;
-            let mut current_at = self.current_at.lock();
-            *current_at = current_at.max(Some(now));
-        }
-        let rights = ledger.tokens().get(&hash).map(|token| token.rights);
+        let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
+        let rights = timeout(PATIENCE, self.node.rights(hash)).await.map_err(cut_off)??;
         rights.ok_or_else(|| refusal("the token is unknown, or has been revoked"))
     }
 
-    /// Gives a new token's secret, once every gateway honours it.
+    /// Gives a new token's secret, once every node honours it.
     pub async fn issue(&self, token: Token) -> Result<String> {
         let (secret, name) = (new_secret(), token.name.clone());
         self.node.ledger()?.add_token(hash(&secret), token).await?;
@@ -77,7 +66,7 @@ impl Guard {
         Ok(secret)
     }
 
-    /// Returns once no gateway honours the token.
+    /// Returns once no node honours the token.
     pub async fn revoke(&self, name: String) -> Result<()> {
         let outcome = self.node.ledger()?.revoke_token(name.clone()).await;
         let outcome = outcome.map(|_| tracing::info!(name, "revoked a token"));

@@ -8,8 +8,10 @@ use serde::Serialize;
 
 use super::groups::Trial;
 use super::query::Mix;
+use crate::client::Client;
 use crate::cluster::Spec;
 use crate::credentials::Credentials;
+use crate::gateways::Gateways;
 use crate::meters::{Scale, Size, Variant};
 
 /// Runs the Brightwater benchmark, and checks its answers.
@@ -61,6 +63,9 @@ pub struct Args {
     /// Forbid the load's queries to use what earlier ones left in any cache
     #[arg(long, help_heading = LOAD)]
     pub no_cache: bool,
+    /// Send every batch to the gateways in turn, and not to the home that the cluster names
+    #[arg(long, help_heading = LOAD)]
+    pub ignore_hints: bool,
     /// How long the load waits for each attempt at a request
     #[arg(long, help_heading = LOAD, default_value_t = 10_000)]
     pub timeout_ms: u32,
@@ -205,6 +210,12 @@ impl Args {
             base_port: self.base_port,
             options: self.secure.then(|| "--secure".into()).into_iter().chain(settings).collect(),
         })
+    }
+
+    /// The way in for the load's producers and askers.
+    pub(super) fn load_gateways(&self, clients: Vec<Client>) -> Gateways {
+        let gateways = Gateways::new(clients);
+        if self.ignore_hints { gateways.ignoring_hints() } else { gateways }
     }
 
     /// How often Q5 comes.

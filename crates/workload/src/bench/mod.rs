@@ -36,7 +36,6 @@ use self::query::Mix;
 use self::report::{History, Report};
 use self::target::Target;
 use crate::client::Listed;
-use crate::gateways::Gateways;
 use crate::meters::{Feed, Fleet, Scale, Schedule, Size, now_s};
 use crate::{faults, greedy};
 
@@ -83,7 +82,7 @@ async fn benchmark(args: &Args) -> Result<Report> {
     let size = Size { nodes: target.node_count, ..args.size() };
     let fleet = Arc::new(Fleet::new(size, args.variant, args.seed, now_s()));
     let schedule = Schedule::new(fleet.clone(), args.seed, args.hot_spot_moves);
-    let feed = Feed::new(schedule, Gateways::new(target.gateways.clone()), &args.table);
+    let feed = Feed::new(schedule, args.load_gateways(target.gateways.clone()), &args.table);
     let driver = Arc::new(Driver {
         feed: feed.clone(),
         mix: Mix::new(args.seed).into(),

@@ -45,6 +45,9 @@ impl<'a> Run<'a> {
         if args.no_cache {
             notes.push("No query was allowed to use a cache.".into());
         }
+        if args.ignore_hints {
+            notes.push("Producers sent to the gateways in turn, and not to their homes.".into());
+        }
         let (first_askings, measured) = Default::default();
         Self { args, target, driver, has_rollup: false, first_askings, measured, notes }
     }

@@ -91,6 +91,24 @@ impl Homes {
         lanes.get(((turn * lanes.len() as u128) >> 64) as usize).copied()
     }
 
+    /// The partition that all of a producer's batches go to, if there is just one.
+    pub fn of_producer(&self, producer: &str) -> Option<PartitionId> {
+        let streams = self.streams_of(xxh3_64(producer.as_bytes()));
+        if streams.len() > MOST_STREAMS_OF_A_SETTLER {
+            return None;
+        }
+        let in_use = streams.iter().filter(|(_, home)| home.weight > 0.0);
+        let mut lanes = in_use.flat_map(|(_, home)| &home.lanes);
+        let first = lanes.next()?;
+        lanes.all(|lane| lane == first).then_some(*first)
+    }
+
+    /// A producer's streams, or enough of them to show that it has too many to have one place.
+    fn streams_of(&self, producer: u64) -> Vec<(&Stream, &Home)> {
+        let all = Stream { producer, value: None }..=Stream { producer, value: Some(Value::MAX) };
+        self.streams.range(all).take(MOST_STREAMS_OF_A_SETTLER + 1).collect()
+    }
+
     /// Gives a stream a home, unless it has one. `rows` are those of its first batch.
     fn claim(&mut self, layout: &Layout, stream: Stream, rows: u32) {
         if self.streams.contains_key(&stream) {
@@ -115,8 +133,7 @@ impl Homes {
     /// from one value to another without moving any producer. The new stream takes over the
     /// partition and the weight of the old.
     fn inherit(&mut self, stream: Stream) -> Option<(PartitionId, f64)> {
-        let own = Stream { value: None, ..stream }..=Stream { value: Some(Value::MAX), ..stream };
-        let own: Vec<_> = self.streams.range(own).take(MOST_STREAMS_OF_A_SETTLER + 1).collect();
+        let own = self.streams_of(stream.producer);
         let batches: usize = own.iter().map(|(_, home)| usize::from(home.batches)).sum();
         let &(&old, home) = own.iter().max_by(|(_, a), (_, b)| a.weight.total_cmp(&b.weight))?;
         let &[partition] = &home.lanes[..] else { return None };

@@ -20,7 +20,6 @@ use crate::bench::query::{Kind, Query};
 use crate::bench::record::Kept;
 use crate::client::{Client, Receipt};
 use crate::clock::{false_clock, libfaketime};
-use crate::gateways::Gateways;
 use crate::meters::{Batch, Feed, Fleet, HOUR_S, REPORT_EVERY_S, Schedule, Sent, now_s};
 
 /// No batch is later than this.
@@ -57,7 +56,7 @@ impl History {
         let start_s = end_s - i64::from(size.history_hours) * HOUR_S;
         let fleet = Arc::new(Fleet::new(size, args.variant, args.seed, end_s));
         let schedule = Schedule::new(fleet.clone(), args.seed, None);
-        let feed = Feed::new(schedule, Gateways::new(rig.gateways()?), &args.table);
+        let feed = Feed::new(schedule, args.load_gateways(rig.gateways()?), &args.table);
 
         let retention_hours = args.deep.retention_hours;
         let create_table = feed.create_table(retention_hours);

@@ -1,0 +1,115 @@
+//! All that saving a batch needs from the ledger, whichever kind of node it is saved on.
+
+use std::sync::Arc;
+
+use tallyfold_ledger::{Commit, Ledger, Outcome};
+use tallyfold_model::{
+    Attempt, BatchId, Catalog, Entry, Extent, Layout, NodeId, PartitionId, Result, TableId,
+};
+
+use super::{
+    relayed::Relayed,
+    writer::{OpenAttempt, Writer},
+};
+
+/// The methods without a comment are those of [`Ledger`].
+pub enum LedgerClient {
+    /// A gateway has a replica of the ledger, and is a writer.
+    Gateway { ledger: Ledger, writer: Arc<Writer> },
+    /// A worker has the catalog and layout from its feed, and asks a gateway for all else.
+    Worker(Box<Relayed>),
+}
+
+impl LedgerClient {
+    pub fn catalog(&self) -> Arc<Catalog> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.catalog(),
+            Self::Worker(worker) => worker.relay.follower.catalog(),
+        }
+    }
+
+    pub fn layout(&self) -> Arc<Layout> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.layout(),
+            Self::Worker(worker) => worker.relay.follower.layout(),
+        }
+    }
+
+    /// Returns once the catalog and layout have every change that was acknowledged before the call.
+    pub async fn newest(&self) -> Result<()> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.newest().await.map(drop),
+            Self::Worker(worker) => worker.newest().await,
+        }
+    }
+
+    /// Whether it is worth a [`find`](Self::find) to spare a replay its copies.
+    pub fn may_be_replay(&self, table: TableId, batch: &BatchId) -> bool {
+        match self {
+            Self::Gateway { .. } => true,
+            Self::Worker(worker) => worker.may_be_replay(table, batch),
+        }
+    }
+
+    pub async fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.find(table, batch),
+            Self::Worker(worker) => worker.find(table, batch).await,
+        }
+    }
+
+    pub async fn home(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        extent: &Extent,
+        rows: u32,
+    ) -> Result<Option<PartitionId>> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.home(table, batch, extent, rows).await,
+            Self::Worker(worker) => worker.home(table, batch, extent, rows).await,
+        }
+    }
+
+    pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.home_of_producer(table, producer),
+            Self::Worker(worker) => worker.home_of_producer(table, producer),
+        }
+    }
+
+    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.commit(commit).await,
+            Self::Worker(worker) => worker.commit(commit).await,
+        }
+    }
+
+    /// Names a new attempt.
+    pub async fn begin_attempt(&self) -> Result<OpenAttempt<'_>> {
+        match self {
+            Self::Gateway { writer, .. } => writer.begin().await,
+            Self::Worker(worker) => worker.next_attempt().await.map(OpenAttempt::leased),
+        }
+    }
+
+    /// Says that the ledger has refused an attempt as fenced, so that the next gets a better name.
+    pub async fn was_fenced(&self, attempt: Attempt) {
+        match self {
+            Self::Gateway { writer, .. } => writer.was_fenced(attempt.writer).await,
+            Self::Worker(worker) => worker.was_fenced(attempt).await,
+        }
+    }
+
+    /// The gateway that a worker's commits go through.
+    pub fn relaying_gateway(&self) -> Option<NodeId> {
+        match self {
+            Self::Gateway { .. } => None,
+            Self::Worker(worker) => worker.relay.gateways().first().copied(),
+        }
+    }
+}

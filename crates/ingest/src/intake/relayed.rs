@@ -1,0 +1,258 @@
+//! The ledger as a worker's intake sees it, through a [`Relay`], and the gateway's side of those calls.
+//!
+//! The usual batch takes one call, its commit. The reply says where the producer's home is now, and
+//! the worker remembers that and the batch's number for the next time. What it remembers only saves
+//! calls: if it is wrong, one batch goes to another partition, or a replay is copied in vain.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{Commit, Ledger, Outcome};
+use tallyfold_model::{
+    Attempt, BatchId, Entry, Extent, KeySet, PartitionId, Placement, Result, Shard, Snapshot,
+    TableId,
+};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::{Instant, timeout};
+
+use super::writer::{Lease, Writer};
+use crate::{DeltaBases, Relay, bases::ProducerHash, shelf::Shelf};
+
+/// Enough for about 30,000 producers.
+const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
+/// A lease has twice the names that were used of the last, and at least this many. Longer leases
+/// would make the names, which are in every commit and entry, longer too.
+const SHORTEST_LEASE: u16 = 32;
+/// How often the feed is reminded that a new catalog or layout is awaited.
+const REMIND_EVERY: Duration = Duration::from_secs(1);
+
+/// Asks for the versions of the newest catalog and layout.
+#[derive(Serialize, Deserialize)]
+struct Newest;
+
+#[derive(Serialize, Deserialize)]
+struct Find(TableId, BatchId);
+
+#[derive(Serialize, Deserialize)]
+struct Place {
+    table: TableId,
+    batch: BatchId,
+    extent: Extent,
+    rows: u32,
+}
+
+/// Asks for so many names of attempts.
+#[derive(Serialize, Deserialize)]
+struct TakeLease(u16);
+
+#[derive(Serialize, Deserialize)]
+struct RelayCommit(Commit);
+
+#[derive(Serialize, Deserialize)]
+struct Committed {
+    outcome: Outcome,
+    /// See [`Ledger::home_of_producer`].
+    home: Option<PartitionId>,
+}
+
+const fn method(id: u8) -> Method {
+    Method { id, purpose: Purpose::Ledger, cancellable: true }
+}
+
+impl Request for Newest {
+    type Reply = [Snapshot; 2];
+    const METHOD: Method = method(50);
+}
+
+impl Request for Find {
+    type Reply = Option<(PartitionId, Entry)>;
+    const METHOD: Method = method(51);
+}
+
+impl Request for Place {
+    type Reply = Option<PartitionId>;
+    const METHOD: Method = method(52);
+}
+
+impl Request for TakeLease {
+    type Reply = Lease;
+    const METHOD: Method = method(53);
+}
+
+impl Request for RelayCommit {
+    type Reply = Committed;
+    const METHOD: Method = method(54);
+}
+
+/// Answers the workers, on a gateway.
+pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
+    net.serve_with(
+        (ledger.clone(), writer.clone()),
+        |(ledger, writer), _, request: RelayCommit| relay_commit(ledger, writer, request.0),
+    );
+    net.serve_with(writer.clone(), |writer, _, TakeLease(count)| writer.lease(count));
+    net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
+        ledger.newest().await?;
+        Ok([ledger.catalog().version, ledger.layout().version])
+    });
+    net.serve_with(ledger.clone(), |ledger, _, Find(table, batch)| async move {
+        ledger.find(table, &batch)
+    });
+    net.serve_with(ledger.clone(), |ledger, _, place: Place| async move {
+        ledger.home(place.table, &place.batch, &place.extent, place.rows).await
+    });
+}
+
+async fn relay_commit(ledger: Ledger, writer: Arc<Writer>, commit: Commit) -> Result<Committed> {
+    let Commit { shard: Shard { table, .. }, attempt, .. } = commit;
+    let producer = commit.batch.producer.clone();
+    let placement = ledger.catalog().tables.get(&table).map(|table| table.spec.placement);
+    if placement == Some(Placement::Packed) {
+        // The worker may have guessed the home. A stream that has none must still claim one.
+        ledger.home(table, &commit.batch, &commit.extent, commit.rows).await?;
+    }
+    let outcome = ledger.commit(commit).await?;
+    if outcome == Outcome::Fenced {
+        // The gateway may have no batches of its own from which to learn this.
+        writer.was_fenced(attempt.writer).await;
+    }
+    Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
+}
+
+pub struct Relayed {
+    pub relay: Relay,
+    bases: DeltaBases,
+    producers: Mutex<Shelf<(TableId, String), Producer>>,
+    /// Locked while a new lease is fetched, so that all who wait share it.
+    names: tokio::sync::Mutex<Option<Names>>,
+}
+
+/// What a producer's last commit through this worker has shown.
+#[derive(Clone)]
+struct Producer {
+    home: Option<PartitionId>,
+    /// The `cluster_by` values of its last batch. Other values may have another home.
+    keys: KeySet,
+    highest_seq: u64,
+}
+
+struct Names {
+    /// Its serials are those that are left.
+    lease: Lease,
+    first_serial: u64,
+    expires: Instant,
+}
+
+impl Names {
+    fn next(&mut self) -> Option<Attempt> {
+        if Instant::now() >= self.expires {
+            return None;
+        }
+        Some(Attempt { writer: self.lease.writer, serial: self.lease.serials.next()? })
+    }
+
+    fn used(&self) -> u64 {
+        self.lease.serials.start - self.first_serial
+    }
+}
+
+impl Relayed {
+    pub fn new(relay: Relay, bases: DeltaBases) -> Self {
+        let producers = Shelf::new(PRODUCERS_BUDGET_BYTES).into();
+        Self { relay, bases, producers, names: None.into() }
+    }
+
+    pub async fn newest(&self) -> Result<()> {
+        let [catalog, layout] = self.relay.call(&Newest).await?;
+        let follower = &self.relay.follower;
+        loop {
+            let changed = follower.changed();
+            if follower.catalog().version >= catalog && follower.layout().version >= layout {
+                return Ok(());
+            }
+            follower.expect(catalog.max(layout));
+            timeout(REMIND_EVERY, changed).await.ok();
+        }
+    }
+
+    /// Most producers count upwards, so a batch with a higher number than any before is new.
+    pub fn may_be_replay(&self, table: TableId, batch: &BatchId) -> bool {
+        self.producer(table, &batch.producer).is_some_and(|known| batch.seq <= known.highest_seq)
+    }
+
+    pub async fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        self.relay.call(&Find(table, batch.clone())).await
+    }
+
+    pub async fn home(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        extent: &Extent,
+        rows: u32,
+    ) -> Result<Option<PartitionId>> {
+        let remembered = match self.producer(table, &batch.producer) {
+            Some(known) => known.home.filter(|_| known.keys == extent.keys),
+            None => self.partition_with_rows_of(table, &batch.producer),
+        };
+        if remembered.is_some() {
+            return Ok(remembered);
+        }
+        self.relay.call(&Place { table, batch: batch.clone(), extent: extent.clone(), rows }).await
+    }
+
+    pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
+        self.producer(table, producer)?.home
+    }
+
+    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+        let request = RelayCommit(commit);
+        let Committed { outcome, home } = self.relay.call(&request).await?;
+        let Commit { shard, batch, extent, .. } = request.0;
+        let key = (shard.table, batch.producer);
+        let bytes = key.1.len();
+        let mut producers = self.producers.lock();
+        let highest_seq = producers.get(&key).map_or(0, |known| known.highest_seq).max(batch.seq);
+        producers.put(key, Producer { home, keys: extent.keys, highest_seq }, bytes);
+        Ok(outcome)
+    }
+
+    pub async fn next_attempt(&self) -> Result<Attempt> {
+        let mut names = self.names.lock().await;
+        loop {
+            if let Some(attempt) = names.as_mut().and_then(Names::next) {
+                return Ok(attempt);
+            }
+            let used = names.as_ref().map_or(0, Names::used);
+            let count = u16::try_from(2 * used).unwrap_or(u16::MAX).max(SHORTEST_LEASE);
+            let lease = self.relay.call(&TakeLease(count)).await?;
+            let expires = Instant::now() + Lease::USED_FOR;
+            *names = Some(Names { first_serial: lease.serials.start, lease, expires });
+        }
+    }
+
+    pub async fn was_fenced(&self, attempt: Attempt) {
+        let is_its_lease = |names: &mut Names| {
+            names.lease.writer == attempt.writer && names.first_serial <= attempt.serial
+        };
+        self.names.lock().await.take_if(is_its_lease);
+    }
+
+    fn producer(&self, table: TableId, name: &str) -> Option<Producer> {
+        self.producers.lock().get(&(table, name.into())).cloned()
+    }
+
+    /// A partition of this worker's that has been sent the producer's batches before. A producer that
+    /// comes here for the first time was most likely told to, and that partition is its home.
+    fn partition_with_rows_of(&self, table: TableId, producer: &str) -> Option<PartitionId> {
+        let producer = ProducerHash::of(producer);
+        let has_base =
+            |&partition: &_| self.bases.get(Shard { table, partition }, producer).is_some();
+        self.relay.follower.layout().partitions.keys().copied().find(has_base)
+    }
+}

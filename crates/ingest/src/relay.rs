@@ -1,0 +1,69 @@
+//! A worker's calls to a gateway, which asks the ledger on its behalf.
+//!
+//! Workers keep no replica of the ledger, and hundreds of them must not each talk to its leader. So a
+//! worker calls the gateway whose feed it follows, over the connection that it has anyway, and its
+//! commits join that gateway's next tick. The leader hears from as many nodes as before.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tallyfold_ledger::Follower;
+use tallyfold_model::{Code, Error, NodeId, Result};
+use tallyfold_net::{Net, Request};
+use tokio::time::{sleep, timeout};
+
+/// How long one gateway is waited for before the next is asked as well. It doubles each time.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause after a round in which no gateway could help.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A worker's way to the gateways. Cheap to clone.
+#[derive(Clone)]
+pub struct Relay {
+    net: Net,
+    pub(crate) follower: Follower,
+}
+
+impl Relay {
+    /// It learns of the gateways from the follower.
+    pub fn new(net: Net, follower: Follower) -> Self {
+        Self { net, follower }
+    }
+
+    /// The first answer that any gateway gives. The request may be handled more than once.
+    ///
+    /// This waits for as long as the gateways wait for the ledger. It fails if none of them can be
+    /// reached, so that a worker which is cut off soon sends its producers elsewhere.
+    pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
+        let mut calls = FuturesUnordered::new();
+        let mut patience = FIRST_PATIENCE;
+        loop {
+            let gateways = self.gateways();
+            for &gateway in &gateways {
+                calls.push(self.net.call(gateway, request, CALL_TIMEOUT));
+                match timeout(patience, calls.select_next_some()).await {
+                    Ok(Err(Error { code: Code::Unavailable | Code::Timeout, .. })) => {}
+                    Ok(reply) => return reply,
+                    Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
+                }
+            }
+            if gateways.iter().all(|&gateway| self.net.is_suspect(gateway)) {
+                return Err(Error::unavailable("this worker can reach no gateway"));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The gateways, best first.
+    pub(crate) fn gateways(&self) -> Vec<NodeId> {
+        let layout = self.follower.layout();
+        let source = self.follower.source();
+        let gateways = layout.members.values().filter(|member| member.roles.gateway);
+        let mut gateways = Vec::from_iter(gateways.map(|member| member.id));
+        let is_far = |node| layout.site(node) != layout.site(self.net.me());
+        gateways
+            .sort_by_key(|&node| (self.net.is_suspect(node), Some(node) != source, is_far(node)));
+        gateways
+    }
+}
