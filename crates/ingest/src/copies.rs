@@ -78,7 +78,7 @@ pub enum Form {
 /// The context that a delta was coded against.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Reference {
-    /// An empty one. The context that results is the producer's [base](crate::bases), if it has none.
+    /// An empty one. The result becomes the producer's [base](crate::bases), unless one is stored.
     Empty(ProducerHash),
     /// The producer's base, which this attempt left. It stays for others to use.
     Base(ProducerHash, Attempt),

@@ -6,17 +6,21 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, NodeId, Result};
 use tallyfold_net::{Net, Request};
 use tokio::time::{sleep, timeout};
+
+use crate::steward::survey::ProbeLedger;
 
 /// How long one gateway is waited for before the next is asked as well. It doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pause after a round in which no gateway could help.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// A worker's way to the gateways. Cheap to clone.
 #[derive(Clone)]
@@ -32,15 +36,12 @@ impl Relay {
     }
 
     /// The first answer that any gateway gives. The request may be handled more than once.
-    ///
-    /// This waits for as long as the gateways wait for the ledger. It fails if none of them can be
-    /// reached, so that a worker which is cut off soon sends its producers elsewhere.
+    /// This waits for as long as the gateways or the ledger are out of reach.
     pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
         let mut calls = FuturesUnordered::new();
         let mut patience = FIRST_PATIENCE;
         loop {
-            let gateways = self.gateways();
-            for &gateway in &gateways {
+            for gateway in self.gateways() {
                 calls.push(self.net.call(gateway, request, CALL_TIMEOUT));
                 match timeout(patience, calls.select_next_some()).await {
                     Ok(Err(Error { code: Code::Unavailable | Code::Timeout, .. })) => {}
@@ -48,10 +49,26 @@ impl Relay {
                     Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
                 }
             }
-            if gateways.iter().all(|&gateway| self.net.is_suspect(gateway)) {
-                return Err(Error::unavailable("this worker can reach no gateway"));
-            }
             sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Returns once no gateway answers even a probe. It sends nothing in its first second.
+    pub(crate) async fn cut_off(&self) {
+        let probe =
+            |gateway, timeout| self.net.call(gateway, &ProbeLedger, timeout).map(|it| it.is_ok());
+        loop {
+            sleep(PROBE_EVERY).await;
+            let gateways = self.gateways();
+            if let Some(&best) = gateways.first()
+                && probe(best, PROBE_EVERY).await
+            {
+                continue;
+            }
+            let probes = gateways.into_iter().map(|gateway| probe(gateway, LAST_PROBE_TIMEOUT));
+            if !FuturesUnordered::from_iter(probes).any(std::future::ready).await {
+                return;
+            }
         }
     }
 

@@ -1,11 +1,11 @@
-//! Stands in for HTTP: hands the clients' requests to a gateway, and its replies back.
+//! Stands in for HTTP: hands the clients' requests to a node, and its replies back.
 
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
-use tallyfold_node::{Front, json};
+use tallyfold_node::{Front, Node, json};
 use tallyfold_query::{OnUnreachable, Question};
 use tallyfold_workload::{
     client::{self, Answer, Failure, Listed, Receipt, Refusal},
@@ -16,20 +16,28 @@ use tokio::time::Instant;
 use crate::world::{SITES, World};
 
 impl World {
-    /// A request is a part of its gateway's process, and dies with it.
+    /// Makes a request of a gateway.
     pub async fn visit<T>(
         &self,
         gateway: usize,
         request: impl AsyncFnOnce(Front) -> Result<T, Error>,
     ) -> Result<T, Failure> {
+        self.visit_node(gateway, async move |node: Node| request(node.front()?.clone()).await).await
+    }
+
+    /// A request is a part of its node's process, and dies with it.
+    async fn visit_node<T>(
+        &self,
+        node: usize,
+        request: impl AsyncFnOnce(Node) -> Result<T, Error>,
+    ) -> Result<T, Failure> {
         let unanswered = |why: &str| Failure::Unanswered(why.into());
         let node =
-            self.node(NodeId(gateway as u32)).ok_or_else(|| unanswered("connection refused"))?;
-        let front = node.front().map_err(refusal)?.clone();
+            self.node(NodeId(node as u32)).ok_or_else(|| unanswered("connection refused"))?;
         tokio::select! {
             biased;
             () = node.host().stopped() => Err(unanswered("connection reset")),
-            reply = request(front) => reply.map_err(refusal),
+            reply = request(node.clone()) => reply.map_err(refusal),
         }
     }
 }
@@ -39,17 +47,33 @@ impl Gateways for World {
         SITES as usize
     }
 
-    async fn save(&self, gateway: usize, seed: u64, save: Save) -> Result<Receipt, Failure> {
+    fn is_member(&self, node: usize) -> bool {
+        !self.all(|member| member.id.0 as usize == node).is_empty()
+    }
+
+    async fn save(
+        &self,
+        node: usize,
+        seed: u64,
+        save: Save,
+    ) -> Result<(Receipt, Option<usize>), Failure> {
         let batch = BatchId { producer: save.producer(), seq: save.identity.seq };
         let format = Format::of_content_type(save.format.content_type()).map_err(refusal)?;
-        let (table, body) = (save.identity.table.name(), save.body(seed));
-        let saving = async move |front: Front| front.intake.save(table, batch, format, body).await;
-        let saved = self.visit(gateway, saving).await?;
-        Ok(Receipt {
+        let table = save.identity.table.name();
+        let saving = async move |node: Node| {
+            let intake = node.intake()?;
+            let saved = intake.save(table, batch, format, save.body(seed)).await?;
+            Ok((saved, intake.home_url(table, &save.producer()).await))
+        };
+        let (saved, home_url) = self.visit_node(node, saving).await?;
+        let receipt = Receipt {
             snapshot: saved.snapshot.0,
             rows: saved.rows.into(),
             duplicate: saved.duplicate,
-        })
+        };
+        // Here a node's URL is its name.
+        let home = home_url.and_then(|url| url.parse::<NodeId>().ok());
+        Ok((receipt, home.map(|node| node.0 as usize)))
     }
 
     async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {

@@ -11,6 +11,7 @@ use crate::{audit, fading::Fading, mixing, reseating, scene, storm, world::World
 
 const PACE: Pace = Pace {
     producers: 4,
+    homing_producers: 3,
     askers: 4,
     batch_rows: 12,
     rest: Duration::from_millis(350),

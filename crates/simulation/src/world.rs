@@ -124,6 +124,7 @@ impl World {
         };
         tracing::info!("{id} starts");
         let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
+        config.ingest.url = Some(id.to_string());
         config.ingest.replace_after = REPLACE_AFTER;
         config.ledger.replace_voter_after = REPLACE_AFTER;
         if state.is_cramped {

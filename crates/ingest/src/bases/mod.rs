@@ -5,7 +5,7 @@
 //! replicas of a shard keep one more context for each producer, its *base*, from which any of them can
 //! begin a chain. It is a dictionary of the producer's series, with their usual levels.
 //!
-//! A producer's first delta leaves a base in memory. A replica that takes the producer's batches then
+//! A delta against nothing leaves a base in memory. A replica that takes the producer's batches then
 //! *renews* the base now and then, and a renewed base is stored in a [`file`]. Nothing checks that the
 //! replicas agree: a base is named by the attempt that left it, and one that is missing, old or
 //! damaged costs a whole copy.
@@ -117,7 +117,7 @@ impl DeltaBases {
             self.0.has_changed.notify_one();
         } else if let Reference::Empty(producer) = against {
             let mut state = self.0.state.lock();
-            if state.shelf.get(&(shard, producer)).is_none() {
+            if state.shelf.get(&(shard, producer)).is_none_or(|base| !base.is_stored) {
                 state.put((shard, producer), base(false));
             }
         }

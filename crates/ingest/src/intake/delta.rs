@@ -135,7 +135,8 @@ impl DeltaEncoder {
         let _locked = timeout(LONGEST_LOCK_WAIT, self.locks[producer.index(LOCKS)].lock()).await;
         let base = find_base().filter(|base| base.context.labels() == labels);
         let key = (shard, batch.producer.clone());
-        let chain = self.chains.lock().take(&key).filter(|chain| !chain.is_broken.load(Relaxed));
+        let chain = self.chains.lock().take(&key);
+        let chain = chain.filter(|it| !it.is_broken.load(Relaxed) && it.context.labels() == labels);
         let chain = chain.unwrap_or_else(|| Chain::begin(producer, base.as_ref()));
         let (coded, context) = coder.encode(chain.context.clone()).await?;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyfold_ledger::{Commit, Ledger, Outcome};
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Extent, Layout, NodeId, PartitionId, Result, TableId,
+    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, TableId,
 };
 
 use super::{
@@ -103,6 +103,15 @@ impl LedgerClient {
             Self::Gateway { writer, .. } => writer.was_fenced(attempt.writer).await,
             Self::Worker(worker) => worker.was_fenced(attempt).await,
         }
+    }
+
+    /// Returns only on a worker that can reach no gateway, whose producers had better go to one.
+    pub async fn cut_off(&self) -> Error {
+        match self {
+            Self::Gateway { .. } => std::future::pending().await,
+            Self::Worker(worker) => worker.relay.cut_off().await,
+        }
+        Error::unavailable("this worker can reach no gateway; send the batch to one")
     }
 
     /// The gateway that a worker's commits go through.

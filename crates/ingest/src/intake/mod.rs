@@ -142,6 +142,21 @@ impl Intake {
             Error::new(Code::Overloaded, "earlier batches are still waiting; send this one again")
         };
         let _admitted = backlog.admit().ok_or_else(behind)?;
+        tokio::select! {
+            biased;
+            verdict = self.decide(table, batch, format, body) => verdict,
+            error = ledger.cut_off() => Err(error),
+        }
+    }
+
+    async fn decide(
+        &self,
+        table: &str,
+        batch: BatchId,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt> {
+        let ledger = &self.0.ledger;
         let look_up = || ledger.catalog().table(table).cloned();
         let known = look_up();
         let verdict = match &known {

@@ -87,10 +87,7 @@ impl Request for RelayCommit {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(
-        (ledger.clone(), writer.clone()),
-        |(ledger, writer), _, request: RelayCommit| relay_commit(ledger, writer, request.0),
-    );
+    net.serve_with(ledger.clone(), |ledger, _, RelayCommit(commit)| relay_commit(ledger, commit));
     net.serve_with(writer.clone(), |writer, _, TakeLease(count)| writer.lease(count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
@@ -104,8 +101,8 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     });
 }
 
-async fn relay_commit(ledger: Ledger, writer: Arc<Writer>, commit: Commit) -> Result<Committed> {
-    let Commit { shard: Shard { table, .. }, attempt, .. } = commit;
+async fn relay_commit(ledger: Ledger, commit: Commit) -> Result<Committed> {
+    let table = commit.shard.table;
     let producer = commit.batch.producer.clone();
     let placement = ledger.catalog().tables.get(&table).map(|table| table.spec.placement);
     if placement == Some(Placement::Packed) {
@@ -113,10 +110,6 @@ async fn relay_commit(ledger: Ledger, writer: Arc<Writer>, commit: Commit) -> Re
         ledger.home(table, &commit.batch, &commit.extent, commit.rows).await?;
     }
     let outcome = ledger.commit(commit).await?;
-    if outcome == Outcome::Fenced {
-        // The gateway may have no batches of its own from which to learn this.
-        writer.was_fenced(attempt.writer).await;
-    }
     Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
 }
 

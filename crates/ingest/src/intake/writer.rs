@@ -75,6 +75,11 @@ impl Writer {
     }
 
     pub async fn lease(self: Arc<Self>, count: u16) -> Result<Lease> {
+        // A gateway may have no batches of its own, from which it would learn that it was fenced.
+        let next = Attempt { writer: self.id().await?, serial: self.serials.lock().next };
+        if self.ledger.fences().covers(next) {
+            self.was_fenced(next.writer).await;
+        }
         let writer = self.id().await?;
         let serials = self.open(count.max(1).into());
         let first = serials.start;

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_ingest::{ClusterStatus, Config, Format, Intake, Receipt, Replica, Steward};
+use tallyfold_ingest::{
+    ClusterStatus, Config, DeltaBases, Format, Intake, Receipt, Relay, Replica, Steward,
+};
 use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Purpose, Weather};
@@ -24,7 +26,8 @@ pub struct Cluster {
 pub struct Node {
     pub machine: MemoryMachine,
     host: Host,
-    gateway: Option<(Ledger, Intake, Steward)>,
+    intake: Intake,
+    gateway: Option<(Ledger, Steward)>,
     store: Option<Store>,
 }
 
@@ -75,23 +78,28 @@ impl Cluster {
     }
 
     pub async fn start(&mut self, id: u32, machine: MemoryMachine) {
-        let (me, host, config) = (member(id), Host::new(machine.clone()), &self.config);
+        let me = member(id);
+        let host = Host::new(machine.clone());
+        let config = &Config { url: Some(id.to_string()), ..self.config.clone() };
         let net = self.wires.attach(&me, host.clone());
         let seeds = (0..GATEWAYS).map(|id| member(id).peer).collect();
         let joining = tallyfold_ledger::Config::new(me, seeds);
-        let mut node = Node { machine, host: host.clone(), gateway: None, store: None };
-        if id < GATEWAYS {
+        let node = if id < GATEWAYS {
             let ledger = Ledger::start(joining, host.clone(), net.clone(), Storage::Plain);
             let ledger = ledger.await.unwrap();
-            let intake = Intake::start(config, host.clone(), net.clone(), ledger.clone());
-            let steward = Steward::start(config, host, net, ledger.clone());
-            node.gateway = Some((ledger, intake, steward));
+            let intake =
+                Intake::on_gateway(config, host.clone(), net.clone(), ledger.clone(), None);
+            let steward = Steward::start(config, host.clone(), net, ledger.clone());
+            Node { machine, host, intake, gateway: Some((ledger, steward)), store: None }
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
             let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
-            Replica::start(config, host, net, store.clone(), follower);
-            node.store = Some(store);
-        }
+            let bases = DeltaBases::open(config, host.clone()).await;
+            let relay = Relay::new(net.clone(), follower.clone());
+            let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
+            Replica::start(config, host.clone(), net, store.clone(), follower, bases);
+            Node { machine, host, intake, gateway: None, store: Some(store) }
+        };
         self.nodes.insert(id, node);
     }
 
@@ -115,11 +123,16 @@ impl Cluster {
     }
 
     pub fn intake(&self, id: u32) -> &Intake {
-        &self.nodes[&id].gateway.as_ref().unwrap().1
+        &self.nodes[&id].intake
+    }
+
+    /// The node that a reply from this one would name as the home of the producer `p`.
+    pub async fn home(&self, id: u32) -> u32 {
+        self.intake(id).home_url("t", "p").await.unwrap().parse().unwrap()
     }
 
     pub async fn status(&self, id: u32) -> ClusterStatus {
-        self.nodes[&id].gateway.as_ref().unwrap().2.status().await
+        self.nodes[&id].gateway.as_ref().unwrap().1.status().await
     }
 
     pub fn replicas(&self, partition: u32) -> Vec<u32> {
@@ -127,8 +140,8 @@ impl Cluster {
         layout.partitions[&PartitionId(partition)].replicas.iter().map(|node| node.0).collect()
     }
 
-    pub async fn save_csv(&self, gateway: u32, seq: u64, csv: &str) -> Result<Receipt> {
-        let save = self.intake(gateway).save("t", batch(seq), Format::Csv, csv.to_owned().into());
+    pub async fn save_csv(&self, node: u32, seq: u64, csv: &str) -> Result<Receipt> {
+        let save = self.intake(node).save("t", batch(seq), Format::Csv, csv.to_owned().into());
         timeout(Duration::from_secs(60), save).await.expect("the batch is never decided")
     }
 

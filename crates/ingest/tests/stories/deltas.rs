@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::future::join_all;
-use tallyfold_host::MemoryMachine;
+use tallyfold_host::{Disk, MemoryMachine};
 use tallyfold_model::{Placement, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 
@@ -44,6 +44,35 @@ async fn save(cluster: &Cluster, seqs: Range<u64>) -> f64 {
         seconds(1).await;
     }
     (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (3 * METERS * seqs.count() as u64) as f64
+}
+
+/// Saves batches at a worker, and gives the bytes that each of a row's two copies took.
+async fn save_at(cluster: &Cluster, worker: u32, seqs: Range<u64>) -> f64 {
+    let before = cluster.sent_bytes(Purpose::Copy);
+    for seq in seqs.clone() {
+        cluster.save_csv(worker, seq, &csv(seq)).await.unwrap();
+        seconds(1).await;
+    }
+    (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (2 * METERS * seqs.count() as u64) as f64
+}
+
+/// A producer has sent twelve batches to the worker 3, which has found out the table's labels.
+async fn cluster_with_a_home() -> Cluster {
+    let cluster = cluster().await;
+    save_at(&cluster, 3, 0..12).await;
+    cluster
+}
+
+async fn restart(cluster: &mut Cluster, nodes: &[u32]) {
+    let machines = Vec::from_iter(nodes.iter().map(|&node| cluster.kill(node)));
+    for (&node, machine) in nodes.iter().zip(machines) {
+        cluster.start(node, machine).await;
+    }
+    cluster.heal().await;
+}
+
+fn stored_bases_bytes(cluster: &Cluster, worker: u32) -> usize {
+    cluster.machine(worker).read("delta-bases.1").map_or(0, |file| file.len())
 }
 
 async fn assert_all_are_held(cluster: &Cluster, batches: u64) {
@@ -138,4 +167,65 @@ async fn every_batch_comes_back_right_after_lost_doubled_and_overtaken_copies_an
     save(&cluster, 132..144).await;
     assert!(save(&cluster, 144..150).await < 1.2);
     assert_all_are_held(&cluster, 150).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_sends_two_deltas_even_of_the_first_batch_that_it_takes() {
+    let cluster = cluster().await;
+    for seq in 0..12 {
+        cluster.save_csv(0, seq, &csv(seq)).await.unwrap();
+        seconds(1).await;
+    }
+    let bytes = [save_at(&cluster, 3, 12..13).await, save_at(&cluster, 4, 13..14).await];
+    assert!(bytes.iter().all(|&bytes| bytes < 1.4), "{bytes:?}");
+    assert_all_are_held(&cluster, 14).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_batch_after_a_power_loss_of_all_nodes_is_a_delta() {
+    let mut cluster = cluster_with_a_home().await;
+    restart(&mut cluster, &[0, 1, 2, 3, 4, 5]).await;
+    let bytes = save_at(&cluster, 3, 12..13).await;
+    assert!(bytes < 1.4, "{bytes}");
+    assert_all_are_held(&cluster, 13).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_returns_is_sent_one_delta_in_vain_and_no_whole_copy() {
+    let mut cluster = cluster_with_a_home().await;
+    let machine = cluster.kill(4);
+    save_at(&cluster, 3, 12..90).await;
+    cluster.start(4, machine).await;
+    cluster.heal().await;
+    let bytes = save_at(&cluster, 3, 90..93).await;
+    assert!(bytes < 1.5, "{bytes}");
+    assert_all_are_held(&cluster, 93).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn bases_that_are_damaged_or_old_cost_a_few_whole_copies() {
+    let mut cluster = cluster_with_a_home().await;
+    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    save_at(&cluster, 3, 12..90).await;
+    cluster.machine(4).replace("delta-bases.1", &old).unwrap();
+    cluster.machine(5).flip_bit("delta-bases");
+    restart(&mut cluster, &[3, 4, 5]).await;
+    save_at(&cluster, 3, 90..96).await;
+    restart(&mut cluster, &[3, 4, 5]).await;
+    let bytes = save_at(&cluster, 3, 96..97).await;
+    assert!(bytes < 1.4, "{bytes}");
+    assert_all_are_held(&cluster, 97).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bases_stay_small_and_go_with_their_table() {
+    let cluster = cluster().await;
+    save_at(&cluster, 3, 0..1).await;
+    seconds(5).await;
+    assert_eq!(stored_bases_bytes(&cluster, 4), 0, "a producer that sends once costs no write");
+    save_at(&cluster, 3, 1..600).await;
+    assert!((1..4 * 8 * METERS as usize).contains(&stored_bases_bytes(&cluster, 4)));
+    replace_table(cluster.ledger(0), table_of("v")).await;
+    seconds(5).await;
+    assert_eq!(stored_bases_bytes(&cluster, 4), 0);
 }

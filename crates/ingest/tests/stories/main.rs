@@ -2,6 +2,7 @@
 
 mod cluster;
 mod deltas;
+mod homes;
 mod layout;
 mod repair;
 mod saving;

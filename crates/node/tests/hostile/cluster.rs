@@ -120,7 +120,12 @@ impl Cluster {
         let rows: String = (seq * 9..seq * 9 + 8).map(row).collect();
         let body = format!("id,ok,n,money,x,word,day,ts\n{rows}-1,,,,,,,2027-01-01T00:00:00Z\n");
         let batch = BatchId { producer: format!("p{}", seq % 4), seq };
-        patiently(self.front().intake.save("t", batch, Format::Csv, body.into())).await.map(drop)
+        // The last node is only a worker, and has its commits relayed.
+        let node = if seq % 4 == 3 { self.nodes.last() } else { self.nodes.first() };
+        let intake = node.unwrap().1.intake()?;
+        patiently(intake.save("t", batch.clone(), Format::Csv, body.into())).await?;
+        intake.home_url("t", &batch.producer).await;
+        Ok(())
     }
 
     pub async fn fetch(&self) -> Result<RecordBatch> {
@@ -144,7 +149,7 @@ impl Cluster {
     /// Reads and writes a little of everything.
     pub async fn work(&self) -> Result<()> {
         patiently(self.nodes[0].1.ready()).await?;
-        for seq in [0, 20] {
+        for seq in [0, 3, 20, 23] {
             self.save(seq).await?;
         }
         self.fetch().await?;

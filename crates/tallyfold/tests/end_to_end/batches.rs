@@ -1,6 +1,6 @@
 //! A batch counts exactly once, whatever carried it and however often.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch, StringArray},
@@ -9,7 +9,10 @@ use arrow::{
 use nix::sys::signal::Signal;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
-use tallyfold_workload::client::{Failure, Format, Question, Receipt};
+use tallyfold_workload::{
+    client::{Failure, Format, Question, Receipt, arrow_stream},
+    gateways::Gateways,
+};
 
 use crate::harness::{Cluster, raw_text, refusal, signal};
 
@@ -90,4 +93,44 @@ async fn late_data_is_ordinary_data_and_each_snapshot_can_be_listed_and_asked_ag
     assert_eq!(listed(0, early).await.unwrap(), [(9, 2, early)]);
     assert_eq!(listed(early, late).await.unwrap(), [(2, 1, late)]);
     assert_eq!(refusal(listed(0, late + 1_000_000).await).status, 400);
+}
+
+#[tokio::test]
+async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies() {
+    let cluster = Cluster::start(9);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    let numbers: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+    let body = arrow_stream(&RecordBatch::try_from_iter([("n", numbers)]).unwrap()).unwrap();
+    let gateway = cluster.client(1);
+    let mut homes = Vec::new();
+    for producer in ["a", "b", "c"] {
+        let saved = gateway.put_for_hint("t", producer, 0, Format::Arrow, body.clone()).await;
+        homes.push((producer, saved.unwrap().home.unwrap()));
+    }
+    // Each has a partition of its own, whose replica in that site is n1, n4 or n7.
+    let worker = cluster.client(7);
+    let (producer, _) = homes.iter().find(|(_, home)| home == worker.url()).expect("n7 is a home");
+    let saved = worker.put_for_hint("t", producer, 1, Format::Arrow, body.clone()).await.unwrap();
+    assert_eq!(saved.home.as_deref(), Some(worker.url()));
+    let put_csv = |csv: &'static str| worker.put("t", producer, 1, Format::Csv, csv.into());
+    assert_eq!(put_csv("n\n1").await.unwrap(), Receipt { duplicate: true, ..saved.receipt });
+    assert_eq!(refusal(put_csv("n\n2").await).status, 409);
+    assert_eq!(refusal(put_csv("n\nx").await).status, 400);
+    assert_eq!(
+        refusal(worker.put("u", producer, 1, Format::Arrow, body.clone()).await).status,
+        404
+    );
+
+    let client = Gateways::new([gateway]);
+    let mut retries = 0;
+    for seq in 2..12 {
+        if seq == 9 {
+            signal(cluster.node(7).pid, Signal::SIGKILL);
+        }
+        let tried = client.put("t", producer, seq, &body, Duration::from_secs(30)).await;
+        tried.outcome.unwrap();
+        retries += tried.retries;
+    }
+    assert_eq!(retries, 1);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[14]]));
 }

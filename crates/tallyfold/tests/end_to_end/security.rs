@@ -128,6 +128,23 @@ async fn a_revoked_token_is_dead_even_where_the_news_came_late() {
     }
 }
 
+#[tokio::test]
+async fn a_worker_wants_the_same_tokens_and_forgets_a_revoked_one() {
+    let cluster = Cluster::secure(7);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let [reader, writer] =
+        ["read", "write"].map(|right| cluster.token(&format!("create {right} --rights {right}")));
+    let put = async |token| {
+        cluster.bearer(6, token).put_for_hint("t", "p", 0, Format::Csv, "n\n1\n".into()).await
+    };
+    for (token, refused) in [(None, 401), (Some(&writer[1..]), 401), (Some(&reader), 403)] {
+        assert_eq!(status(put(token).await), refused);
+    }
+    assert!(put(Some(&writer)).await.unwrap().home.unwrap().starts_with("https://"));
+    cluster.token("revoke write");
+    assert_eq!(status(put(Some(&writer)).await), 401);
+}
+
 fn holds(path: &Path, secret: &str) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| holds(&entry.path(), secret)),

@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::Xoshiro256PlusPlus,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use super::{
     data::{Content, Identity, Table},
@@ -51,7 +55,23 @@ impl<G: Gateways> Client<G> {
 
     fn save(&mut self, identity: Identity, content: Content) -> (Errand, Save) {
         let format = FORMATS[self.rng.random_range(0..FORMATS.len())];
-        (self.errand(), Save { identity, content, format })
+        let mut errand = self.errand();
+        if identity.producer >= self.recorder.pace.producers {
+            errand.gateway = self.hinted_node(identity).unwrap_or(errand.gateway);
+        }
+        (errand, Save { identity, content, format })
+    }
+
+    /// Mostly the producer's home, and at times any node that was ever anybody's. The other batches
+    /// go to a gateway, so that one which is sent twice at once often goes both ways.
+    fn hinted_node(&mut self, identity: Identity) -> Option<usize> {
+        let homes = self.recorder.homes.lock();
+        let node = match self.rng.random_range(0..10) {
+            0..5 => homes.current.get(&(identity.table, identity.producer)),
+            5..8 => homes.ever.iter().choose(&mut self.rng),
+            _ => None,
+        };
+        node.copied().filter(|&node| self.recorder.gateways.is_member(node))
     }
 
     /// Sends a batch until it is acknowledged, or else leaves its fate open.

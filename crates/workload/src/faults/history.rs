@@ -87,7 +87,7 @@ impl Moment {
 /// Where and when a request was made.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
-    /// The gateway.
+    /// The gateway, or the worker that a batch was sent to.
     pub gateway: usize,
     /// Just before it was sent.
     pub start: Moment,
@@ -100,7 +100,7 @@ pub struct Visit {
 impl std::fmt::Display for Visit {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let [start, end] = [self.start, self.end].map(|moment| moment.micros as f64 / 1e6);
-        write!(f, "at gateway {} from {start:.3} to {end:.3} s", self.gateway)
+        write!(f, "at n{} from {start:.3} to {end:.3} s", self.gateway)
     }
 }
 
@@ -193,7 +193,7 @@ pub struct Fault {
 /// How much service a fault must leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expect {
-    /// No request fails.
+    /// No request fails, unless it is a batch that is sent to the victim.
     NoFailure,
     /// Some may fail, but writes and complete answers go on.
     Service,

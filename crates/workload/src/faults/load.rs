@@ -3,7 +3,11 @@
 //! The same load runs against real processes and in the simulation. It waits only on tokio's
 //! timers and draws only from its seed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -29,8 +33,11 @@ const TRIES: usize = 8;
 pub trait Gateways: Send + Sync + 'static {
     /// How many there are.
     fn count(&self) -> usize;
-    /// Saves a batch, whose rows are those that `seed` gives.
-    fn save(&self, gateway: usize, seed: u64, save: Save) -> impl Reply<Receipt>;
+    /// Whether a node, which need not be a gateway, still belongs to the cluster.
+    fn is_member(&self, node: usize) -> bool;
+    /// Saves a batch at a gateway or a worker. Its rows are those that `seed` gives. Also gives the
+    /// node that the reply names as the producer's home.
+    fn save(&self, node: usize, seed: u64, save: Save) -> impl Reply<(Receipt, Option<usize>)>;
     /// Asks a question, or runs DDL.
     fn ask(&self, gateway: usize, question: client::Question) -> impl Reply<Answer>;
     /// Lists batches.
@@ -44,8 +51,10 @@ impl<T, F: Future<Output = Result<T, Failure>> + Send> Reply<T> for F {}
 /// How hard the clients work.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    /// Clients that send batches.
+    /// Clients that send batches to the gateways.
     pub producers: u32,
+    /// Clients that send most of their batches to the home that the cluster names.
+    pub homing_producers: u32,
     /// Clients that ask.
     pub askers: u32,
     /// The most rows in a batch.
@@ -68,7 +77,15 @@ impl<G: Gateways> Load<G> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let history = Mutex::new(History::new(seed, Question::repertoire(&mut rng)));
         let (began, moments, stop) = (Instant::now(), Mutex::new(0), CancellationToken::new());
-        let recorder = Arc::new(Recorder { gateways, pace, stop, history, began, moments });
+        let recorder = Arc::new(Recorder {
+            gateways,
+            pace,
+            stop,
+            history,
+            began,
+            moments,
+            homes: Mutex::default(),
+        });
         for table in Table::ALL {
             recorder.define(&table.create()).await?;
         }
@@ -79,6 +96,9 @@ impl<G: Gateways> Load<G> {
         }
         for asker in 0..pace.askers {
             clients.spawn(clients::inquire(recorder.clone(), asker, rng.random()));
+        }
+        for producer in pace.producers..pace.producers + pace.homing_producers {
+            clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
         }
         Ok(Self { recorder, clients })
     }
@@ -140,6 +160,15 @@ pub(super) struct Recorder<G> {
     history: Mutex<History>,
     began: Instant,
     moments: Mutex<u64>,
+    pub homes: Mutex<Homes>,
+}
+
+/// The nodes that replies have named.
+#[derive(Default)]
+pub(super) struct Homes {
+    /// The last for each table and producer.
+    pub current: BTreeMap<(Table, u32), usize>,
+    pub ever: BTreeSet<usize>,
 }
 
 /// Where a request goes, and after how long the client walks away if it is in a hurry.
@@ -162,7 +191,15 @@ impl<G: Gateways> Recorder<G> {
 
     pub async fn save(&self, errand: Errand, save: Save) -> Result<Receipt, Failure> {
         let seed = self.history().seed;
-        let request = async { self.gateways.save(errand.gateway, seed, save).await };
+        let request = async {
+            let (receipt, home) = self.gateways.save(errand.gateway, seed, save).await?;
+            if let Some(home) = home {
+                let mut homes = self.homes.lock();
+                homes.current.insert((save.identity.table, save.identity.producer), home);
+                homes.ever.insert(home);
+            }
+            Ok(receipt)
+        };
         self.record(errand, save, request, |history| &mut history.saves).await
     }
 

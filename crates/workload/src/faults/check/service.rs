@@ -50,7 +50,11 @@ fn lies_within(visit: Visit, fault: &Fault) -> bool {
 }
 
 fn may_fail(history: &History, visit: Visit) -> bool {
-    let mut grave = history.faults.iter().filter(|fault| fault.expect != Expect::NoFailure);
+    // A worker that is struck cannot take the batches that are sent to that very node.
+    let is_grave = |fault: &&Fault| {
+        fault.expect != Expect::NoFailure || fault.victims.contains(&visit.gateway)
+    };
+    let mut grave = history.faults.iter().filter(is_grave);
     visit.hasty || grave.any(|fault| fault.began < visit.end && visit.start < fault.healed)
 }
 

@@ -107,7 +107,16 @@ impl Gateways for Arc<Sham> {
         3
     }
 
-    async fn save(&self, _: usize, _: u64, save: Save) -> Result<Receipt, Failure> {
+    fn is_member(&self, _: usize) -> bool {
+        true
+    }
+
+    async fn save(
+        &self,
+        _: usize,
+        _: u64,
+        save: Save,
+    ) -> Result<(Receipt, Option<usize>), Failure> {
         let mut batches = self.batches.lock();
         let found = batches.iter().position(|saved| saved.identity == save.identity);
         let found = found.filter(|_| self.bug != Bug::ReplayCountedAgain);
@@ -121,7 +130,7 @@ impl Gateways for Arc<Sham> {
         }
         let snapshot = found.unwrap_or(batches.len()) as u64 + 1;
         batches.extend(found.is_none().then_some(save));
-        Ok(Receipt { snapshot, rows: save.content.rows.into(), duplicate: found.is_some() })
+        Ok((Receipt { snapshot, rows: save.content.rows.into(), duplicate: found.is_some() }, None))
     }
 
     async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {
@@ -163,7 +172,14 @@ impl Gateways for Arc<Sham> {
 async fn history_with(bug: Bug) -> History {
     let sham = Arc::new(Sham { bug, batches: Mutex::default(), is_dark: Mutex::new(false) });
     let (rest, second) = (Duration::from_millis(100), Duration::from_secs(1));
-    let pace = Pace { producers: 3, askers: 6, batch_rows: 30, rest, timeout: second };
+    let pace = Pace {
+        producers: 3,
+        homing_producers: 0,
+        askers: 6,
+        batch_rows: 30,
+        rest,
+        timeout: second,
+    };
     let load = Load::start(sham.clone(), SEED, pace).await.unwrap();
     tokio::time::sleep(second).await;
     load.fault_begins("a dark partition".into(), Vec::new(), Expect::PartitionDark);

@@ -4,6 +4,7 @@
 //! so a repeat is alike but not the same; the history of a failed run is kept for that reason.
 
 mod disk;
+mod doors;
 mod nemesis;
 mod overload;
 mod plan;
@@ -18,6 +19,7 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tokio::{task::block_in_place, time::sleep};
 
 use self::{
+    doors::Doors,
     nemesis::Nemesis,
     plan::{FULL_RUN, Step},
     report::Report,
@@ -28,6 +30,7 @@ use crate::cluster::Spec;
 
 const PACE: Pace = Pace {
     producers: 12,
+    homing_producers: 8,
     askers: 12,
     batch_rows: 40,
     rest: Duration::from_millis(200),
@@ -64,7 +67,7 @@ pub async fn run(args: &Args, spec: Spec, seed: u64, lasts: Duration) -> Result<
 
     let mut stage = Stage::start(spec, steps.len()).await?;
     stage.healthy().await?;
-    let load = Load::start(stage.gateways.clone(), seed, PACE).await?;
+    let load = Load::start(Doors::of(&stage), seed, PACE).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut nemesis = Nemesis { stage: &stage, load: &load, rng, lasts, overload: None };
     let outcome = take_all(&mut nemesis, steps).await;

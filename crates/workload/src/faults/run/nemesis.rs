@@ -10,13 +10,13 @@ use tokio::{task::block_in_place, time::sleep};
 
 use super::{
     disk,
+    doors::Doors,
     overload::{Overload, overload},
     plan::{Harm, Step, Victim},
     relay::Cuts,
     stage::{Stage, eventually},
 };
 use crate::{
-    client::Client,
     clock::{false_clock, libfaketime},
     cluster::Node,
     faults::{Expect, Load},
@@ -25,7 +25,7 @@ use crate::{
 /// The maker of trouble.
 pub struct Nemesis<'a> {
     pub stage: &'a Stage,
-    pub load: &'a Load<Vec<Client>>,
+    pub load: &'a Load<Doors>,
     pub rng: Xoshiro256PlusPlus,
     /// How long a fault lasts, at the least.
     pub lasts: Duration,

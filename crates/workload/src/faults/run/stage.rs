@@ -21,9 +21,8 @@ use tokio::{
 
 use super::relay::Relays;
 use crate::{
-    client::{self, Answer, Client, Failure, Listed, Receipt, Status},
+    client::{Client, Status},
     cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports, nodes_in},
-    faults::{Gateways, List, Save},
 };
 
 /// Longer than any other fault lasts, yet not long to wait for.
@@ -155,23 +154,4 @@ pub async fn eventually(test: impl AsyncFn() -> Result<()>) -> Result<()> {
         sleep(Duration::from_millis(20)).await;
     }
     Ok(())
-}
-
-impl Gateways for Vec<Client> {
-    fn count(&self) -> usize {
-        self.len()
-    }
-
-    async fn save(&self, gateway: usize, seed: u64, save: Save) -> Result<Receipt, Failure> {
-        let (table, seq) = (save.identity.table.name(), save.identity.seq);
-        self[gateway].put(table, &save.producer(), seq, save.format, save.body(seed)).await
-    }
-
-    async fn ask(&self, gateway: usize, question: client::Question) -> Result<Answer, Failure> {
-        self[gateway].ask(&question).await
-    }
-
-    async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {
-        self[gateway].batches(list.table.name(), list.after, list.snapshot).await
-    }
 }
