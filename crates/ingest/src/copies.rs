@@ -23,32 +23,50 @@ pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBa
     let mut reader = Reader::new(copy);
     let rows = reader.rows(&table.arrow_schema(), None)?;
     reader.finish()?;
-    prove(rows, digest)
+    if tallyfold_codec::digest(&rows) != digest {
+        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
+    }
+    Ok(rows)
 }
 
-/// The whole copy that a delta stands for, if it holds the rows that `digest` names, and the next
-/// context.
+/// What a delta stands for.
+pub struct Expanded {
+    pub copy: Bytes,
+    pub digest: Digest,
+    pub next: DeltaContext,
+}
+
+/// Decodes a delta, and fails unless that gives the rows which it was coded from.
 pub fn expand(
     table: &TableSpec,
     context: &DeltaContext,
     coded: &[u8],
-    digest: Digest,
-) -> Result<(Bytes, DeltaContext)> {
+    check: DigestPrefix,
+) -> Result<Expanded> {
     let (rows, next) = context.decode(&table.arrow_schema(), coded)?;
-    Ok((encode(&prove(rows, digest)?)?, next))
+    let digest = tallyfold_codec::digest(&rows);
+    if DigestPrefix::of(digest) != check {
+        return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
+    }
+    Ok(Expanded { copy: encode(&rows)?, digest, next })
+}
+
+/// Half of a digest, which is ample to catch a delta that was decoded in the wrong context. The
+/// replica stores the copy under the digest that it has worked out itself, and counts it only if all
+/// of that is the ledger's.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestPrefix([u8; 8]);
+
+impl DigestPrefix {
+    pub fn of(digest: Digest) -> Self {
+        Self(std::array::from_fn(|at| digest.0[at]))
+    }
 }
 
 /// About how many bytes it takes to unpack so many rows, or the series of their context if those are
 /// more. Coding or decoding their delta takes time in proportion.
 pub fn delta_work_bytes(table: &TableSpec, rows: usize, context: &DeltaContext) -> usize {
     rows.max(context.series()).saturating_mul(table.columns.len() * size_of::<i64>())
-}
-
-fn prove(rows: RecordBatch, digest: Digest) -> Result<RecordBatch> {
-    if tallyfold_codec::digest(&rows) != digest {
-        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
-    }
-    Ok(rows)
 }
 
 /// Asks a replica to keep a new copy.
@@ -58,19 +76,19 @@ pub struct Keep {
     pub attempt: Attempt,
     /// A snapshot in which the table exists and the receiver is a replica.
     pub since: Snapshot,
-    pub digest: Digest,
     pub form: Form,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Form {
     /// The bytes to store.
-    Whole(Bytes),
+    Whole { digest: Digest, copy: Bytes },
     /// The replica stores it whole, so that every stored copy stands alone.
     Delta {
         against: Reference,
         /// Given if the context that this delta leaves becomes its producer's base.
         renews_base: Option<ProducerHash>,
+        check: DigestPrefix,
         coded: Bytes,
     },
 }
@@ -88,7 +106,7 @@ pub enum Reference {
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
-        let (Self::Whole(bytes) | Self::Delta { coded: bytes, .. }) = self;
+        let (Self::Whole { copy: bytes, .. } | Self::Delta { coded: bytes, .. }) = self;
         bytes
     }
 }

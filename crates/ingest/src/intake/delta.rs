@@ -29,7 +29,7 @@ use super::{study::Studies, write::Parcel};
 use crate::{
     DeltaBases,
     bases::{Base, ProducerHash},
-    copies::{self, Form, Reference},
+    copies::{self, DigestPrefix, Form, Reference},
     shelf::Shelf,
 };
 
@@ -155,7 +155,12 @@ impl DeltaEncoder {
         };
         self.chains.lock().put(key, longer, bytes);
         Some(Delta {
-            form: Form::Delta { against: chain.reference, renews_base, coded },
+            form: Form::Delta {
+                against: chain.reference,
+                renews_base,
+                check: DigestPrefix::of(parcel.digest),
+                coded,
+            },
             is_chain_broken: chain.is_broken,
             coder,
             shard,
@@ -201,11 +206,13 @@ impl Delta {
 
     /// The same copy against the producer's base, for a replica that has lost the chain.
     pub async fn against_base(&self) -> Option<Form> {
-        let Form::Delta { against: Reference::Previous(_), .. } = self.form else { return None };
+        let Form::Delta { against: Reference::Previous(_), check, .. } = self.form else {
+            return None;
+        };
         let (base, _) = self.base.as_ref()?;
         let (coded, _) = self.coder.encode(base.context.clone()).await?;
         let against = Reference::Base(self.producer, base.attempt);
-        Some(Form::Delta { against, renews_base: None, coded })
+        Some(Form::Delta { against, renews_base: None, check, coded })
     }
 }
 

@@ -58,8 +58,8 @@ impl Shared {
             let (shard, epoch) = (Shard { table: table.id, partition: id }, partition.epoch);
 
             let since = epoch.max(table.created);
-            let form = Form::Whole(copy.clone());
-            let keep = Keep { shard, attempt: attempt.name, since, digest, form };
+            let form = Form::Whole { digest, copy: copy.clone() };
+            let keep = Keep { shard, attempt: attempt.name, since, form };
             let mut delta = None;
             if failures.is_empty() && partition.replicas != [self.net.me()] {
                 let audience = self.audience(partition);

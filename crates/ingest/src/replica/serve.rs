@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
-    copies::{self, Fetch, Form, Keep, Kept, Reference},
+    copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
     steward::survey::{Probe, Report},
 };
 
@@ -44,7 +44,7 @@ impl Replica {
     }
 
     async fn check_and_put(&self, from: NodeId, keep: Keep) -> Result<Kept> {
-        let Keep { shard, attempt, since, digest, form } = keep;
+        let Keep { shard, attempt, since, form } = keep;
         let announced = self.contexts.announce(attempt);
         // Were the copy stored first, an older view could yet arrive and have it deleted.
         if self.view.borrow().through < since {
@@ -54,27 +54,31 @@ impl Replica {
             heard.map(drop).map_err(|_| Error::unavailable("it is behind the ledger"))?;
         }
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
-        let (copy, _room) = match form {
-            Form::Whole(copy) if self.is_proven_elsewhere(from, shard) => (copy, None),
-            Form::Whole(copy) => {
-                let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
-                (self.host.bulk(check).await?, None)
+        let (copy, digest, _room) = match form {
+            Form::Whole { digest, copy } if self.is_proven_elsewhere(from, shard) => {
+                (copy, digest, None)
             }
-            Form::Delta { against, renews_base, coded } => {
+            Form::Whole { digest, copy } => {
+                let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
+                (self.host.bulk(check).await?, digest, None)
+            }
+            Form::Delta { against, renews_base, check, coded } => {
                 let Some(last) = self.context(shard, against).await else {
                     return Ok(Kept::Undecodable);
                 };
                 let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
                 let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
-                let expand = move || copies::expand(&table.spec, &last, &coded, digest);
-                let Ok((copy, next)) = self.host.bulk_of(work_bytes, expand).await else {
+                let expand = move || copies::expand(&table.spec, &last, &coded, check);
+                let Ok(Expanded { copy, digest, next }) =
+                    self.host.bulk_of(work_bytes, expand).await
+                else {
                     return Ok(Kept::Undecodable);
                 };
                 let next = Arc::new(next);
                 self.bases.note_delta(shard, attempt, against, renews_base, &next);
                 announced.put(next);
                 let room = self.budget.admit(copy.len())?;
-                (copy, Some(room))
+                (copy, digest, Some(room))
             }
         };
         self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
