@@ -16,9 +16,8 @@ use crate::steward::survey::ProbeLedger;
 
 /// How long one gateway is waited for before the next is asked as well. It doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+/// A gateway waits for the ledger through an election, and so must its caller.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// The pause after a round in which no gateway could help.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -36,20 +35,21 @@ impl Relay {
     }
 
     /// The first answer that any gateway gives. The request may be handled more than once.
-    /// This waits for as long as the gateways or the ledger are out of reach.
+    ///
+    /// Each gateway is asked once, when those before it have failed or been slow.
     pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
+        let mut unasked = self.gateways().into_iter();
         let mut calls = FuturesUnordered::new();
         let mut patience = FIRST_PATIENCE;
+        let mut failure = Error::unavailable("this worker has not heard of any gateway");
         loop {
-            for gateway in self.gateways() {
-                calls.push(self.net.call(gateway, request, CALL_TIMEOUT));
-                match timeout(patience, calls.select_next_some()).await {
-                    Ok(Err(Error { code: Code::Unavailable | Code::Timeout, .. })) => {}
-                    Ok(reply) => return reply,
-                    Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
-                }
+            calls.extend(unasked.next().map(|to| self.net.call(to, request, CALL_TIMEOUT)));
+            match timeout(patience, calls.next()).await {
+                Ok(Some(Err(error))) if is_out_of_reach(&error) => failure = error,
+                Ok(Some(reply)) => return reply,
+                Ok(None) => return Err(failure),
+                Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
             }
-            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -83,4 +83,9 @@ impl Relay {
             .sort_by_key(|&node| (self.net.is_suspect(node), Some(node) != source, is_far(node)));
         gateways
     }
+}
+
+/// Whether another gateway might fare better.
+fn is_out_of_reach(error: &Error) -> bool {
+    matches!(error.code, Code::Unavailable | Code::Timeout)
 }

@@ -83,11 +83,6 @@ impl Request for TakeLease {
 impl Request for RelayCommit {
     type Reply = Committed;
     const METHOD: Method = method(54);
-
-    fn linger(&self) -> tallyfold_net::Linger {
-        let ms = std::env::var("X_LINGER").map_or(0, |it| it.parse().unwrap());
-        tallyfold_net::Linger { request: Duration::ZERO, reply: Duration::from_millis(ms) }
-    }
 }
 
 /// Answers the workers, on a gateway.
