@@ -292,3 +292,29 @@ because its writer was too calm: under load an entry reaches the log before its 
 **The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
 
 **The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.
+
+## By an independent check of the tiles
+
+**A long text that repeats made a query fail as "corrupt", or take a gigabyte.** A block stores such a text once, and a slice spelled it out for 65,536 rows. With 40 KB for each device,
+`WHERE note LIKE '%q%' OR v > 5` passed the limit of a column and was retried until its timeout. A batch is bounded in bytes, but a slice was bounded only in rows, and no test had texts of over ten bytes in a block.
+A block's head now lists its long texts. A slice that wants one is shorter, and so is a tile that has one for each row, since the writer spells it out too.
+
+**A merge that could not make a block decoded a whole tile for each batch.** It cost 14 µs a row on a log with messages. No test merged blocks that were sound apart and too large together.
+
+**A log with messages lost its tiles when it was merged.** A batch's weight counted its compressed bytes, so a block of a million rows had 190 MB of text, which no dictionary holds. The unit fell back to copies,
+and a mean by hour went from 4 to 36 ns a row. The web log of the benchmark has no free text. A batch's weight now counts its text before compression.
+
+**The orders of a sales table were taken for series.** Their lines are neighbours, which passed for a steady order, so a block had 400,000 series of under three rows, each in the key index.
+A series must now come back, or have a long run.
+
+## By an independent check under faults
+
+**Repair waited for a compaction that had no core.** A shipped segment was installed under the lock that lets a node write one segment at a time, and compaction holds that lock at a low priority.
+On a machine with 400 runnable threads a file that had arrived lay for 103 s, and three of six clusters were not healthy 75 s after a fault. No answer was wrong.
+The tests ran their chores as fast as everything else. Repair now waits only for a compaction of an overlapping span of its own shard.
+
+## By counting elections
+
+**One late sync could unseat a healthy leader.** A leader hands over when eight more appends have waited for its own disk than for a follower's. But eight appends are in flight at once, and one sync holds up
+them all, so under load a single hiccup counted eight times. With all disks equally slow and their speed varying, a simulated minute had two elections. The test of the hand-over had one client that waited for each answer, so its
+appends never overlapped, and nothing counted elections. Appends that overlap now count as one, and [a test](../crates/ledger/tests/cluster/failover.rs) counts elections under load.
