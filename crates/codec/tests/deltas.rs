@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::LogNormal;
-use tallyfold_codec::{DeltaContext, Labels, digest};
+use tallyfold_codec::{DeltaContext, Labels, Reader, Writer, digest};
 
 fn batch<const N: usize>(columns: [ArrayRef; N]) -> RecordBatch {
     let named = columns.into_iter().enumerate().map(|(at, it)| (at.to_string(), it, true));
@@ -193,6 +193,28 @@ fn damaged_bytes_and_the_wrong_context_do_no_harm() {
                 next.decode(rows.schema_ref(), &bytes).ok();
                 context = context.decode(rows.schema_ref(), &bytes).map_or(context, |it| it.1);
             }
+        }
+    });
+}
+
+#[test]
+fn a_damaged_context_from_the_disk_does_no_harm() {
+    let mut random = Random::seed_from_u64(1);
+    let kinds = [(0..8).map(|_| oddities(&mut random)).collect(), readings(100, 8, false)];
+    tallyfold_mutate::for_cases(1000, 64 << 20, |mut mutator| {
+        let batches = mutator.pick(&kinds);
+        let labels = labels_of(0, mutator.below(5));
+        let (_, sound) = DeltaContext::default().encode(labels, mutator.pick(batches)).unwrap();
+        let mut stored = Writer::new();
+        sound.write(&mut stored);
+        let stored = stored.into_bytes();
+        assert_eq!(DeltaContext::read(&mut Reader::new(&stored)).unwrap(), sound);
+
+        let rows = mutator.pick(batches);
+        let (coded, _) = sound.encode(labels, rows).unwrap();
+        if let Ok(damaged) = DeltaContext::read(&mut Reader::new(&mutator.bytes(&stored))) {
+            damaged.encode(damaged.labels(), rows).ok();
+            damaged.decode(rows.schema_ref(), &coded).ok();
         }
     });
 }
