@@ -24,7 +24,7 @@ const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A worker's way to the gateways. Cheap to clone.
 #[derive(Clone)]
 pub struct Relay {
-    net: Net,
+    pub(crate) net: Net,
     pub(crate) follower: Follower,
 }
 

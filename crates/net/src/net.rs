@@ -16,6 +16,7 @@ use crate::{
 
 /// How long a failed call is held against a node that is not heard from again.
 const SUSPICION: Duration = Duration::from_secs(3);
+const QUERIES_GO_ON_FOR: Duration = Duration::from_millis(500);
 
 /// One node's way to the others. Cheap to clone.
 #[derive(Clone)]
@@ -23,11 +24,12 @@ pub struct Net {
     endpoint: Arc<Endpoint>,
     transport: Arc<dyn Transport>,
     last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    last_queried: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Net {
     pub(crate) fn new(endpoint: Arc<Endpoint>, transport: Arc<dyn Transport>) -> Self {
-        Self { endpoint, transport, last_failures: Arc::default() }
+        Self { endpoint, transport, last_failures: Arc::default(), last_queried: Arc::default() }
     }
 
     /// This node.
@@ -49,9 +51,13 @@ impl Net {
         R: Request,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
+        let last_queried = self.last_queried.clone();
         self.endpoint.register(
             R::METHOD,
             Arc::new(move |from, body| {
+                if R::METHOD.purpose == Purpose::Query {
+                    *last_queried.lock() = Some(Instant::now());
+                }
                 let work =
                     decode(&body).map(|request: R| (request.linger(), handler(from, request)));
                 Box::pin(async move {
@@ -143,6 +149,12 @@ impl Net {
     pub fn is_suspect(&self, node: NodeId) -> bool {
         let failed = self.last_failures.lock().get(&node).copied();
         failed.is_some_and(|at| at.elapsed() < SUSPICION) || self.transport.is_stalled(node)
+    }
+
+    /// Whether this node has had a request for a query lately. If so, more are likely to follow, and
+    /// a reply that lingers on its way here can share their packets.
+    pub fn is_being_queried(&self) -> bool {
+        self.last_queried.lock().is_some_and(|at| at.elapsed() < QUERIES_GO_ON_FOR)
     }
 
     /// What this node has sent since it started.

@@ -1,8 +1,8 @@
 //! A cluster's gateways, used as a careful client uses them: in turn, passing over any that has
 //! stopped answering, and trying again elsewhere when that is safe.
 //!
-//! A batch goes to the home that the reply to its producer's last one named. If that fails, the home
-//! is forgotten and the batch goes to a gateway, whose reply names a new one.
+//! A batch goes to the home that the reply to its producer's last one named. If that fails, the batch
+//! goes to a gateway, whose reply names a new one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -90,13 +90,22 @@ impl Gateways {
         let key = (table.to_owned(), producer.to_owned());
         let home =
             self.homes.as_ref().and_then(|homes| homes.lock().of_producer.get(&key).cloned());
-        let home = home.filter(|home| !home.silent.load(Relaxed));
-        let gateways = std::iter::repeat_with(|| self.next(&self.write_turn).clone());
+        let mut is_first = true;
+        // While no gateway answers either, the whole cluster is down, and the home is no worse a bet.
+        let nodes = std::iter::repeat_with(|| {
+            let is_first = std::mem::take(&mut is_first);
+            let is_worth_trying = |home: &&Arc<Node>| {
+                (is_first && !home.is_silent()) || self.all.iter().all(|it| it.is_silent())
+            };
+            home.as_ref()
+                .filter(is_worth_trying)
+                .unwrap_or_else(|| self.next(&self.write_turn))
+                .clone()
+        });
         let attempt = |client: &Client| {
             let client = client.with_timeout(timeout);
             async move { client.put_for_hint(table, producer, seq, Format::Arrow, body.clone()).await }
         };
-        let nodes = home.into_iter().chain(gateways);
         let Tried { outcome, retries } = persist(nodes, attempt, Failure::is_retryable).await;
         let hint = outcome.as_ref().ok().and_then(|saved| saved.home.as_deref());
         if let Some(homes) = &self.homes {
@@ -120,7 +129,7 @@ impl Gateways {
     fn next(&self, turn: &AtomicUsize) -> &Arc<Node> {
         let next = || &self.all[turn.fetch_add(1, Relaxed) % self.all.len()];
         let mut candidates = std::iter::repeat_with(next).take(self.all.len());
-        candidates.find(|gateway| !gateway.silent.load(Relaxed)).unwrap_or_else(next)
+        candidates.find(|gateway| !gateway.is_silent()).unwrap_or_else(next)
     }
 }
 
@@ -170,6 +179,10 @@ impl Homes {
 impl Node {
     fn new(client: Client) -> Arc<Self> {
         Arc::new(Self { client, silent: false.into() })
+    }
+
+    fn is_silent(&self) -> bool {
+        self.silent.load(Relaxed)
     }
 
     /// Leaves it out until it is ready, as a load balancer would.

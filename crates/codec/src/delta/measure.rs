@@ -15,7 +15,7 @@ use tallyfold_model::Result;
 
 use super::{
     numbers::{self, Frame},
-    ratios,
+    ratios::{self, Smoothing},
     slots::Slots,
     walk::Walk,
 };
@@ -34,7 +34,13 @@ pub(super) struct Predictions {
 }
 
 impl Predictions {
-    pub fn write(&mut self, walk: &Walk, column: &dyn Array, out: &mut Writer) -> Result<()> {
+    pub fn write(
+        &mut self,
+        walk: &Walk,
+        smoothing: Smoothing,
+        column: &dyn Array,
+        out: &mut Writer,
+    ) -> Result<()> {
         self.of_slot.resize(walk.slot_count(), 0);
         if let Some(constant) = numbers::constant(column) {
             out.u8(CONSTANT);
@@ -58,7 +64,7 @@ impl Predictions {
         };
 
         let mut ratios = begin(RATIOS);
-        let levels = ratios::write(&values, &slots, &self.of_slot, &mut ratios);
+        let levels = ratios::write(&values, &slots, &self.of_slot, smoothing, &mut ratios);
 
         let mut differences = begin(DIFFERENCES);
         let mut lists = [Vec::with_capacity(values.len()), Vec::new()];
@@ -84,6 +90,7 @@ impl Predictions {
     pub fn read(
         &mut self,
         walk: &Walk,
+        smoothing: Smoothing,
         data_type: &DataType,
         input: &mut Reader,
     ) -> Result<ArrayRef> {
@@ -107,7 +114,7 @@ impl Predictions {
         let slots = frame.present_slots(&walk.slots);
         let values = match coding {
             DIFFERENCES => self.read_differences(walk, &slots, input)?,
-            RATIOS => ratios::read(&slots, &mut self.of_slot, input)?,
+            RATIOS => ratios::read(&slots, &mut self.of_slot, smoothing, input)?,
             _ => return Err(corrupt("a measure has no known coding")),
         };
         frame.fill(data_type, values)

@@ -30,7 +30,7 @@ use arrow::{
 use tallyfold_model::Result;
 
 pub use self::labels::Labels;
-use self::{measure::Predictions, walk::Walk};
+use self::{measure::Predictions, ratios::Smoothing, walk::Walk};
 use crate::{Reader, Writer, corrupt};
 
 /// A series that this many batches in a row have left out is forgotten.
@@ -41,6 +41,8 @@ const MOST_ABSENCES: i64 = 12;
 pub struct DeltaContext {
     labels: Labels,
     slots: usize,
+    /// About how many values each series has had, up to 255.
+    rounds: u8,
     /// The columns of labels.
     names: Vec<u8>,
     /// How many batches each series has been absent from, and then each measure's predictions.
@@ -85,6 +87,7 @@ impl DeltaContext {
     pub fn write(&self, out: &mut Writer) {
         out.varint(self.labels.0);
         out.varint(self.slots as u64);
+        out.u8(self.rounds);
         out.bytes(&self.names);
         out.bytes(&self.notes);
     }
@@ -92,7 +95,13 @@ impl DeltaContext {
     /// The inverse of [`Self::write`].
     pub fn read(input: &mut Reader) -> Result<Self> {
         let (labels, slots) = read_header(input)?;
-        Ok(Self { labels, slots, names: input.bytes()?.into(), notes: input.bytes()?.into() })
+        Ok(Self {
+            labels,
+            slots,
+            rounds: input.u8()?,
+            names: input.bytes()?.into(),
+            notes: input.bytes()?.into(),
+        })
     }
 
     /// How many rows a delta has, without decoding it.
@@ -116,8 +125,9 @@ impl DeltaContext {
             out.column(&new)?;
             append(known, &new)?;
         }
+        let smoothing = Smoothing::after(self.rounds_after(&walk));
         for (predictions, column) in series.predictions.iter_mut().zip(measures) {
-            predictions.write(&walk, column, &mut out)?;
+            predictions.write(&walk, smoothing, column, &mut out)?;
         }
         Ok((out.into_bytes(), self.successor(series, &walk)?))
     }
@@ -135,10 +145,11 @@ impl DeltaContext {
             input.afford(walk.slots.text_bytes(known).unwrap_or(0), 1)?;
             names.push(walk.slots.take(known)?);
         }
+        let smoothing = Smoothing::after(self.rounds_after(&walk));
         let mut measures = Vec::new();
         let (_, fields) = labels.split(schema.fields());
         for (predictions, field) in series.predictions.iter_mut().zip(fields) {
-            measures.push(predictions.read(&walk, field.data_type(), &mut input)?);
+            measures.push(predictions.read(&walk, smoothing, field.data_type(), &mut input)?);
         }
         input.finish()?;
         let rows = RecordBatch::try_new(schema.clone(), labels.join(names, measures));
@@ -161,6 +172,12 @@ impl DeltaContext {
             Ok(Predictions { constant, of_slot: notes.ints(slots)? })
         });
         Ok(Series { labels, names, absences, predictions: predictions.collect::<Result<_>>()? })
+    }
+
+    fn rounds_after(&self, walk: &Walk) -> u8 {
+        let before = if walk.known == 0 { 0 } else { self.rounds };
+        let rounds = walk.slots.len().div_ceil(walk.slot_count().max(1));
+        before.saturating_add(rounds.try_into().unwrap_or(u8::MAX))
     }
 
     /// Packs the series anew, in the order in which the walk has left them.
@@ -188,7 +205,7 @@ impl DeltaContext {
             names.iter().try_for_each(|column| packed_names.column(&kept.take(column)?))?;
         }
         let [names, notes] = [packed_names, notes].map(|it| it.out.into_boxed_slice().into_vec());
-        Ok(Self { labels, slots: kept.len(), names, notes })
+        Ok(Self { labels, slots: kept.len(), rounds: self.rounds_after(walk), names, notes })
     }
 }
 

@@ -39,12 +39,23 @@ fn low_bits(grade: u8) -> u8 {
     (grade / 4).saturating_sub(1)
 }
 
-/// A series' level after one more value. A zero is a pause, and says nothing about the level.
-#[inline(always)]
-fn blend(level: i64, value: i64) -> i64 {
-    let moved =
-        select_unpredictable(value > 0, level.wrapping_add(value.wrapping_sub(level) / 4), level);
-    select_unpredictable(level > 0, moved, value)
+/// How much one value moves its series' level: by the difference, halved so many times.
+#[derive(Clone, Copy)]
+pub(super) struct Smoothing(u8);
+
+impl Smoothing {
+    /// A young level must forget its first value quickly. An older one averages more noise away.
+    pub fn after(rounds: u8) -> Self {
+        Self(if rounds < 10 { 2 } else { 3 })
+    }
+
+    /// A level after one more value. A zero is a pause, and says nothing about the level.
+    #[inline(always)]
+    fn blend(self, level: i64, value: i64) -> i64 {
+        let step = value.wrapping_sub(level).wrapping_add(1 << (self.0 - 1)) >> self.0;
+        let moved = select_unpredictable(value > 0, level.wrapping_add(step), level);
+        select_unpredictable(level > 0, moved, value)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +133,7 @@ pub(super) fn write(
     values: &[i64],
     slots: &Slots,
     levels: &[i64],
+    smoothing: Smoothing,
     out: &mut Writer,
 ) -> Option<Vec<i64>> {
     let all_bits = values.iter().fold(0, |bits, &value| bits | value);
@@ -137,7 +149,7 @@ pub(super) fn write(
         for ((level, &value), (value_grade, level_grade)) in pairs.zip(graded) {
             *value_grade = grade(value);
             *level_grade = grade(*level);
-            *level = blend(*level, value);
+            *level = smoothing.blend(*level, value);
         }
     }
 
@@ -165,7 +177,12 @@ pub(super) fn write(
 
 /// The inverse of [`write`], which brings the levels up to date.
 #[multiversion(targets = "simd")]
-pub(super) fn read(slots: &Slots, levels: &mut [i64], input: &mut Reader) -> Result<Vec<i64>> {
+pub(super) fn read(
+    slots: &Slots,
+    levels: &mut [i64],
+    smoothing: Smoothing,
+    input: &mut Reader,
+) -> Result<Vec<i64>> {
     let bell = Bell {
         usual: input.u8()?,
         shift: input.u8()? as i8,
@@ -191,7 +208,7 @@ pub(super) fn read(slots: &Slots, levels: &mut [i64], input: &mut Reader) -> Res
             let width = low_bits(found as u8);
             let high = i64::from(found) - 4 * i64::from(width);
             *value = high << width | (noise.from(bit) & ((1 << width) - 1)) as i64;
-            *level = blend(*level, *value);
+            *level = smoothing.blend(*level, *value);
             bit += usize::from(width);
         }
     }

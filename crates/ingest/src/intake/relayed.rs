@@ -13,7 +13,7 @@ use tallyfold_model::{
     Attempt, BatchId, Entry, Extent, KeySet, PartitionId, Placement, Result, Shard, Snapshot,
     TableId,
 };
-use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
 use super::writer::{Lease, Writer};
@@ -26,6 +26,9 @@ const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
 const SHORTEST_LEASE: u16 = 32;
 /// How often the feed is reminded that a new catalog or layout is awaited.
 const REMIND_EVERY: Duration = Duration::from_secs(1);
+/// The queries that shared a commit's tick ask its worker for the new rows a moment later. A reply
+/// that leaves with them spares its own packet, and the acknowledgement that two in a row would draw.
+const COMMIT_LINGER: Linger = Linger { request: Duration::ZERO, reply: Duration::from_millis(3) };
 
 /// Asks for the versions of the newest catalog and layout.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +50,11 @@ struct Place {
 struct TakeLease(u16);
 
 #[derive(Serialize, Deserialize)]
-struct RelayCommit(Commit);
+struct RelayCommit {
+    commit: Commit,
+    /// Whether the reply may wait for a query's request to this worker.
+    may_linger: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Committed {
@@ -83,11 +90,17 @@ impl Request for TakeLease {
 impl Request for RelayCommit {
     type Reply = Committed;
     const METHOD: Method = method(54);
+
+    fn linger(&self) -> Linger {
+        if self.may_linger { COMMIT_LINGER } else { Linger::default() }
+    }
 }
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(ledger.clone(), |ledger, _, RelayCommit(commit)| relay_commit(ledger, commit));
+    net.serve_with(ledger.clone(), |ledger, _, RelayCommit { commit, .. }| {
+        relay_commit(ledger, commit)
+    });
     net.serve_with(writer.clone(), |writer, _, TakeLease(count)| writer.lease(count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
@@ -204,9 +217,9 @@ impl Relayed {
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
-        let request = RelayCommit(commit);
+        let request = RelayCommit { commit, may_linger: self.relay.net.is_being_queried() };
         let Committed { outcome, home } = self.relay.call(&request).await?;
-        let Commit { shard, batch, extent, .. } = request.0;
+        let Commit { shard, batch, extent, .. } = request.commit;
         let key = (shard.table, batch.producer);
         let bytes = key.1.len();
         let mut producers = self.producers.lock();
