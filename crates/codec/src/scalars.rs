@@ -12,6 +12,8 @@ pub struct Writer {
     pub(crate) for_scans: bool,
     /// Whether it is worth several bits a value.
     pub(crate) for_tiles: bool,
+    /// Whether they will soon be written anew, so that no model of a distribution is worth fitting.
+    pub(crate) is_short_lived: bool,
 }
 
 impl Writer {
@@ -28,6 +30,11 @@ impl Writer {
     /// An empty buffer for a column of a tile, which every scan of it decodes whole.
     pub(crate) fn for_tiles() -> Self {
         Self { for_tiles: true, ..Self::for_scans() }
+    }
+
+    /// An empty buffer for a delta context, which lasts only until the next batch.
+    pub(crate) fn short_lived() -> Self {
+        Self { is_short_lived: true, ..Self::for_scans() }
     }
 
     /// The bytes written so far.
@@ -74,6 +81,10 @@ impl Writer {
     pub fn raw(&mut self, bytes: &[u8]) {
         self.out.extend_from_slice(bytes);
     }
+}
+
+pub(crate) fn unzigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
 }
 
 pub(crate) fn zigzag(value: i64) -> u64 {
@@ -139,7 +150,23 @@ impl<'a> Reader<'a> {
 
     /// The inverse of [`Writer::signed`].
     pub fn signed(&mut self) -> Result<i64> {
-        self.varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.varint().map(unzigzag)
+    }
+
+    /// So many varints. Eight that take a byte each are read at once.
+    pub(crate) fn varints(&mut self, count: usize, value: impl Fn(u64) -> i64) -> Result<Vec<i64>> {
+        const CONTINUATION_BITS: u64 = u64::from_le_bytes([0x80; 8]);
+        let mut values = Vec::with_capacity(count.min(self.rest.len()));
+        while values.len() < count {
+            match self.rest.split_first_chunk::<8>().filter(|_| values.len() + 8 <= count) {
+                Some((&eight, rest)) if u64::from_le_bytes(eight) & CONTINUATION_BITS == 0 => {
+                    values.extend(eight.map(|byte| value(byte.into())));
+                    self.rest = rest;
+                }
+                _ => values.push(value(self.varint()?)),
+            }
+        }
+        Ok(values)
     }
 
     /// The inverse of [`Writer::bytes`].
