@@ -27,7 +27,7 @@ use self::{
     stage::{CRAMPED, Stage},
 };
 use super::{History, Load, Pace, Promise};
-use crate::{client::Client, cluster::Spec};
+use crate::cluster::Spec;
 
 const PACE: Pace = Pace {
     producers: 12,
@@ -101,7 +101,7 @@ pub async fn run(
     conclude(&report)
 }
 
-async fn take_all(nemesis: &mut Nemesis<'_, Load<Vec<Client>>>, steps: &[Step]) -> Result<()> {
+async fn take_all(nemesis: &mut Nemesis<'_, Load<Doors>>, steps: &[Step]) -> Result<()> {
     for (at, &step) in steps.iter().enumerate() {
         sleep(nemesis.lasts / 2).await;
         if at == steps.len() / 2 {
