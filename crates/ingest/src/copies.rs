@@ -1,4 +1,4 @@
-//! A copy is a batch's rows, encoded once by the gateway. These are the ways in which one travels.
+//! A copy is a batch's rows, encoded once by the node that takes it. These are the ways in which one travels.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Sna
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
 
-use crate::steward::survey::Probe;
+use crate::{bases::ProducerHash, steward::survey::Probe};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -23,32 +23,50 @@ pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBa
     let mut reader = Reader::new(copy);
     let rows = reader.rows(&table.arrow_schema(), None)?;
     reader.finish()?;
-    prove(rows, digest)
+    if tallyfold_codec::digest(&rows) != digest {
+        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
+    }
+    Ok(rows)
 }
 
-/// The whole copy that a delta stands for, if it holds the rows that `digest` names, and the next
-/// context.
+/// What a delta stands for.
+pub struct Expanded {
+    pub copy: Bytes,
+    pub digest: Digest,
+    pub next: DeltaContext,
+}
+
+/// Decodes a delta, and fails unless that gives the rows which it was coded from.
 pub fn expand(
     table: &TableSpec,
     context: &DeltaContext,
     coded: &[u8],
-    digest: Digest,
-) -> Result<(Bytes, DeltaContext)> {
+    check: DigestPrefix,
+) -> Result<Expanded> {
     let (rows, next) = context.decode(&table.arrow_schema(), coded)?;
-    Ok((encode(&prove(rows, digest)?)?, next))
+    let digest = tallyfold_codec::digest(&rows);
+    if DigestPrefix::of(digest) != check {
+        return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
+    }
+    Ok(Expanded { copy: encode(&rows)?, digest, next })
+}
+
+/// Half of a digest, which is ample to catch a delta that was decoded in the wrong context. The
+/// replica stores the copy under the digest that it has worked out itself, and counts it only if all
+/// of that is the ledger's.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestPrefix([u8; 8]);
+
+impl DigestPrefix {
+    pub fn of(digest: Digest) -> Self {
+        Self(std::array::from_fn(|at| digest.0[at]))
+    }
 }
 
 /// About how many bytes it takes to unpack so many rows, or the series of their context if those are
 /// more. Coding or decoding their delta takes time in proportion.
 pub fn delta_work_bytes(table: &TableSpec, rows: usize, context: &DeltaContext) -> usize {
     rows.max(context.series()).saturating_mul(table.columns.len() * size_of::<i64>())
-}
-
-fn prove(rows: RecordBatch, digest: Digest) -> Result<RecordBatch> {
-    if tallyfold_codec::digest(&rows) != digest {
-        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
-    }
-    Ok(rows)
 }
 
 /// Asks a replica to keep a new copy.
@@ -58,31 +76,46 @@ pub struct Keep {
     pub attempt: Attempt,
     /// A snapshot in which the table exists and the receiver is a replica.
     pub since: Snapshot,
-    pub digest: Digest,
     pub form: Form,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Form {
     /// The bytes to store.
-    Whole(Bytes),
-    /// Coded against the context that an earlier attempt left, or against an empty one. The replica
-    /// stores it whole, so that every stored copy stands alone.
-    Delta { after: Option<Attempt>, coded: Bytes },
+    Whole { digest: Digest, copy: Bytes },
+    /// The replica stores it whole, so that every stored copy stands alone.
+    Delta {
+        against: Reference,
+        /// Given if the context that this delta leaves becomes its producer's base.
+        renews_base: Option<ProducerHash>,
+        check: DigestPrefix,
+        coded: Bytes,
+    },
+}
+
+/// The context that a delta was coded against.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Reference {
+    /// An empty one. The result becomes the producer's [base](crate::bases), unless one is stored.
+    Empty(ProducerHash),
+    /// The producer's base, which this attempt left. It stays for others to use.
+    Base(ProducerHash, Attempt),
+    /// The one that the sender's last delta for this producer left. It is used up.
+    Previous(Attempt),
 }
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
-        let (Self::Whole(bytes) | Self::Delta { coded: bytes, .. }) = self;
+        let (Self::Whole { copy: bytes, .. } | Self::Delta { coded: bytes, .. }) = self;
         bytes
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kept {
     Durable,
     /// Nothing was stored, as the delta did not give the rows that the digest names.
-    SendWhole,
+    Undecodable,
 }
 
 impl Request for Keep {

@@ -307,6 +307,11 @@ impl Ledger {
         }
     }
 
+    /// The partition that all of a producer's batches go to, if there is just one.
+    pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
+        self.0.state(|state| state.homes.get(&table)?.of_producer(producer))
+    }
+
     /// Asks that a batch count. `Unavailable` if its identity may be sealed in a partition that is out of reach.
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
         check_producer(&commit.batch)?;

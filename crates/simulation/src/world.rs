@@ -127,6 +127,7 @@ impl World {
         };
         tracing::info!("{id} starts");
         let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
+        config.ingest.url = Some(id.to_string());
         config.ingest.replace_after = REPLACE_AFTER;
         config.ledger.replace_voter_after = REPLACE_AFTER;
         config.ledger.seal_without_after = REPLACE_AFTER;

@@ -9,8 +9,10 @@ use serde::Serialize;
 use super::dashboard::Protocol;
 use super::groups::Trial;
 use super::query::Mix;
+use crate::client::Client;
 use crate::cluster::Spec;
 use crate::credentials::Credentials;
+use crate::gateways::Gateways;
 use crate::meters::{Scale, Size, Variant};
 
 /// Runs the Brightwater benchmark, and checks its answers.
@@ -68,6 +70,9 @@ pub struct Args {
     /// The clients at each step towards a peak [default: twice as many while that gains]
     #[arg(long, help_heading = LOAD, value_delimiter = ',', value_name = "COUNTS")]
     pub clients: Vec<usize>,
+    /// Send every batch to the gateways in turn, and not to the home that the cluster names
+    #[arg(long, help_heading = LOAD)]
+    pub ignore_hints: bool,
     /// How long the load waits for each attempt at a request
     #[arg(long, help_heading = LOAD, default_value_t = 10_000)]
     pub timeout_ms: u32,
@@ -225,6 +230,12 @@ impl Args {
             base_port: self.base_port,
             options: self.secure.then(|| "--secure".into()).into_iter().chain(settings).collect(),
         })
+    }
+
+    /// The way in for the load's producers and askers.
+    pub(super) fn load_gateways(&self, clients: Vec<Client>) -> Gateways {
+        let gateways = Gateways::new(clients);
+        if self.ignore_hints { gateways.ignoring_hints() } else { gateways }
     }
 
     /// How often Q5 comes.

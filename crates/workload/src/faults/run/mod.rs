@@ -4,6 +4,7 @@
 //! so a repeat is alike but not the same; the history of a failed run is kept for that reason.
 
 mod disk;
+mod doors;
 pub(super) mod nemesis;
 mod overload;
 pub(super) mod plan;
@@ -19,16 +20,18 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tokio::{task::block_in_place, time::sleep};
 
 use self::{
+    doors::Doors,
     nemesis::Nemesis,
     plan::{FULL_RUN, Step},
     report::Report,
     stage::{CRAMPED, Stage},
 };
 use super::{History, Load, Pace, Promise};
-use crate::{client::Client, cluster::Spec};
+use crate::cluster::Spec;
 
 const PACE: Pace = Pace {
     producers: 12,
+    homing_producers: 8,
     askers: 12,
     batch_rows: 40,
     rest: Duration::from_millis(200),
@@ -76,7 +79,7 @@ pub async fn run(
     let round_trip = Duration::from_millis(args.round_trip_ms);
     let mut stage = Stage::start(spec, steps.len(), round_trip).await?;
     stage.healthy().await?;
-    let load = Load::start(stage.gateways.clone(), seed, PACE).await?;
+    let load = Load::start(Doors::of(&stage), seed, PACE).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut nemesis = Nemesis { stage: &stage, load: &load, rng, lasts, overload: None };
     let outcome = take_all(&mut nemesis, steps).await;
@@ -98,7 +101,7 @@ pub async fn run(
     conclude(&report)
 }
 
-async fn take_all(nemesis: &mut Nemesis<'_, Load<Vec<Client>>>, steps: &[Step]) -> Result<()> {
+async fn take_all(nemesis: &mut Nemesis<'_, Load<Doors>>, steps: &[Step]) -> Result<()> {
     for (at, &step) in steps.iter().enumerate() {
         sleep(nemesis.lasts / 2).await;
         if at == steps.len() / 2 {

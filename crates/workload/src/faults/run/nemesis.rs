@@ -10,6 +10,7 @@ use tokio::{task::block_in_place, time::sleep};
 
 use super::{
     disk,
+    doors::Doors,
     overload::{Overload, overload},
     plan::{Harm, Step, Victim},
     relay::Cuts,
@@ -17,7 +18,6 @@ use super::{
     starve::starve,
 };
 use crate::{
-    client::Client,
     clock::{false_clock, libfaketime},
     cluster::Node,
     faults::{Expect, Load},
@@ -40,7 +40,7 @@ pub trait Witness {
     fn fault_healed(&self) {}
 }
 
-impl Witness for Load<Vec<Client>> {
+impl Witness for Load<Doors> {
     fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
         Load::fault_begins(self, name, victims, expect);
     }

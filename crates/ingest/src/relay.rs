@@ -1,0 +1,91 @@
+//! A worker's calls to a gateway, which asks the ledger on its behalf.
+//!
+//! Workers keep no replica of the ledger, and hundreds of them must not each talk to its leader. So a
+//! worker calls the gateway whose feed it follows, over the connection that it has anyway, and its
+//! commits join that gateway's next tick. The leader hears from as many nodes as before.
+
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tallyfold_ledger::Follower;
+use tallyfold_model::{Code, Error, NodeId, Result};
+use tallyfold_net::{Net, Request};
+use tokio::time::{sleep, timeout};
+
+use crate::steward::survey::ProbeLedger;
+
+/// How long one gateway is waited for before the next is asked as well. It doubles each time.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+/// A gateway waits for the ledger through an election, and so must its caller.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// A worker's way to the gateways. Cheap to clone.
+#[derive(Clone)]
+pub struct Relay {
+    pub(crate) net: Net,
+    pub(crate) follower: Follower,
+}
+
+impl Relay {
+    /// It learns of the gateways from the follower.
+    pub fn new(net: Net, follower: Follower) -> Self {
+        Self { net, follower }
+    }
+
+    /// The first answer that any gateway gives. The request may be handled more than once.
+    ///
+    /// Each gateway is asked once, when those before it have failed or been slow.
+    pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
+        let mut unasked = self.gateways().into_iter();
+        let mut calls = FuturesUnordered::new();
+        let mut patience = FIRST_PATIENCE;
+        let mut failure = Error::unavailable("this worker has not heard of any gateway");
+        loop {
+            calls.extend(unasked.next().map(|to| self.net.call(to, request, CALL_TIMEOUT)));
+            match timeout(patience, calls.next()).await {
+                Ok(Some(Err(error))) if is_out_of_reach(&error) => failure = error,
+                Ok(Some(reply)) => return reply,
+                Ok(None) => return Err(failure),
+                Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
+            }
+        }
+    }
+
+    /// Returns once no gateway answers even a probe. It sends nothing in its first second.
+    pub(crate) async fn cut_off(&self) {
+        let probe =
+            |gateway, timeout| self.net.call(gateway, &ProbeLedger, timeout).map(|it| it.is_ok());
+        loop {
+            sleep(PROBE_EVERY).await;
+            let gateways = self.gateways();
+            if let Some(&best) = gateways.first()
+                && probe(best, PROBE_EVERY).await
+            {
+                continue;
+            }
+            let probes = gateways.into_iter().map(|gateway| probe(gateway, LAST_PROBE_TIMEOUT));
+            if !FuturesUnordered::from_iter(probes).any(std::future::ready).await {
+                return;
+            }
+        }
+    }
+
+    /// The gateways, best first.
+    pub(crate) fn gateways(&self) -> Vec<NodeId> {
+        let layout = self.follower.layout();
+        let source = self.follower.source();
+        let gateways = layout.members.values().filter(|member| member.roles.gateway);
+        let mut gateways = Vec::from_iter(gateways.map(|member| member.id));
+        let is_far = |node| layout.site(node) != layout.site(self.net.me());
+        gateways
+            .sort_by_key(|&node| (self.net.is_suspect(node), Some(node) != source, is_far(node)));
+        gateways
+    }
+}
+
+/// Whether another gateway might fare better.
+fn is_out_of_reach(error: &Error) -> bool {
+    matches!(error.code, Code::Unavailable | Code::Timeout)
+}
