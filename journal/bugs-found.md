@@ -323,3 +323,11 @@ appends never overlapped, and nothing counted elections. Appends that overlap no
 
 **A log took 18 µs a row to save, where 54f7501 took 11.** Its rows seldom repeat a series, so a delta context grew to 24,000 slots, and was packed again with pco at every batch on four nodes.
 A collector's 2,000 meters are too few for pco to be tried, so the benchmark never showed it. A context now uses only the quick codings, and the log takes 8 µs.
+
+## While rebuilding the planner
+
+**A window on a `DATE` time column lost its rows** (by reading). A scan turns the window into a range for the zone maps, and that range was in microseconds where a date is stored in days. `WHERE day >= '2026-12-31'` found nothing.
+No test or fuzzer filtered on a `time_column` that was a `DATE`. The range is now in the column's own unit, and [a test](../crates/node/tests/queries/windows.rs) has such a table.
+
+**The edge of a window reached outside the window** (by the differential fuzzer, before it was released). Where a query and a cached partial have the same start, the test of fit leaves that start out, and so reports an edge from the beginning of the bucket.
+The old code added the edge to the query's filter, and the new planner put it in the window's place. It needs a cached edge whose start a later query shares, which no story had. A [plan as text](../crates/query/src/gateway/planner/plans.txt) now does.
