@@ -333,3 +333,10 @@ With a cached plan the query came first, the worker asked for the page, and the 
 
 **A manifest's draft stayed on the disk** (seed 256). A write failed at the sync of its folder, the next failed at the sync of its draft, and the third found the first one's file good. Drafts were cleared only when the catalog or the layout changed.
 No test had two failures in a row at different steps. The simulation's audit, which compares the replicas' manifests byte for byte, found it. A failed write now brings on a clearing.
+## While rebuilding the planner
+
+**A window on a `DATE` time column lost its rows** (by reading). A scan turns the window into a range for the zone maps, and that range was in microseconds where a date is stored in days. `WHERE day >= '2026-12-31'` found nothing.
+No test or fuzzer filtered on a `time_column` that was a `DATE`. The range is now in the column's own unit, and [a test](../crates/node/tests/queries/windows.rs) has such a table.
+
+**The edge of a window reached outside the window** (by the differential fuzzer, before it was released). Where a query and a cached partial have the same start, the test of fit leaves that start out, and so reports an edge from the beginning of the bucket.
+The old code added the edge to the query's filter, and the new planner put it in the window's place. It needs a cached edge whose start a later query shares, which no story had. A [plan as text](../crates/query/src/gateway/planner/plans.txt) now does.
