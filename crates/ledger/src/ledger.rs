@@ -20,7 +20,7 @@ use crate::{
     retention,
     rules::{Change, Command, Done, State, Stream, founding_layout, unexpected},
     sealing,
-    ticks::{self, Ticks},
+    ticks::{self, Lane, Ticks},
 };
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -116,9 +116,18 @@ impl Ledger {
     /// A snapshot that holds all that was acknowledged anywhere before this call. This replica has
     /// applied it.
     pub async fn newest(&self) -> Result<Snapshot> {
-        let (snapshot, _) = self.0.submit(Vec::new()).await?;
-        self.reached(snapshot).await;
-        Ok(snapshot)
+        self.0.read(Lane::Regular).await
+    }
+
+    /// The same without waiting for the next tick, at the price of messages of its own.
+    pub async fn newest_at_once(&self) -> Result<Snapshot> {
+        self.0.read(Lane::Express).await
+    }
+
+    /// Returns once the workers that follow this replica have been sent what it has applied, or soon
+    /// anyhow. A question that overtook that news would make each of them ask for it.
+    pub async fn news_sent(&self) {
+        self.0.bells.answered().await;
     }
 
     /// Returns once most voters have been out of reach, and not merely slow to agree. That is after
@@ -202,7 +211,7 @@ impl Ledger {
     /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
     /// have changed since. Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.0.read(at.max(self.catalog().version), |view| view.shards(table, at))
+        self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
     /// Outlines of the batches in a span that counted at its end, and have expired or been given up
@@ -217,7 +226,7 @@ impl Ledger {
     /// Outlines of a span's batches, oldest first and at most `limit`: one for each batch, or for each
     /// sealed epoch that has some. Given-up batches may be among them.
     pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
-        self.0.read(span.through.max(self.catalog().version), |view| {
+        self.0.read_view(span.through.max(self.catalog().version), |view| {
             view.head.state.statuses(shard.table).map(drop)?;
             view.extents(shard, span, limit)
         })

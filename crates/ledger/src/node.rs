@@ -97,7 +97,7 @@ impl Node {
 
     /// Reads a view that has reached a snapshot. The read is repeated if a sweep may have taken
     /// records that the view still counts on.
-    pub fn read<T>(&self, at: Snapshot, read: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
+    pub fn read_view<T>(&self, at: Snapshot, read: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
         loop {
             let view = self.view()?;
             if view.head.snapshot() < at {
@@ -137,7 +137,7 @@ impl Node {
             *furthest = (snapshot, state.clone());
         }
         drop(furthest);
-        self.applied.send_replace(snapshot);
+        // The bells come first, so that whoever finds the snapshot applied can wait for its pages.
         match grown.filter(|_| !reshaped) {
             Some(grown) => {
                 let partitions = grown.iter().filter_map(|id| state.layout.partitions.get(id));
@@ -145,6 +145,7 @@ impl Node {
             }
             None => self.bells.ring_all(),
         }
+        self.applied.send_replace(snapshot);
     }
 
     pub async fn reached(&self, snapshot: Snapshot) {

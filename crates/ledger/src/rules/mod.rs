@@ -12,6 +12,7 @@ mod epochs;
 mod expiry;
 mod fences;
 mod founding;
+mod histogram;
 mod homes;
 mod layout;
 mod losses;

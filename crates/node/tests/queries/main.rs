@@ -7,8 +7,10 @@
 //! - `rounds::*` does the same for `LIMIT`, `HAVING`, exact percentiles and huge sets.
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
+//! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
+//! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
-//! - `darkness::*` takes a partition away from under standing questions.
+//! - `darkness::*` takes a partition away from under cached partials.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
@@ -32,12 +34,14 @@ mod losses;
 mod medley;
 mod random;
 mod repeats;
+mod results;
 mod rounds;
 mod script;
 mod shortcuts;
 mod shuffles;
 mod summaries;
 mod tiles;
+mod windows;
 
 use std::ops::Range;
 
@@ -62,6 +66,8 @@ fn main() {
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
+        ("windows", windows::STORIES),
+        ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),

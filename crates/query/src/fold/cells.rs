@@ -223,8 +223,35 @@ impl Cells {
 
     /// Merges in another table of the same types, and says where each of its groups went.
     pub fn merge(&mut self, other: &Self) -> Result<Vec<usize>> {
-        let groups: Vec<usize> = (0..other.keys.len()).collect();
-        self.merge_under(&other.keys.columns(&groups)?, &other.states, &groups)
+        self.merge_some(other, &Vec::from_iter(0..other.keys.len()))
+    }
+
+    /// The same for only some of the other's groups.
+    pub fn merge_some(&mut self, other: &Self, groups: &[usize]) -> Result<Vec<usize>> {
+        self.merge_under(&other.keys.columns(groups)?, &other.states, groups)
+    }
+
+    /// For each row of `keys` that is one of its groups, that group and the row.
+    pub fn pairs_with(&self, keys: &[ArrayRef]) -> Result<Vec<(usize, usize)>> {
+        let groups = self.keys.search(keys)?.into_iter();
+        Ok(groups.zip(0..).filter_map(|(group, row)| Some((group?, row))).collect())
+    }
+
+    /// Drops from sets and sketches what would change nothing when they are merged into `known`.
+    pub fn discard_known(&mut self, known: &Self) -> Result<()> {
+        let pairs = known.pairs_with(&self.keys.columns(&Vec::from_iter(0..self.keys.len()))?)?;
+        for columns in self.states.iter_mut().zip(&known.states) {
+            match columns {
+                (StateColumn::Members(ours), StateColumn::Members(known)) => {
+                    pairs.iter().for_each(|&(theirs, group)| ours.exclude(group, known.of(theirs)));
+                }
+                (StateColumn::Summaries(ours), known) => {
+                    ours.discard_known(known.summaries(), &pairs)?
+                }
+                _ => unreachable!("members are compared only with members"),
+            }
+        }
+        Ok(())
     }
 
     /// As [`Self::merge`], but a group that is still small keeps the rows of both.

@@ -11,7 +11,7 @@ use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights,
 use tallyfold_sql::OutputColumn;
 use tokio::time::Instant;
 
-use super::pace::Pace;
+use super::CachedRows;
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -33,6 +33,8 @@ pub struct Question {
     /// Whether it may use what earlier questions left behind, and leave something for later ones.
     /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
     pub cache: bool,
+    /// Whether its client asks in a loop, and so should not be made to wait for the ledger's tick.
+    pub is_looping: bool,
     /// What its asker may do.
     pub rights: Rights,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
@@ -72,6 +74,7 @@ impl Question {
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
             cache: true,
+            is_looping: false,
             rights: Rights::ALL,
             transaction: None,
         }
@@ -97,6 +100,8 @@ pub struct Answer {
     pub columns: Vec<OutputColumn>,
     /// The rows. They are the whole answer only if the stream ends without an error.
     pub rows: BoxStream<'static, Result<RecordBatch>>,
+    /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
+    pub cached: Option<CachedRows>,
     /// The answer covers every batch of this snapshot, less `missing`.
     pub snapshot: Snapshot,
     /// Empty in a complete answer.
@@ -117,6 +122,7 @@ impl Answer {
         Self {
             columns,
             rows: Box::pin(futures::stream::empty()),
+            cached: None,
             snapshot,
             missing,
             tables: Vec::new(),
@@ -146,7 +152,7 @@ pub struct Missing {
 
 /// What a question has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<Mutex<Costs>>, QueryId, Pace);
+pub struct Stats(Arc<Mutex<Costs>>, QueryId);
 
 #[derive(Debug, Default)]
 pub(crate) struct Costs {
@@ -156,6 +162,8 @@ pub(crate) struct Costs {
     pub slices: usize,
     pub rows_covered: u64,
     pub row_bytes: u64,
+    /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
+    pub profile: Option<Vec<String>>,
 }
 
 impl Costs {
@@ -167,13 +175,8 @@ impl Costs {
 }
 
 impl Stats {
-    pub(super) fn of(query: QueryId, pace: Pace) -> Self {
-        Self(Arc::default(), query, pace)
-    }
-
-    /// That of the question's text.
-    pub(super) fn pace(&self) -> &Pace {
-        &self.2
+    pub(super) fn of(query: QueryId) -> Self {
+        Self(Arc::default(), query)
     }
 
     /// What the nodes' logs call the question.
@@ -181,8 +184,8 @@ impl Stats {
         self.1
     }
 
-    /// The bytes of requests and partials that went from one node to another. Where questions share
-    /// a wave, the one that set it off pays for all.
+    /// The bytes of requests and partials that went from one node to another. Where queries share
+    /// a refresh, the one that waited longest pays for all.
     pub fn bytes_moved(&self) -> u64 {
         self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Code, Error, Floor, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -25,21 +25,6 @@ use crate::{
     plan::{GroupPlan, Plan, Target},
 };
 
-/// Roughly what a memo takes besides its cells: this, and so many times its question's bytes.
-const MEMO_BYTES: usize = 4 << 10;
-const PLAN_SWELLING: usize = 16;
-
-/// All that a standing question has folded of a shard, kept so that the next wave need only read
-/// the new batches. This is what makes a repeated question cheap where no rollup fits it, and
-/// what spares each of several rounds a scan of its own.
-pub struct Memo {
-    folder: Folder,
-    through: Snapshot,
-    floor: Floor,
-    losses: usize,
-    cells: Cells,
-}
-
 pub struct Folding<'a> {
     pub worker: &'a Worker,
     pub plan: Arc<Plan>,
@@ -50,6 +35,8 @@ pub struct Folding<'a> {
     pub summaries: Arc<ShardSummaries>,
     pub piece: Piece,
     pub room: Arc<Room>,
+    /// What it sends besides its groups.
+    pub notes: Vec<Bytes>,
     pub rows_scanned: u64,
     pub is_unregistered: bool,
     pub may_decline: bool,
@@ -61,7 +48,9 @@ impl Folding<'_> {
             Target::Groups(groups) => self.groups(task, groups).await?,
             Target::Rows(wanted) => self.rows(wanted).await?,
         };
+        let notes = (!self.notes.is_empty()).then_some((self.shard.partition, self.notes));
         Ok(Folded {
+            notes: notes.into_iter().collect(),
             coverage: self.piece.coverage(),
             states,
             left_out: Vec::new(),
@@ -97,71 +86,39 @@ impl Folding<'_> {
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
         if let Wording::Focused(_, focus) = &task.fragment {
-            let whole = self.caught_up(self.recall(&folder), &export).await?;
+            let memo = self.caught_up(self.recall(&folder), &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
-            let reply = move || (focus::reply(&export, &whole, &focus, &config), whole);
-            let (states, whole) = host.compute(reply).await;
-            self.remember(folder, whole);
-            return states;
+            let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
+            let (reply, memo) = host.compute(reply).await;
+            self.remember(memo);
+            let (states, note) = reply?;
+            self.notes.extend(note);
+            return Ok(states);
         }
-        if span.after == Snapshot::EMPTY {
+        let is_extended = !task.extensions.is_empty();
+        let exporting = export.clone();
+        let (states, memo) = if span.after == Snapshot::EMPTY {
             // Rounds that were given up have left their fold behind.
             let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
-            let whole = self.caught_up(memo, &export).await?;
-            return host.compute(move || export.all(&whole)).await;
-        }
-        let (nothing, exporting) = (folder.empty()?, export.clone());
-        if !export.known.needs_whole() {
-            let all = move |news| exporting.all(&news);
-            return self.scan_then(&export, nothing, Gap::of(span), all).await;
-        }
-
-        let (mut whole, lacks_news) = match self.recall(&folder) {
-            Some(Memo { through, cells, .. }) if through == span.after => (cells, true),
-            memo => (self.caught_up(memo, &export).await?, false),
-        };
-        let update = move |news: Cells| {
-            // A memo that rounds have left may still have rows, which a wave never sends.
-            whole.limit_tail(0)?;
-            if lacks_news {
-                whole.merge(&news)?;
+            let memo = self.caught_up(memo, &export).await?;
+            if !is_extended {
+                return host.compute(move || export.all(&memo.cells)).await;
             }
-            Ok((exporting.changes(news, &whole)?, whole))
+            host.compute(move || exporting.all(&memo.cells).map(|states| (states, memo))).await?
+        } else {
+            let memo = self.recall(&folder);
+            // A memo is not needed for open groups, but makes the deltas of their sketches smaller.
+            let has_sketches = groups.types.states.iter().any(|(kind, _)| kind.holds_values());
+            let is_wanted = has_sketches && (memo.is_some() || self.piece.wants_memo);
+            if !(export.known.needs_whole() || is_extended || is_wanted) {
+                let all = move |news| exporting.all(&news);
+                return self.scan_then(&export, folder.empty()?, Gap::of(span), all).await;
+            }
+            self.delta(&export, memo).await?
         };
-        let (states, whole) = self.scan_then(&export, nothing, Gap::of(span), update).await?;
-        self.remember(folder, whole);
+        let memo = self.extend(&export, memo, &task.extensions).await?;
+        self.remember(memo);
         Ok(states)
-    }
-
-    /// Takes out the memo, if it can be brought to the piece's end.
-    fn recall(&self, folder: &Folder) -> Option<Memo> {
-        self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
-            memo.through <= self.piece.span.through
-                && memo.floor == self.reader.floor()
-                && memo.losses == self.reader.losses()
-                && memo.folder.numbers_like(folder)
-        })
-    }
-
-    fn remember(&self, folder: Folder, cells: Cells) {
-        let key = (self.shard, self.plan.encoded.clone());
-        let weight = cells.heap_bytes() + MEMO_BYTES + PLAN_SWELLING * key.1.len();
-        let memo = Memo {
-            floor: self.reader.floor(),
-            losses: self.reader.losses(),
-            folder,
-            through: self.piece.span.through,
-            cells,
-        };
-        self.worker.memos.put(key, memo, weight);
-    }
-
-    /// The fold of every batch up to the piece's end, from a memo if there is one.
-    async fn caught_up(&mut self, memo: Option<Memo>, export: &Arc<Export>) -> Result<Cells> {
-        let Some(Memo { through: after, cells, .. }) = memo else {
-            return self.whole(export).await;
-        };
-        self.scan(export, cells, Gap::of(Span { after, ..self.piece.span })).await
     }
 
     pub async fn export(
@@ -175,8 +132,8 @@ impl Folding<'_> {
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the dictionaries too, and under a higher floor they hold other values.
         self.reader.check_floor()?;
-        // A later wave may send what replaces, and nobody has the rows that that was made of.
-        if self.piece.span.after == Snapshot::EMPTY {
+        // A later refresh may send what replaces, and nobody has the rows that that was made of.
+        if self.piece.span.after == Snapshot::EMPTY && task.extensions.is_empty() {
             folder.passing = self.worker.tree.config.passing;
         }
         Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
@@ -246,14 +203,19 @@ impl Folding<'_> {
         Ok(cells)
     }
 
-    async fn scan(&mut self, export: &Arc<Export>, cells: Cells, gap: Gap) -> Result<Cells> {
+    pub(super) async fn scan(
+        &mut self,
+        export: &Arc<Export>,
+        cells: Cells,
+        gap: Gap,
+    ) -> Result<Cells> {
         if gap.span.is_empty() {
             return Ok(cells);
         }
         self.scan_then(export, cells, gap, Ok).await
     }
 
-    async fn scan_then<T: Send + 'static>(
+    pub(super) async fn scan_then<T: Send + 'static>(
         &mut self,
         export: &Arc<Export>,
         cells: Cells,

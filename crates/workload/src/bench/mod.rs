@@ -9,6 +9,7 @@
 
 mod args;
 mod check;
+mod dashboard;
 mod deep;
 mod groups;
 mod latency;
@@ -76,6 +77,9 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(rows) = args.web_log {
         return deep::web_log(&args, rows, save).await;
     }
+    if let Some(names) = &args.crowds {
+        return deep::crowds(&args, names, save).await;
+    }
     if args.scale == Scale::Deep {
         return deep::meters(&args, save).await;
     }
@@ -99,6 +103,7 @@ async fn benchmark(args: &Args) -> Result<Report> {
         feed: feed.clone(),
         mix: Mix::new(args.seed).into(),
         record: Default::default(),
+        addresses: target.addresses(args.protocol)?,
         cache: !args.no_cache,
         timeout: Duration::from_millis(args.timeout_ms.into()),
     });

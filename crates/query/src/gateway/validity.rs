@@ -1,0 +1,102 @@
+//! The one rule that says whether a result from one snapshot holds at another.
+//!
+//! It holds if the ledger shows that no batch between the two snapshots can have a row in the
+//! result's footprint. No timer and no message from a worker takes part in that decision. Anything
+//! else that can change a result, such as a removal, has to be detected here.
+
+use std::sync::Arc;
+
+use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, Table};
+use tallyfold_sql::Fragment;
+
+use super::Shared;
+use crate::{region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
+
+/// The rows that a result can depend on.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Footprint {
+    /// The table, with the retention watermark that the result was computed under.
+    pub table: Arc<Table>,
+    pub region: Region,
+}
+
+impl Footprint {
+    pub fn of(table: &Arc<Table>, fragment: &Fragment) -> Self {
+        Self { table: table.clone(), region: Region::of(&fragment.filter, &table.spec) }
+    }
+}
+
+impl Shared {
+    /// Whether two snapshots, in either order, have the same rows within a footprint. Fails with
+    /// `Expired` if the table's retention watermark has risen, or batches have been given up.
+    pub fn is_unchanged(
+        &self,
+        Footprint { table, region }: &Footprint,
+        one: Snapshot,
+        other: Snapshot,
+    ) -> Result<bool> {
+        for shard in self.shards(table, one.max(other))? {
+            let span = Span { after: one.min(other), through: shard.changed };
+            if span.after < span.through
+                && region.meets(&shard.extent)
+                && self.may_have_rows(table, region, shard.partition, span)?
+            {
+                return Ok(false);
+            }
+        }
+        self.check_floor(table).map(|()| true)
+    }
+
+    /// Whether some batches of a partition may have a row in a region. The caller must check the
+    /// retention watermark afterwards.
+    pub fn may_have_rows(
+        &self,
+        table: &Table,
+        region: &Region,
+        partition: PartitionId,
+        span: Span,
+    ) -> Result<bool> {
+        let shard = Shard { table: table.id, partition };
+        let extents = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(extents.len() >= MOST_BATCHES_LOOKED_AT
+            || extents.iter().any(|extent| region.meets(extent)))
+    }
+}
+
+/// The snapshot at which a query reads, and how far that may move.
+#[derive(Clone)]
+pub struct ReadPoint {
+    pub snapshot: Snapshot,
+    /// Whether the query has yet to read any rows, so that a later snapshot would do as well.
+    pub may_advance: bool,
+    /// The query's plan holds only while these have no rows.
+    pub assumed_empty: Vec<Footprint>,
+}
+
+impl ReadPoint {
+    /// The snapshot that the query's answer names if it uses a result that was computed at another,
+    /// or `None` if it cannot use that result.
+    pub fn served_by(
+        &self,
+        gateway: &Shared,
+        result: &Footprint,
+        computed: Snapshot,
+    ) -> Result<Option<Snapshot>> {
+        if computed == self.snapshot || self.may_advance_to(gateway, computed)? {
+            return Ok(Some(computed));
+        }
+        Ok(gateway.is_unchanged(result, computed, self.snapshot)?.then_some(self.snapshot))
+    }
+
+    fn may_advance_to(&self, gateway: &Shared, later: Snapshot) -> Result<bool> {
+        if !self.may_advance || later < self.snapshot {
+            return Ok(false);
+        }
+        for empty in &self.assumed_empty {
+            if !gateway.is_unchanged(empty, self.snapshot, later)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
