@@ -44,7 +44,7 @@ its copies of that epoch's batches cannot be told from uncommitted ones. That ta
 
 The filter is lossy and is built in the background, so replicas do not agree on it and no rule may read it. Instead the gateway looks the identity up, in its records, its filter and if need be the manifests,
 and the commit says through which snapshot it has *checked*. The ledger answers for all later batches from its records, and sends the commit back if one of them has been sealed meanwhile.
-A first version sent the gateway's own snapshot, which differs in every commit and added 0.5% to all bytes at the small scale. It now claims only the end of the newest epoch that it knows to be closed, which the connection's header compression
+A first version sent the gateway's own snapshot, which is two or three bytes that differ in every commit. It now claims only the end of the newest epoch that it knows to be closed, which the connection's header compression
 leaves out. A commit is sent back only if an epoch was both closed and sealed while it was on its way.
 
 ## Identities
