@@ -182,7 +182,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
             let _ = timeout_at(deadline, bell.notify.notified()).await;
         }
         let reader = node.clone();
-        node.host.io(move || reader.read(needed, |view| page(view, worker, &follow))).await
+        node.host.io(move || reader.read_view(needed, |view| page(view, worker, &follow))).await
     });
 }
 

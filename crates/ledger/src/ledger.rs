@@ -211,7 +211,7 @@ impl Ledger {
     /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
     /// have changed since. Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.0.read(at.max(self.catalog().version), |view| view.shards(table, at))
+        self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
     /// Outlines of the batches in a span that counted at its end, and have expired or been given up
@@ -226,7 +226,7 @@ impl Ledger {
     /// Outlines of a span's batches, oldest first and at most `limit`: one for each batch, or for each
     /// sealed epoch that has some. Given-up batches may be among them.
     pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
-        self.0.read(span.through.max(self.catalog().version), |view| {
+        self.0.read_view(span.through.max(self.catalog().version), |view| {
             view.head.state.statuses(shard.table).map(drop)?;
             view.extents(shard, span, limit)
         })

@@ -97,7 +97,7 @@ impl Node {
 
     /// Reads a view that has reached a snapshot. The read is repeated if a sweep may have taken
     /// records that the view still counts on.
-    pub fn read<T>(&self, at: Snapshot, read: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
+    pub fn read_view<T>(&self, at: Snapshot, read: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {
         loop {
             let view = self.view()?;
             if view.head.snapshot() < at {

@@ -85,6 +85,8 @@ pub(crate) struct TableSeals {
     shards: BTreeMap<PartitionId, Seals>,
     /// The newest snapshot that is sealed in any shard. Every later batch still has its record.
     horizon: Snapshot,
+    /// The newest that is closed in any, which is as far as the horizon can go without another closing.
+    next_horizon: Snapshot,
 }
 
 impl State {
@@ -103,6 +105,11 @@ impl State {
     /// The snapshot after which every batch of a table still has its record.
     pub fn horizon(&self, table: TableId) -> Snapshot {
         self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.horizon)
+    }
+
+    /// See [`TableSeals::next_horizon`].
+    pub fn next_horizon(&self, table: TableId) -> Snapshot {
+        self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.next_horizon)
     }
 
     /// About how many batches are in no closed epoch.
@@ -127,6 +134,7 @@ impl State {
             return;
         }
         let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
+        table.next_horizon = table.next_horizon.max(epoch.span.through);
         let seals = table.shards.entry(shard.partition).or_default();
         seals.closed = epoch.span.through;
         seals.closed_batches = epoch.total_batches;

@@ -98,7 +98,9 @@ impl Node {
                     if let Some((_, saved)) = self.search(&view, candidates, &commit.batch).await? {
                         return Ok(commit.verdict_beside(&saved));
                     }
-                    view.head.snapshot()
+                    // All of the view has been checked. This part of it is enough to claim, and
+                    // seldom changes, so that it costs next to nothing on the wire.
+                    view.head.state.next_horizon(commit.shard.table)
                 }
             };
             let command = Command::CheckedCommit { commit: commit.clone(), checked };
@@ -118,7 +120,7 @@ impl Node {
     /// Waits until this replica can be read, as a commit would wait for it.
     async fn trace(&self, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
         loop {
-            let traced = self.read(self.furthest(), |view| {
+            let traced = self.read_view(self.furthest(), |view| {
                 view.trace(table, batch).map(|trace| (view.clone(), trace))
             });
             match traced {
@@ -170,7 +172,7 @@ impl Node {
             let node = self.clone();
             let read = move || {
                 let at = span.through.max(node.state(|state| state.catalog.version));
-                node.read(at, |view| Ok((view.clone(), view.page(shard, span, limit)?)))
+                node.read_view(at, |view| Ok((view.clone(), view.page(shard, span, limit)?)))
             };
             let (view, epoch) = match self.host.io(read).await? {
                 (_, Page::Entries(entries)) => return Ok(entries),

@@ -57,7 +57,7 @@ impl Node {
         let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
         let mut rest = Span::through(end);
         while !rest.is_empty() {
-            let (view, span, epoch) = self.read(end, |view| view.next_stretch(shard, rest))?;
+            let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
             let holders = self.cluster.holders(&view.head.state.layout, shard);
             let mut inventories = Vec::new();
             let mut silence = Ok(());
@@ -133,7 +133,7 @@ impl Node {
                 true => Err(Error::unavailable("batches were sealed while they were being listed")),
                 false => view.entries(shard, span, usize::MAX, |_| 1),
             };
-            return self.read(span.through, read).map(Some);
+            return self.read_view(span.through, read).map(Some);
         };
         let mut verdict = Ok(None);
         for &holder in holders {

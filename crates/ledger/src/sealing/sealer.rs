@@ -94,7 +94,7 @@ impl Sealer {
     async fn close(&self, shard: Shard) -> Result<()> {
         let node = self.node.clone();
         let batches = node.config.epoch_batches;
-        let list = move || node.read(Snapshot::EMPTY, |view| view.closings(shard, batches));
+        let list = move || node.read_view(Snapshot::EMPTY, |view| view.closings(shard, batches));
         let closings = self.node.host.io(list).await?;
         if !closings.is_empty() {
             self.node.submit(closings.into_iter().map(Command::Close).collect()).await?;
@@ -104,8 +104,8 @@ impl Sealer {
 
     async fn seal(&self, shard: Shard) -> Result<()> {
         let node = &self.node;
-        let (view, pending) =
-            node.read(Snapshot::EMPTY, |view| Ok((view.clone(), view.pending_epochs(shard)?)))?;
+        let (view, pending) = node
+            .read_view(Snapshot::EMPTY, |view| Ok((view.clone(), view.pending_epochs(shard)?)))?;
         let seals = view.head.state.seals(shard);
         let mut through = seals.closed;
         if !pending.is_empty() {

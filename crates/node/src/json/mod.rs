@@ -158,7 +158,7 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
         losses.filter(|(table, it)| it.snapshot <= snapshot && it.amount(table.floor).batches > 0);
     let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
         let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
-        described["snapshot"] = json!(loss.snapshot);
+        described["since"] = json!(loss.snapshot);
         described
     };
     felt.map(describe).collect()

@@ -57,9 +57,9 @@ impl Shared {
         span: Span,
     ) -> Result<bool> {
         let shard = Shard { table: table.id, partition };
-        let batches = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(batches.len() >= MOST_BATCHES_LOOKED_AT
-            || batches.iter().any(|extent| region.meets(extent)))
+        let extents = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(extents.len() >= MOST_BATCHES_LOOKED_AT
+            || extents.iter().any(|extent| region.meets(extent)))
     }
 }
 
