@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Catalog, Result, Snapshot, Table};
+use tallyfold_model::{Catalog, Result, Snapshot};
 use tallyfold_sql::{OutputColumn, PlannedQuery, Weight, batch_bytes};
 use tokio::{
     sync::watch,
@@ -48,7 +48,6 @@ struct State {
 struct Version {
     snapshot: Snapshot,
     rows: Arc<RecordBatch>,
-    tables: Vec<Arc<Table>>,
     rows_covered: u64,
     row_bytes: u64,
 }
@@ -175,7 +174,6 @@ impl CachedQuery {
         let version = Version {
             snapshot: answer.snapshot,
             rows: Arc::new(concat_batches(self.plan.schema(), &batches).or_model()?),
-            tables: answer.tables,
             rows_covered: answer.stats.rows_covered(),
             row_bytes: answer.stats.row_bytes(),
         };
@@ -200,7 +198,7 @@ impl CachedQuery {
     }
 
     fn serve(&self, entry: &Arc<Entry>, version: Version, statement: &Statement) -> Answer {
-        let Version { snapshot, rows, tables, rows_covered, row_bytes } = version;
+        let Version { snapshot, rows, rows_covered, row_bytes } = version;
         let stats = statement.stats.clone();
         stats.costs().rows_covered = rows_covered;
         stats.costs().row_bytes = row_bytes;
@@ -214,7 +212,6 @@ impl CachedQuery {
             cached: Some(CachedRows { entry: entry.clone(), rows }),
             snapshot,
             missing: Vec::new(),
-            tables,
             session: statement.session.after(snapshot, std::iter::empty()).to_string(),
             stats,
             uncommitted: None,
