@@ -45,6 +45,12 @@ DO $do$ DECLARE type text; name text; BEGIN
   END LOOP;
 END $do$;
 
+-- PostgreSQL keeps 16 digits of a quotient, which in the year 9909 rounds the last microsecond of
+-- `extract(epoch FROM ts) / 1800` into the next bucket. This operator keeps at least 16 places.
+CREATE FUNCTION quotient(a numeric, b int) RETURNS numeric
+  RETURN round(a, greatest(scale(a), 16)) / b::numeric;
+CREATE OPERATOR / (leftarg = numeric, rightarg = int, function = quotient);
+
 CREATE FUNCTION count_distinct(list anycompatiblearray) RETURNS bigint LANGUAGE sql
   AS 'SELECT count(DISTINCT x) FROM unnest(list) x';
 CREATE AGGREGATE approx_count_distinct(anycompatible)
