@@ -6,7 +6,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
+    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array, new_null_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     compute::{cast, take},
     datatypes::DataType,
@@ -15,7 +15,7 @@ use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use crate::{
-    Buckets, LARGEST_COLUMN_BYTES, corrupt,
+    Buckets, LARGEST_COLUMN_BYTES, Reader, Writer, corrupt,
     lazy::{Ints, Rows},
     text::spell_out,
 };
@@ -47,6 +47,13 @@ impl Unpacked {
     pub fn of_integers(data_type: &DataType, values: Vec<i64>, nulls: Option<NullBuffer>) -> Self {
         let values = Values::Ints(Ints::Plain(values));
         Self { data_type: data_type.clone(), nulls, values, limit_bytes: LARGEST_COLUMN_BYTES }
+    }
+
+    /// A single NULL, in the form in which a stored one is unpacked.
+    pub fn one_null(data_type: &DataType) -> Result<Self> {
+        let mut out = Writer::for_scans();
+        out.column(&new_null_array(data_type, 1))?;
+        Reader::new(&out.into_bytes()).unpacked(data_type, 1).map(Self::into_plain)
     }
 
     /// Every row.

@@ -22,9 +22,23 @@ impl ByteBudget {
 
     /// Takes room until the permit is dropped. A batch larger than the whole budget goes alone.
     pub fn admit(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let cost = (bytes + Self::OVERHEAD_BYTES).min(self.total_bytes as usize) as u32;
-        self.free.clone().try_acquire_many_owned(cost).map_err(|_| {
+        self.admit_exactly(bytes + Self::OVERHEAD_BYTES)
+    }
+
+    /// The same for memory that has no tasks or messages.
+    pub fn admit_exactly(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_many_owned(self.cost(bytes)).map_err(|_| {
             Error::new(Code::Overloaded, "too many batches are on their way; send this one again")
         })
+    }
+
+    /// Waits for room, for a batch whose client cannot send it again.
+    pub async fn wait_for(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let room = self.free.clone().acquire_many_owned(self.cost(bytes + Self::OVERHEAD_BYTES));
+        room.await.expect("the semaphore is never closed")
+    }
+
+    fn cost(&self, bytes: usize) -> u32 {
+        bytes.min(self.total_bytes as usize) as u32
     }
 }

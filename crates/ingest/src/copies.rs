@@ -1,12 +1,12 @@
 //! A copy is a batch's rows, encoded once by the node that takes it. These are the ways in which one travels.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{DeltaContext, Reader, Writer};
-use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, TableSpec};
+use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
 
@@ -18,12 +18,20 @@ pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     Ok(writer.into_bytes().into())
 }
 
+/// The rows of a copy, with NULL in the columns that it lacks: see [`Table::stored_form`].
+pub fn read(table: &TableSpec, mut copy: Reader) -> Result<RecordBatch> {
+    let schema = table.arrow_schema();
+    let width = copy.clone().column_count()?;
+    let stored = schema.project(&Vec::from_iter(0..width.min(table.columns.len())));
+    let stored = copy.rows(&stored.expect("the columns are the table's").into(), None)?;
+    copy.finish()?;
+    table.padded(&stored)
+}
+
 /// The rows of a copy, if they are the ones that `digest` names.
-pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
-    let mut reader = Reader::new(copy);
-    let rows = reader.rows(&table.arrow_schema(), None)?;
-    reader.finish()?;
-    if tallyfold_codec::digest(&rows) != digest {
+pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
+    let rows = read(&table.spec, Reader::new(copy))?;
+    if tallyfold_codec::digest(&table.stored_form(rows.clone())) != digest {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
@@ -38,12 +46,13 @@ pub struct Expanded {
 
 /// Decodes a delta, and fails unless that gives the rows which it was coded from.
 pub fn expand(
-    table: &TableSpec,
+    table: &Table,
     context: &DeltaContext,
     coded: &[u8],
     check: DigestPrefix,
 ) -> Result<Expanded> {
-    let (rows, next) = context.decode(&table.arrow_schema(), coded)?;
+    let (rows, next) = context.decode(&table.spec.arrow_schema(), coded)?;
+    let rows = table.stored_form(rows);
     let digest = tallyfold_codec::digest(&rows);
     if DigestPrefix::of(digest) != check {
         return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
@@ -91,6 +100,8 @@ pub enum Form {
         check: DigestPrefix,
         coded: Bytes,
     },
+    /// The bytes to store, from a transaction that has changed the table and not yet committed.
+    Uncommitted { table: Arc<Table>, digest: Digest, copy: Bytes },
 }
 
 /// The context that a delta was coded against.
@@ -106,7 +117,7 @@ pub enum Reference {
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
-        let (Self::Whole { copy: bytes, .. } | Self::Delta { coded: bytes, .. }) = self;
+        let (Self::Whole { copy: bytes, .. } | Self::Delta { coded: bytes, .. } | Self::Uncommitted { copy: bytes, .. }) = self;
         bytes
     }
 }

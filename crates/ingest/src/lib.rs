@@ -22,8 +22,8 @@ mod steward;
 use std::time::Duration;
 
 pub use bases::DeltaBases;
-pub use check::{Format, check};
-pub use intake::{Intake, Receipt};
+pub use check::{Format, check, conform};
+pub use intake::{Intake, Receipt, StagedBatch};
 pub use relay::Relay;
 pub use replica::Replica;
 pub use steward::{ClusterStatus, NodeStatus, PartitionStatus, Steward};

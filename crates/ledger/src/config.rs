@@ -29,6 +29,8 @@ pub struct Config {
     pub epoch_batches: u64,
     /// How long a worker is silent before epochs are sealed without it.
     pub seal_without_after: Duration,
+    /// How long a table that is dropped through this node can be brought back by `UNDROP TABLE`.
+    pub undrop_grace: Duration,
 }
 
 impl Config {
@@ -36,6 +38,8 @@ impl Config {
     pub const USUAL_TICK: Duration = Duration::from_millis(35);
     /// The default for [`Self::epoch_batches`].
     pub const USUAL_EPOCH_BATCHES: u64 = 8192;
+    /// The default for [`Self::undrop_grace`].
+    pub const USUAL_UNDROP_GRACE: Duration = Duration::from_secs(24 * 3600);
 
     /// The usual settings.
     pub fn new(me: Member, seeds: Vec<String>) -> Self {
@@ -49,6 +53,7 @@ impl Config {
             kept_log_bytes: 4 << 20,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             seal_without_after: Duration::from_secs(60),
+            undrop_grace: Self::USUAL_UNDROP_GRACE,
         }
     }
 

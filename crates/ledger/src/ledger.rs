@@ -7,13 +7,13 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId,
-    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, Token, TokenHash, WriterId,
+    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Step, Storage, Transaction,
+    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Staged, Step, Storage, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -337,17 +337,42 @@ impl Ledger {
         self.command(Command::FenceWriter(writer)).await.map(drop)
     }
 
-    /// Commits a transaction: all of its steps take effect in one snapshot. `SerializationFailure`,
-    /// and none does, if another transaction has made one of them invalid.
+    /// Commits a transaction that has no rows: all of its steps take effect in one snapshot.
+    /// `SerializationFailure`, and none does, if another transaction has made one of them invalid.
     pub async fn transact(&self, transaction: Transaction) -> Result<Snapshot> {
+        self.transact_with(transaction, Staged::default()).await
+    }
+
+    /// The same with rows, which count from that same snapshot.
+    pub async fn transact_with(&self, transaction: Transaction, staged: Staged) -> Result<Snapshot> {
         let steps = transaction.steps().to_vec();
-        let has_retention =
-            |step: &Step| matches!(step, Step::CreateTable(spec) if spec.retention.is_some());
-        let now_micros = match steps.iter().any(has_retention) {
+        let now_micros = match steps.iter().any(Step::needs_clock) {
             true => Some(retention::agreed_time(&self.0).await),
             false => None,
         };
-        self.change(Change::Transact { steps, now_micros }).await
+        // The change needs a recent basis, and a replica that is in touch has one.
+        if !self.is_caught_up() {
+            self.newest().await?;
+        }
+        match self.once(Change::Transact { steps, staged, now_micros }).await? {
+            Done::Changed(snapshot) => Ok(snapshot),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.
+    pub async fn reserve_table(&self, spec: TableSpec) -> Result<TableId> {
+        let now_micros = retention::agreed_time(&self.0).await;
+        self.newest().await?;
+        match self.once(Change::ReserveTable { spec, now_micros }).await? {
+            Done::Reserved(id) => Ok(id),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// How long a table that is dropped through this node can be brought back.
+    pub fn undrop_grace(&self) -> Duration {
+        self.0.config.undrop_grace
     }
 
     /// Records a token, unless its name is taken.

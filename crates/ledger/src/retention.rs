@@ -1,16 +1,18 @@
-//! The chores of retention: to raise floors as time passes, and to sweep away what lies below them.
+//! The chores of retention: to raise floors as time passes, to purge dropped tables, and to sweep
+//! away what is left of both.
 //!
 //! This is the one place where a clock can destroy data, so two witnesses must agree that a time has
 //! come. One is the clocks of a majority of the voters. The other is either the table's own data,
 //! which has a row that new, or the time that this process has seen pass since the floor last fell
 //! due, which no setting of a clock affects. When they disagree, batches are kept too long.
+//! A dropped table needs only the first witness, since its owner has asked for it to go.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, Floor, Result, TableId};
+use tallyfold_model::{Error, Result, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::{cluster::message, node::Node, rules::Command};
@@ -27,6 +29,7 @@ message!(AskClock => i64, 9, Upkeep, cancellable: true);
 pub(crate) fn start(node: &Arc<Node>) {
     node.serve(|node, _, AskClock| async move { Ok(node.host.wall_clock_micros()) });
     node.host.spawn(raise_floors(node.clone()));
+    node.host.spawn(purge_hidden_tables(node.clone()));
     node.host.spawn(sweep(node.clone()));
 }
 
@@ -66,7 +69,7 @@ async fn raise_floors(node: Arc<Node>) {
             let time = witnessed.entry(table.id).or_insert(i64::MIN);
             *time = time.saturating_add(passed_micros).max(table.floor.due(retention));
             let vouched = state.newest_time(table.id).map_or(*time, |newest| newest.max(*time));
-            if Floor::at(vouched.min(node.host.wall_clock_micros()), retention) > table.floor {
+            if state.raised_floor(table, vouched.min(node.host.wall_clock_micros())).is_some() {
                 due.push((table.id, vouched));
             }
         }
@@ -77,6 +80,22 @@ async fn raise_floors(node: Arc<Node>) {
             let expire = |(table, vouched): (_, i64)| Command::Expire(table, vouched.min(agreed));
             // If it fails, the next look finds it still to do.
             let _ = node.submit(due.into_iter().map(expire).collect()).await;
+        }
+    }
+}
+
+async fn purge_hidden_tables(node: Arc<Node>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let catalog = node.state(|state| state.catalog.clone());
+        let now = node.host.wall_clock_micros();
+        let due = Vec::from_iter(catalog.tables.values().filter(|it| it.is_due_for_purge(now)));
+        if !due.is_empty()
+            && *node.leader.borrow() == Some(node.config.me.id)
+            && let Ok(agreed) = poll_clocks(&node).await
+        {
+            // If it fails, the next look finds it still to do.
+            let _ = node.submit(due.iter().map(|it| Command::Purge(it.id, agreed)).collect()).await;
         }
     }
 }

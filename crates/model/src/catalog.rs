@@ -1,11 +1,12 @@
 //! The tables and views that exist.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
+    Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -21,9 +22,73 @@ pub struct Table {
     pub floor: Floor,
     /// The batches that have been given up, oldest loss first. The list only grows.
     pub losses: Vec<Arc<Loss>>,
+    /// How it has been altered, dropped and brought back.
+    pub history: History,
 }
 
 impl Table {
+    /// A table as it is just after `CREATE TABLE`, with no floor.
+    pub fn new(id: TableId, created: Snapshot, spec: TableSpec) -> Self {
+        Self { id, created, spec, floor: Floor::NONE, losses: Vec::new(), history: History::default() }
+    }
+
+    /// Whether clients can see it now.
+    pub fn is_visible(&self) -> bool {
+        self.history.hidden.is_none()
+    }
+
+    /// Whether clients could see it at a snapshot, given that they can now.
+    pub fn was_visible_at(&self, snapshot: Snapshot) -> bool {
+        self.created <= snapshot && !self.history.absences.iter().any(|it| it.contains(snapshot))
+    }
+
+    /// The views that it was dropped with, if it is a dropped table that can be brought back.
+    pub fn dropped_views(&self) -> Option<&[Arc<View>]> {
+        match &self.history.hidden.as_ref()?.reason {
+            HiddenReason::Dropped(views) => Some(views),
+            HiddenReason::Reserved => None,
+        }
+    }
+
+    /// Whether it is hidden, and has been for long enough to be deleted for good.
+    pub fn is_due_for_purge(&self, now_micros: i64) -> bool {
+        self.history.hidden.as_ref().is_some_and(|hidden| hidden.purge_at_micros <= now_micros)
+    }
+
+    /// Whether it has ever had another retention.
+    pub fn has_changed_retention(&self) -> bool {
+        self.history.alterations.iter().any(|it| it.former_retention != self.spec.retention)
+    }
+
+    /// How many columns it was created with. Every stored batch has at least those.
+    pub fn original_width(&self) -> usize {
+        self.history.alterations.first().map_or(self.spec.columns.len(), |it| it.former_width)
+    }
+
+    /// Some of its rows as they are hashed and stored: without the added columns at the end that are
+    /// all NULL. So a batch has the same digest before and after `ADD COLUMN`.
+    pub fn stored_form(&self, mut rows: RecordBatch) -> RecordBatch {
+        while rows.num_columns() > self.original_width()
+            && rows.columns().last().is_some_and(|last| last.null_count() == last.len())
+        {
+            rows.remove_column(rows.num_columns() - 1);
+        }
+        rows
+    }
+
+    /// Its columns as they were before each `RENAME COLUMN`, newest first, in declarations that
+    /// otherwise equal the present one.
+    pub fn specs_before_renames(&self) -> impl Iterator<Item = TableSpec> {
+        let renames = self.history.alterations.iter().filter(|it| !it.former_names.is_empty());
+        renames.rev().scan(self.spec.clone(), |spec, alteration| {
+            spec.columns.truncate(alteration.former_width);
+            for (at, name) in &alteration.former_names {
+                spec.columns[*at].name = name.clone();
+            }
+            Some(spec.clone())
+        })
+    }
+
     /// Its losses in one partition.
     pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<Loss>> {
         self.losses.iter().filter(move |loss| loss.partition == partition)
@@ -35,10 +100,17 @@ impl Table {
             && !self.losses_in(partition).any(|loss| loss.has(entry.snapshot, entry.attempt))
     }
 
-    /// The highest floor that this table can have without a batch expiring.
+    /// The highest floor that this table can have without a batch expiring. It is rounded by the
+    /// retention that held when the batch was committed, so it never changes.
     pub fn last_floor_of(&self, entry: &Entry) -> Floor {
-        let limited = self.spec.retention.zip(entry.extent.times);
-        limited.map_or(Floor(i64::MAX), |(retention, times)| Floor::under(times.last, retention))
+        let Some(times) = entry.extent.times else { return Floor(i64::MAX) };
+        let alterations = &self.history.alterations;
+        let (earlier, later) =
+            alterations.split_at(alterations.partition_point(|it| it.snapshot < entry.snapshot));
+        let retention = later.first().map_or(self.spec.retention, |next| next.former_retention);
+        // After a retention has grown, the floor may lie between two of its longer steps.
+        let least = earlier.last().map_or(Floor::NONE, |last| last.floor);
+        Floor::under(times.last, retention.unwrap_or(Duration::MAX)).max(least)
     }
 }
 
@@ -60,16 +132,28 @@ pub struct View {
 pub struct Catalog {
     /// The snapshot of the last change, so that equal versions mean equal catalogs.
     pub version: Snapshot,
-    /// The tables.
+    /// The tables, with the [hidden](crate::Hidden) ones.
     pub tables: BTreeMap<TableId, Arc<Table>>,
     /// The views.
     pub views: BTreeMap<ViewId, Arc<View>>,
 }
 
 impl Catalog {
+    /// The tables that clients can see.
+    pub fn visible_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.values().filter(|table| table.is_visible())
+    }
+
+    /// The table that was dropped last under this name, if it can be brought back.
+    pub fn dropped_table(&self, name: &str) -> Option<&Arc<Table>> {
+        let dropped = self.tables.values().filter(|table| table.dropped_views().is_some());
+        let named = dropped.filter(|table| table.spec.name == name);
+        named.max_by_key(|table| table.history.hidden.as_ref().map(|hidden| hidden.since))
+    }
+
     /// The table with this name.
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
-        let found = self.tables.values().find(|table| table.spec.name == name);
+        let found = self.visible_tables().find(|table| table.spec.name == name);
         found.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {name:?}")))
     }
 

@@ -30,6 +30,9 @@ impl Floor {
     /// Nothing lies below it.
     pub const NONE: Self = Self(i64::MIN);
 
+    /// No retention makes a floor take longer steps than this.
+    pub const LONGEST_STEP_MICROS: i64 = TimeSpan::MICROS_PER_DAY;
+
     /// Where the floor belongs at the time `now`.
     pub fn at(now: i64, retention: Duration) -> Self {
         Self::under(now.saturating_sub(micros(retention)), retention)

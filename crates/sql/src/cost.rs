@@ -232,6 +232,7 @@ mod tests {
             created: Snapshot(1),
             floor: Default::default(),
             losses: Vec::new(),
+            history: Default::default(),
         };
         let catalog = Catalog { tables: [(table.id, table.into())].into(), ..Catalog::default() };
         let sql = format!("SELECT {value} FROM t LIMIT 1");

@@ -181,7 +181,7 @@ impl ContextProvider for Names<'_> {
         if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
             return self.view(&view.select);
         }
-        let tables = self.catalog.tables.values().map(|table| table.spec.name.as_str());
+        let tables = self.catalog.visible_tables().map(|table| table.spec.name.as_str());
         let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
         let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));
         Err(carry(Error::new(Code::UnknownTable, message)))

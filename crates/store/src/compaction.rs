@@ -7,7 +7,7 @@
 //! file system, where it would hold up the syncs of every process on the machine.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
 };
 
@@ -226,12 +226,23 @@ fn by_block(inputs: &[Input]) -> Vec<BlockInputs<'_>> {
 
 fn decode(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Batches> {
     let mut batches = Batches::new(outlines.to_vec())?;
+    let blocks = by_block(inputs);
+    let mut copies = Vec::new();
     for (at, input) in inputs.iter().enumerate() {
         if let Input::Copy(copy) = input {
-            batches.fill_from_copy(at, copy)?;
+            copies.push((Reader::new(copy).column_count()?, at, copy));
         }
     }
-    by_block(inputs).iter().try_for_each(|(block, pairs)| block.restore(pairs, &mut batches))?;
+    // Batches from before an `ADD COLUMN` have fewer columns, and the widest must come first.
+    let widths = copies.iter().map(|it| it.0).chain(blocks.iter().map(|it| it.0.columns()));
+    for width in BTreeSet::from_iter(widths).into_iter().rev() {
+        for (_, at, copy) in copies.iter().filter(|it| it.0 == width) {
+            batches.fill_from_copy(*at, copy)?;
+        }
+        for (block, pairs) in blocks.iter().filter(|it| it.0.columns() == width) {
+            block.restore(pairs, &mut batches)?;
+        }
+    }
     Ok(batches)
 }
 

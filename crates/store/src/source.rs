@@ -62,7 +62,8 @@ impl Source {
         self.folder.damaged()
     }
 
-    /// Those of the wanted batches that it can give, each as the bytes that it was put as.
+    /// Those of the wanted batches that it can give, each as the bytes that it was put as. One that
+    /// shares a block with wider batches has their further columns too, which are NULL.
     pub fn fetch(self: &Arc<Self>, wanted: &[Wanted]) -> Result<BTreeMap<CopyName, Bytes>> {
         let contents = self.contents()?;
         let batches = &contents.listing.batches;

@@ -34,6 +34,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
                 spec,
                 floor: Default::default(),
                 losses: Vec::new(),
+                history: Default::default(),
             }),
         );
         for client::View { name, select } in table.views {

@@ -24,7 +24,8 @@ pub struct BatchOutline {
     pub times: Option<TimeSpan>,
 }
 
-/// Room for some batches, which are filled in one by one, in any order.
+/// Room for some batches, which are filled in one by one. The first must have the most columns. Those
+/// that another lacks were added to the table after it was saved, and are NULL.
 pub struct Batches {
     pub(super) outlines: Vec<BatchOutline>,
     pub(super) ranges: Vec<Range<usize>>,
@@ -97,7 +98,10 @@ impl Batches {
             return Err(corrupt("its length is wrong"));
         }
         self.expect_columns(&coded.carriers()?)?;
-        for at in 0..self.columns.len() {
+        for at in coded.columns.len()..self.columns.len() {
+            self.add_constant(at, &Encoded::one_null(), (1, 1), rows.clone());
+        }
+        for at in 0..coded.columns.len() {
             let values = coded.unpack(at, &self.columns[at].carrier)?;
             if values.is_constant() {
                 let value = self.columns[at].encode(values.gather(Some(&[0]))?)?;
@@ -177,13 +181,13 @@ impl Batches {
         Ok(out.into_bytes())
     }
 
-    /// Checks that the next rows have the same columns as those before.
+    /// Checks that the next rows have the same columns as those before, or the first of them.
     pub(super) fn expect_columns(&mut self, carriers: &[DataType]) -> Result<()> {
         if self.columns.is_empty() {
             Reader::new(&[]).afford(self.rows() * carriers.len(), size_of::<i64>())?;
             self.columns = carriers.iter().cloned().map(CodeColumn::new).collect();
         }
-        let are_alike = self.columns.iter().map(|column| &column.carrier).eq(carriers);
+        let are_alike = self.columns.iter().map(|column| &column.carrier).take(carriers.len()).eq(carriers);
         are_alike
             .then_some(())
             .ok_or_else(|| corrupt("the batches of a block have different columns"))

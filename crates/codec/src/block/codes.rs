@@ -67,6 +67,10 @@ pub struct Encoded {
 }
 
 impl Encoded {
+    pub fn one_null() -> Self {
+        Self { codes: vec![0], nulls: Some(NullBuffer::new_null(1)) }
+    }
+
     pub fn repeated(&self, count: usize) -> Self {
         let nulls = self.nulls.as_ref().map(|_| NullBuffer::new_null(count));
         Self { codes: vec![self.codes[0]; count], nulls }

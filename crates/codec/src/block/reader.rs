@@ -68,7 +68,8 @@ pub struct BlockReader {
 }
 
 impl BlockReader {
-    /// Reads a block of a table with this schema. If any of the `wanted` columns has long texts, its
+    /// Reads a block of a table with this schema. The columns at the end that were added to the table
+    /// later are NULL. If any of the `wanted` columns has long texts, its
     /// slices are short.
     pub fn new(
         head: &[u8],
@@ -118,7 +119,8 @@ impl BlockReader {
         };
         let mut block = Self::of(head, types_of(schema), Arc::new(copy.clone()))?;
         block.is_copy = true;
-        for &at in wanted.iter().filter(|&&at| coded.columns[at].len() <= CONSTANT_COLUMN_BYTES) {
+        let is_short = |bytes: &&[u8]| bytes.len() <= CONSTANT_COLUMN_BYTES;
+        for &at in wanted.iter().filter(|&&at| coded.columns.get(at).is_some_and(is_short)) {
             let column = coded.unpack(at, &block.types[at])?;
             if column.is_constant() {
                 block.head.levels[at] = Level::Constant;
@@ -128,12 +130,24 @@ impl BlockReader {
         Ok(Arc::new(block))
     }
 
-    fn of(head: Head, types: Vec<DataType>, storage: Arc<dyn Storage>) -> Result<Self> {
-        if head.levels.len() != types.len() {
-            return Err(Error::corrupt("rows have another number of columns than their schema"));
+    /// Stored columns beyond `types` are passed over: their reader has yet to hear that they exist.
+    fn of(mut head: Head, types: Vec<DataType>, storage: Arc<dyn Storage>) -> Result<Self> {
+        let stored = head.levels.len();
+        let shared = types.iter().enumerate().map(|(at, data_type)| match at < stored {
+            true => Ok(OnceLock::new()),
+            false => Unpacked::one_null(data_type).map(OnceLock::from),
+        });
+        let shared = shared.collect::<Result<_>>()?;
+        head.levels.resize(types.len(), Level::Constant);
+        for tile in &mut head.tiles {
+            tile.columns.resize(types.len(), ColumnHead::default());
         }
-        let shared = types.iter().map(|_| OnceLock::new()).collect();
         Ok(Self { head, types, most_slice_rows: usize::MAX, storage, is_copy: false, shared })
+    }
+
+    /// How many columns it has.
+    pub fn columns(&self) -> usize {
+        self.types.len()
     }
 
     /// How many batches it has.

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use tallyfold_model::Result;
 
-use super::{Axis, Batches, BlockReader, Level, order::Order, write::starts_of};
+use super::{Axis, Batches, BlockReader, Level, codes::Encoded, order::Order, write::starts_of};
 use crate::{
     corrupt,
     scan::{Slice, Tile},
@@ -67,6 +67,11 @@ impl BlockReader {
                     }
                 }
             }
+        }
+
+        for at in self.head.levels.len()..into.columns.len() {
+            let places = Vec::from_iter(tiles.iter().flat_map(Placed::places));
+            into.add_constant(at, &Encoded::one_null(), (series.len(), ticks), places.into_iter());
         }
 
         let Batches { by_series, by_tick, .. } = into;

@@ -168,8 +168,11 @@ impl DeltaContext {
         let names = names.collect::<Result<_>>()?;
         let absences = notes.ints(slots)?;
         let predictions = measured.iter().map(|_| {
-            let constant = if slots == 0 { 0 } else { notes.signed()? };
-            Ok(Predictions { constant, of_slot: notes.ints(slots)? })
+            // Nothing is known of a column that has been added to the table since the last batch.
+            if slots == 0 || notes.is_empty() {
+                return Ok(Predictions { constant: 0, of_slot: vec![0; slots] });
+            }
+            Ok(Predictions { constant: notes.signed()?, of_slot: notes.ints(slots)? })
         });
         Ok(Series { labels, names, absences, predictions: predictions.collect::<Result<_>>()? })
     }

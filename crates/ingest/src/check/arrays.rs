@@ -34,6 +34,8 @@ pub(super) struct Gatherer<'a> {
     /// The converted arrays of each of the table's columns.
     pieces: Vec<Vec<ArrayRef>>,
     rows: usize,
+    /// Rows that were gathered elsewhere, and that errors count too.
+    pub rows_before: usize,
     budget: Budget,
 }
 
@@ -53,7 +55,7 @@ impl<'a> Gatherer<'a> {
             present.push(at);
         }
         matcher.finish()?;
-        Ok(Self { table, present, pieces: vec![Vec::new(); table.columns.len()], rows: 0, budget })
+        Ok(Self { table, present, pieces: vec![Vec::new(); table.columns.len()], rows: 0, rows_before: 0, budget })
     }
 
     /// Where a failure to read the next record batch lies.
@@ -66,7 +68,7 @@ impl<'a> Gatherer<'a> {
         for (array, &at) in batch.columns().iter().zip(&self.present) {
             self.budget.spend(Self::PIECE_BYTES)?;
             let column = &self.table.columns[at];
-            let conversion = Conversion { column, rows_before: self.rows };
+            let conversion = Conversion { column, rows_before: self.rows_before + self.rows };
             self.pieces[at].push(conversion.run(array, &mut self.budget)?);
         }
         self.rows += batch.num_rows();

@@ -231,6 +231,6 @@ impl Coder {
 
 /// The rows of a copy, unless they are too many to be coded as a delta.
 pub fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
-    let mut reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
-    reader.rows(&table.spec.arrow_schema(), None).ok().filter(DeltaContext::takes)
+    let reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
+    copies::read(&table.spec, reader).ok().filter(DeltaContext::takes)
 }

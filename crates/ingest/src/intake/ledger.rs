@@ -90,11 +90,16 @@ impl LedgerClient {
     }
 
     /// Names a new attempt.
-    pub async fn begin_attempt(&self) -> Result<OpenAttempt<'_>> {
+    pub async fn begin_attempt(&self) -> Result<OpenAttempt> {
         match self {
             Self::Gateway { writer, .. } => writer.begin().await,
             Self::Worker(worker) => worker.next_attempt().await.map(OpenAttempt::leased),
         }
+    }
+
+    /// Whether an attempt is known to be fenced. A worker learns that only from its commit.
+    pub fn is_fenced(&self, attempt: Attempt) -> bool {
+        matches!(self, Self::Gateway { ledger, .. } if ledger.fences().covers(attempt))
     }
 
     /// Says that the ledger has refused an attempt as fenced, so that the next gets a better name.

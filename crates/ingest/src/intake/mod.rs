@@ -14,6 +14,7 @@ mod ledger;
 mod pack;
 mod place;
 mod relayed;
+mod stage;
 mod study;
 mod window;
 mod write;
@@ -25,11 +26,13 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
 use tallyfold_ledger::{Ledger, too_old};
-use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
+use tallyfold_store::Wanted;
 
+pub use self::stage::StagedBatch;
 use self::{
-    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
+ stage::SqlProducer,    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
     window::Window, writer::Writer,
 };
 use crate::{
@@ -52,6 +55,12 @@ pub struct Receipt {
     pub duplicate: bool,
 }
 
+impl Receipt {
+    fn of_duplicate(saved: &Entry) -> Self {
+        Self { snapshot: saved.snapshot, rows: saved.rows, duplicate: true }
+    }
+}
+
 /// Takes batches. Cheap to clone. Its calls wait for as long as the ledger is out of reach, so the
 /// caller sets a timeout; dropping one at any point does no harm.
 #[derive(Clone)]
@@ -69,6 +78,9 @@ struct Shared {
     backlog: Backlog,
     window: Window,
     stragglers: ByteBudget,
+    /// For the rows that open transactions have yet to stage.
+    buffers: ByteBudget,
+    sql_producer: SqlProducer,
 }
 
 impl Intake {
@@ -115,6 +127,8 @@ impl Intake {
             backlog: Backlog::default(),
             window: Window::new(),
             stragglers: ByteBudget::new(config.budget_bytes / 4),
+            buffers: ByteBudget::new(config.budget_bytes / 2),
+            sql_producer: SqlProducer::new(net.me(), &host),
             host,
             net,
         }))
@@ -158,22 +172,57 @@ impl Intake {
     ) -> Result<Receipt> {
         let ledger = &self.0.ledger;
         let look_up = || ledger.catalog().table(table).cloned();
-        let known = look_up();
-        let verdict = match &known {
-            Ok(table) => self.save_in(table, &batch, format, &body).await,
-            Err(unknown) => Err(unknown.clone()),
-        };
-        if verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate) {
-            return verdict;
-        }
-        ledger.newest().await?;
-        match look_up() {
-            newest if newest == known => verdict,
-            newest => self.save_in(&newest?, &batch, format, &body).await,
+        let mut known = look_up();
+        let mut is_newest = false;
+        loop {
+            let verdict = match &known {
+                Ok(table) => self.save_in(table, &batch, format, &body).await,
+                Err(unknown) => Err(unknown.clone()),
+            };
+            let was_altered = verdict.as_ref().is_err_and(|it| it.code == Code::SerializationFailure);
+            let is_final = verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate);
+            if !was_altered && (is_final || is_newest) {
+                return verdict;
+            }
+            ledger.newest().await?;
+            is_newest = true;
+            match look_up() {
+                newest if newest == known && !was_altered => return verdict,
+                newest => known = newest,
+            }
         }
     }
 
+    /// A producer that sends a batch again sends the same bytes, whose columns may have been renamed
+    /// since. So a batch that is refused is tried under each of their former names, as a replay only.
     async fn save_in(
+        &self,
+        table: &Arc<Table>,
+        batch: &BatchId,
+        format: Format,
+        body: &Bytes,
+    ) -> Result<Receipt> {
+        let verdict = self.save_as_named(table, batch, format, body).await;
+        let is_misread = verdict.as_ref().is_err_and(|it| matches!(it.code, Code::BadRow | Code::Conflict));
+        if is_misread
+            && table.specs_before_renames().next().is_some()
+            && let Some((_, saved)) = self.0.ledger.find(table.id, batch).await?
+        {
+            for spec in table.specs_before_renames() {
+                let former = Arc::new(Table { spec, ..Table::clone(table) });
+                match self.0.packer.pack(&former, batch, format, body).await {
+                    Ok((parcel, _)) if parcel.digest == saved.digest => {
+                        return Ok(Receipt::of_duplicate(&saved));
+                    }
+                    Err(error) if error.code.is_retryable() => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        verdict
+    }
+
+    async fn save_as_named(
         &self,
         table: &Arc<Table>,
         batch: &BatchId,
@@ -190,16 +239,14 @@ impl Intake {
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel, turn).await,
-            Some((_, entry)) if entry.digest == parcel.digest => {
-                Ok(Receipt { snapshot: entry.snapshot, rows: entry.rows, duplicate: true })
-            }
+            Some((_, entry)) if entry.digest == parcel.digest => Ok(Receipt::of_duplicate(&entry)),
             Some(_) => Err(conflict(batch)),
         }
     }
 
     /// The rows of a saved batch, proven against the ledger's digest.
     pub async fn fetch(&self, table: &str, batch: &BatchId) -> Result<RecordBatch> {
-        let Shared { host, net, ledger, .. } = &*self.0;
+        let ledger = &self.0.ledger;
         ledger.newest().await?;
         let table = ledger.catalog().table(table)?.clone();
         let (partition, entry) = ledger.find(table.id, batch).await?.ok_or_else(|| {
@@ -209,19 +256,27 @@ impl Intake {
             )
         })?;
         let shard = Shard { table: table.id, partition };
-        let fetch = Fetch { shard, wanted: vec![(&entry).into()] };
-        let holders = copies::holders(net, &ledger.layout(), shard);
+        let rows = self.0.read_copy(&table, shard, (&entry).into()).await;
+        rows.ok_or_else(|| Error::unavailable(format!("no good copy of batch {batch} is within reach")))
+    }
+}
+
+impl Shared {
+    /// The rows of a copy, from the first holder that has a good one.
+    async fn read_copy(&self, table: &Arc<Table>, shard: Shard, wanted: Wanted) -> Option<RecordBatch> {
+        let fetch = Fetch { shard, wanted: vec![wanted] };
+        let holders = copies::holders(&self.net, &self.ledger.layout(), shard);
         let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
         for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
-            let reply = fetch.ask(net, holder, timeout).await;
+            let reply = fetch.ask(&self.net, holder, timeout).await;
             let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
             let table = table.clone();
-            let decode = move || copies::decode(&table.spec, &copy, entry.digest);
-            if let Ok(rows) = host.compute(decode).await {
-                return Ok(rows);
+            let decode = move || copies::decode(&table, &copy, wanted.digest);
+            if let Ok(rows) = self.host.compute(decode).await {
+                return Some(rows);
             }
         }
-        Err(Error::unavailable(format!("no good copy of batch {batch} is within reach")))
+        None
     }
 }
 

@@ -8,14 +8,14 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_host::Host;
-use tallyfold_model::{BatchId, Code, Error, Extent, Result, Table};
+use tallyfold_model::{BatchId, Code, Error, Result, Table};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 
 use super::write::Parcel;
-use crate::{Format, check, copies};
+use crate::{Format, check};
 
 /// Each try has this many times the room of the last, so the failed ones add a third to the work.
 const GROWTH: usize = 4;
@@ -53,13 +53,7 @@ impl Packer {
             // The job has the room, since it runs on even if the client has gone.
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
-                let parcel = Parcel {
-                    batch,
-                    digest: tallyfold_codec::digest(&rows),
-                    rows: rows.num_rows() as u32,
-                    extent: Extent::of(&table.spec, &rows),
-                    copy: copies::encode(&rows)?,
-                };
+                let parcel = Parcel::of(&table, batch, rows)?;
                 let room = room.and_then(|mut it| it.split(parcel.copy.len().min(limit_bytes)));
                 Ok((parcel, room))
             };
@@ -107,6 +101,7 @@ mod tests {
             spec,
             floor: Default::default(),
             losses: Vec::new(),
+            history: Default::default(),
         };
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();
         let batch = BatchId { producer: "p".into(), seq: 1 };

@@ -3,13 +3,14 @@
 //! Every try is a new attempt, under the layout as it is then. Whatever an earlier try left on some
 //! disks was never committed, so it does not count and will be collected.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Commit, Outcome};
 use tallyfold_model::{
-    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, Placement, Result, Shard,
+    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement, Result, Shard, Snapshot,
     Table,
 };
 
@@ -18,8 +19,9 @@ use super::{
     delta::{Audience, Delta},
     place::place,
     window::Turn,
+    writer::OpenAttempt,
 };
-use crate::copies::{Form, Keep, Kept, until};
+use crate::copies::{self, Form, Keep, Kept, until};
 
 const MOST_TRIES: u32 = 6;
 /// How long replicas that answer, but are slow to sync, are waited for at the first try.
@@ -35,52 +37,147 @@ pub struct Parcel {
     pub copy: Bytes,
 }
 
+impl Parcel {
+    /// `rows` have the table's schema.
+    pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
+        let extent = Extent::of(&table.spec, &rows);
+        let rows = table.stored_form(rows);
+        Ok(Self {
+            batch,
+            digest: tallyfold_codec::digest(&rows),
+            rows: rows.num_rows() as u32,
+            extent,
+            copy: copies::encode(&rows)?,
+        })
+    }
+}
+
+/// What kind of batch is copied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Transfer {
+    /// One that a producer has sent. It may travel as a delta, and is committed at once.
+    Produced,
+    /// One of a transaction, which may see its table otherwise than the replicas do.
+    Staged,
+}
+
+/// The tries at making one batch durable.
+pub struct Copier<'a> {
+    intake: &'a Shared,
+    table: &'a Arc<Table>,
+    parcel: &'a Parcel,
+    transfer: Transfer,
+    home: Option<PartitionId>,
+    tries: Range<u32>,
+    failures: BTreeMap<PartitionId, u32>,
+}
+
+impl<'a> Copier<'a> {
+    pub(super) async fn new(
+        intake: &'a Shared,
+        table: &'a Arc<Table>,
+        parcel: &'a Parcel,
+        transfer: Transfer,
+    ) -> Result<Self> {
+        let Parcel { batch, rows, extent, .. } = parcel;
+        let home = match table.spec.placement {
+            Placement::Packed => intake.ledger.home(table.id, batch, extent, *rows).await?,
+            Placement::Scattered => None,
+        };
+        let tries = 0..MOST_TRIES;
+        Ok(Self { intake, table, parcel, transfer, home, tries, failures: BTreeMap::new() })
+    }
+
+    /// Makes the batch durable in some partition, under a new attempt, and gives its commit.
+    pub async fn copy(&mut self) -> Result<(OpenAttempt, Commit)> {
+        let Self { intake, table, parcel, .. } = *self;
+        let mut last_error = Error::unavailable("the cluster kept changing under this batch");
+        while let Some(tries) = self.tries.next() {
+            let attempt = intake.ledger.begin_attempt().await?;
+            let layout = intake.ledger.layout();
+            let handicap = |id, it: &_| (!intake.seems_reachable(it), self.failures.get(&id).copied());
+            let (id, partition) = place(&layout, self.home, &parcel.batch, handicap)
+                .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
+            let shard = Shard { table: table.id, partition: id };
+            let epoch = self.epoch_for_commit(partition)?;
+
+            let since = epoch.max(table.created);
+            let keep = Keep { shard, attempt: attempt.name, since, form: self.whole_form() };
+            let mut delta = None;
+            if self.transfer == Transfer::Produced
+                && self.failures.is_empty()
+                && partition.replicas != [intake.net.me()]
+            {
+                let audience = intake.audience(partition);
+                intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
+                delta = intake.deltas.encode(table, shard, attempt.name, parcel, audience).await;
+            }
+            let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await else {
+                let Parcel { batch, digest, rows, extent, .. } = parcel;
+                let commit = Commit {
+                    shard,
+                    epoch,
+                    batch: batch.clone(),
+                    attempt: attempt.name,
+                    digest: *digest,
+                    rows: *rows,
+                    extent: extent.clone(),
+                };
+                return Ok((attempt, commit));
+            };
+            delta.iter().for_each(Delta::break_chain);
+            last_error = error.at(format_args!("too few replicas of partition {id} took it"));
+            if last_error.code == Code::UnknownTable {
+                break;
+            }
+            *self.failures.entry(id).or_insert(0) += 1;
+            tokio::time::sleep(Duration::from_millis(20) * tries).await;
+        }
+        Err(last_error)
+    }
+
+    /// See [`Commit::epoch`]. The partition must have been looked up before the call, so that its
+    /// epoch cannot vouch for an `ALTER` that the batch was read without.
+    fn epoch_for_commit(&self, partition: &Partition) -> Result<Snapshot> {
+        if self.transfer == Transfer::Staged {
+            return Ok(partition.epoch);
+        }
+        let altered = self.table.history.last_altered();
+        match self.intake.ledger.catalog().tables.get(&self.table.id) {
+            Some(now) if now.history.last_altered() != altered => {
+                Err(Error::new(Code::SerializationFailure, "the table has been altered meanwhile"))
+            }
+            _ => Ok(partition.epoch.max(altered)),
+        }
+    }
+
+    fn whole_form(&self) -> Form {
+        let digest = self.parcel.digest;
+        let copy = self.parcel.copy.clone();
+        let is_as_created = self.table.history.alterations.is_empty();
+        match self.transfer {
+            Transfer::Staged if !is_as_created => {
+                Form::Uncommitted { table: self.table.clone(), digest, copy }
+            }
+            Transfer::Staged | Transfer::Produced => Form::Whole { digest, copy },
+        }
+    }
+}
+
 impl Shared {
+    /// Fails with `SerializationFailure` if the table has been altered since the batch was read.
     pub(super) async fn write(
         &self,
         table: &Arc<Table>,
         parcel: Parcel,
         turn: Turn<'_>,
     ) -> Result<Receipt> {
-        let Parcel { ref batch, digest, rows, ref extent, ref copy } = parcel;
-        let home = match table.spec.placement {
-            Placement::Packed => self.ledger.home(table.id, batch, extent, rows).await?,
-            Placement::Scattered => None,
-        };
-        let (mut failures, mut turn) = (BTreeMap::new(), Some(turn));
-        let mut last_error = Error::unavailable("the cluster kept changing under this batch");
-        for tries in 0..MOST_TRIES {
-            let attempt = self.ledger.begin_attempt().await?;
-            let layout = self.ledger.layout();
-            let handicap = |id, it: &_| (!self.seems_reachable(it), failures.get(&id).copied());
-            let (id, partition) = place(&layout, home, batch, handicap)
-                .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
-            let (shard, epoch) = (Shard { table: table.id, partition: id }, partition.epoch);
-
-            let since = epoch.max(table.created);
-            let form = Form::Whole { digest, copy: copy.clone() };
-            let keep = Keep { shard, attempt: attempt.name, since, form };
-            let mut delta = None;
-            if failures.is_empty() && partition.replicas != [self.net.me()] {
-                let audience = self.audience(partition);
-                self.deltas.forget_dropped_tables(&self.ledger.catalog());
-                delta = self.deltas.encode(table, shard, attempt.name, &parcel, audience).await;
-            }
-            if let Err(error) = self.copy(&layout, partition, &keep, delta.as_ref(), tries).await {
-                delta.iter().for_each(Delta::break_chain);
-                last_error = error.at(format_args!("too few replicas of partition {id} took it"));
-                if last_error.code == Code::UnknownTable {
-                    break;
-                }
-                *failures.entry(id).or_insert(0) += 1;
-                tokio::time::sleep(Duration::from_millis(20) * tries).await;
-                continue;
-            }
-
+        let rows = parcel.rows;
+        let mut copier = Copier::new(self, table, &parcel, Transfer::Produced).await?;
+        let mut turn = Some(turn);
+        loop {
+            let (attempt, commit) = copier.copy().await?;
             turn.take().into_iter().for_each(Turn::arrived);
-            let (name, extent) = (attempt.name, extent.clone());
-            let commit =
-                Commit { shard, epoch, batch: batch.clone(), attempt: name, digest, rows, extent };
             match self.ledger.commit(commit).await? {
                 Outcome::Saved(snapshot) => {
                     attempt.committed();
@@ -89,12 +186,11 @@ impl Shared {
                 Outcome::Duplicate(snapshot) => {
                     return Ok(Receipt { snapshot, rows, duplicate: true });
                 }
-                Outcome::Conflict => return Err(conflict(batch)),
+                Outcome::Conflict => return Err(conflict(&parcel.batch)),
                 Outcome::Stale => self.ledger.newest().await?,
-                Outcome::Fenced => self.ledger.was_fenced(name).await,
+                Outcome::Fenced => self.ledger.was_fenced(attempt.name).await,
             }
         }
-        Err(last_error)
     }
 
     /// Sends a copy to every replica, and returns once a quorum has made it durable.

@@ -8,7 +8,7 @@
 //! is too slow for that, or the gateway restarts, the ledger refuses the commit and the worker tries
 //! again. So no clock has to be right.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -52,11 +52,11 @@ impl Lease {
 }
 
 /// An attempt that is under way. Dropping it, wherever the task stands, abandons it.
-pub struct OpenAttempt<'a> {
+pub struct OpenAttempt {
     pub name: Attempt,
     /// None if the name is leased, and so is fenced when its lease ends.
-    writer: Option<&'a Writer>,
-    is_committed: bool,
+    writer: Option<Arc<Writer>>,
+    is_committed: AtomicBool,
 }
 
 impl Writer {
@@ -68,10 +68,10 @@ impl Writer {
         writer
     }
 
-    pub async fn begin(&self) -> Result<OpenAttempt<'_>> {
+    pub async fn begin(self: &Arc<Self>) -> Result<OpenAttempt> {
         let writer = self.id().await?;
         let name = Attempt { writer, serial: self.open(1).start };
-        Ok(OpenAttempt { name, writer: Some(self), is_committed: false })
+        Ok(OpenAttempt { name, writer: Some(self.clone()), is_committed: false.into() })
     }
 
     pub async fn lease(self: Arc<Self>, count: u16) -> Result<Lease> {
@@ -141,22 +141,22 @@ impl Writer {
     }
 }
 
-impl OpenAttempt<'_> {
+impl OpenAttempt {
     pub fn leased(name: Attempt) -> Self {
-        Self { name, writer: None, is_committed: false }
+        Self { name, writer: None, is_committed: false.into() }
     }
 
-    pub fn committed(mut self) {
-        self.is_committed = true;
+    pub fn committed(&self) {
+        self.is_committed.store(true, Relaxed);
     }
 }
 
-impl Drop for OpenAttempt<'_> {
+impl Drop for OpenAttempt {
     fn drop(&mut self) {
-        let Some(writer) = self.writer else { return };
+        let Some(writer) = &self.writer else { return };
         let mut serials = writer.serials.lock();
         serials.open.remove(&self.name.serial);
-        if !self.is_committed {
+        if !self.is_committed.load(Relaxed) {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
         }
     }

@@ -132,7 +132,7 @@ impl Sweep<'_> {
             let mut page = page.to_vec();
             let prove = move || {
                 page.retain(|(batch, copy)| {
-                    copies::decode(&table.spec, copy, batch.digest).is_ok()
+                    copies::decode(&table, copy, batch.digest).is_ok()
                 });
                 page
             };

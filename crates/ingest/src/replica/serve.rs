@@ -72,7 +72,11 @@ impl Replica {
                 (copy, digest, None)
             }
             Form::Whole { digest, copy } => {
-                let check = move || copies::decode(&table.spec, &copy, digest).map(|_| copy);
+                let check = move || copies::decode(&table, &copy, digest).map(|_| copy);
+                (self.host.bulk(check).await?, digest, None)
+            }
+            Form::Uncommitted { table, digest, copy } => {
+                let check = move || copies::decode(&table, &copy, digest).map(|_| copy);
                 (self.host.bulk(check).await?, digest, None)
             }
             Form::Delta { against, renews_base, check, coded } => {
@@ -81,7 +85,7 @@ impl Replica {
                 };
                 let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
                 let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
-                let expand = move || copies::expand(&table.spec, &last, &coded, check);
+                let expand = move || copies::expand(&table, &last, &coded, check);
                 let Ok(Expanded { copy, digest, next }) =
                     self.host.bulk_of(work_bytes, expand).await
                 else {

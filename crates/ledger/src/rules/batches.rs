@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, TableId,
+    Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, Table, TableId,
     TimeSpan,
 };
 
@@ -17,7 +17,8 @@ use super::{
 pub struct Commit {
     /// Where the copies are.
     pub shard: Shard,
-    /// The partition's own `epoch` when its replicas were chosen.
+    /// The partition's own `epoch` when its replicas were chosen. For a single batch, it is the
+    /// snapshot of the table's last `ALTER` before the batch was read, if that is later.
     pub epoch: Snapshot,
     /// The batch's identity.
     pub batch: BatchId,
@@ -40,7 +41,7 @@ pub enum Outcome {
     Duplicate(Snapshot),
     /// The identity is taken by other rows.
     Conflict,
-    /// The partition's replicas have changed since the copies were written.
+    /// The partition's replicas have changed since the copies were written, or the table has.
     Stale,
     /// The attempt was given up for dead, and its copies may be gone.
     Fenced,
@@ -51,7 +52,7 @@ pub enum Outcome {
 pub struct ShardStatus {
     /// The partition.
     pub partition: PartitionId,
-    /// The snapshot of its last commit or loss.
+    /// The snapshot of its last commit or loss, or of its table's last `ALTER`.
     pub changed: Snapshot,
     /// How many batches it has, not counting those that have expired or been given up.
     pub batches: u64,
@@ -124,7 +125,7 @@ impl State {
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
         let shard = commit.shard;
-        let Some(table) = self.catalog.tables.get(&shard.table) else {
+        let Some(table) = self.catalog.tables.get(&shard.table).filter(|it| it.is_visible()) else {
             return Ok(Err(dropped(shard.table)));
         };
         // Replicas sweep sealed records at different times, so none may go by those that it still has.
@@ -140,14 +141,20 @@ impl State {
             None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
             None => {
                 let partition = self.layout.partitions.get(&shard.partition);
-                partition.is_none_or(|now| now.epoch != commit.epoch).then_some(Outcome::Stale)
+                let epoch = partition.map(|now| now.epoch.max(table.history.last_altered()));
+                (epoch != Some(commit.epoch)).then_some(Outcome::Stale)
             }
         };
         if let Some(outcome) = refusal {
             return Ok(Ok(Done::Commit(outcome)));
         }
+        records.add(shard, self.count_batch(at, &table.clone(), commit));
+        Ok(Ok(Done::Commit(Outcome::Saved(at))))
+    }
 
-        let Commit { batch, attempt, digest, rows, extent, .. } = commit;
+    /// Adds a batch that has been accepted to the tallies of its shard, and gives its record.
+    pub(super) fn count_batch(&mut self, at: Snapshot, table: &Table, commit: Commit) -> Record {
+        let Commit { shard, batch, attempt, digest, rows, extent, .. } = commit;
         if let Some(homes) = self.homes.get_mut(&shard.table) {
             homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
         }
@@ -162,14 +169,10 @@ impl State {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
         let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
-        if let Some((retention, times)) = table.spec.retention.zip(entry.extent.times) {
-            let outlasts = Floor::under(times.last, retention);
-            Arc::make_mut(&mut status.ages).enrol(&entry, outlasts, times.last);
-        }
+        status.enrol(table, &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
-        records.add(shard, Record { entry, batches, rows });
-        Ok(Ok(Done::Commit(Outcome::Saved(at))))
+        Record { entry, batches, rows }
     }
 
     /// The shards of one partition that have a commit after a snapshot.

@@ -21,9 +21,8 @@ impl State {
         if_not_exists: bool,
     ) -> Result<()> {
         if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
-            self.catalog_mut(at)
-                .tables
-                .insert(id, Arc::new(Table { id, created: at, spec, floor, losses: Vec::new() }));
+            let table = Table { floor, ..Table::new(id, at, spec) };
+            self.catalog_mut(at).tables.insert(id, Arc::new(table));
         }
         Ok(())
     }
@@ -65,13 +64,17 @@ impl State {
     /// A new id for the name, or none if the name is taken and that is no error.
     fn id_for(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
         if !self.catalog.has_name(name) {
-            self.names_made += 1;
-            Ok(Some(self.names_made - 1))
+            Ok(Some(self.next_id()))
         } else if if_not_exists {
             Ok(None)
         } else {
             Err(Error::new(Code::AlreadyExists, format!("{name:?} already exists")))
         }
+    }
+
+    pub(super) fn next_id(&mut self) -> u32 {
+        self.names_made += 1;
+        self.names_made - 1
     }
 
     pub(super) fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {

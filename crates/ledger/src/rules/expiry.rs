@@ -3,6 +3,10 @@
 //! One step may expire millions of batches, and applying the log must not stop to read them. So a
 //! shard's batches are tallied as they arrive, in *cohorts* that will expire together, and a step
 //! only subtracts tallies. The records stay where they are, unseen, until they are swept.
+//!
+//! A table without a retention has cohorts too, one for each day, since it may be given one. After
+//! its retention has shrunk, a table has cohorts that are wider than the floor's new steps. The floor
+//! then waits in front of each until all of it is due, so no tally is ever cut in two.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -49,15 +53,20 @@ pub(crate) struct Ages {
     pub last_expiry: Snapshot,
 }
 
-impl Ages {
-    pub(super) fn enrol(&mut self, entry: &Entry, outlasts: Floor, newest_time: i64) {
-        let (first, last, rows) = (entry.snapshot, entry.snapshot, entry.rows.into());
-        let one = Tally { batches: 1, rows, first, last, newest_time };
-        self.cohorts.entry(outlasts).or_default().add(one);
-    }
-}
-
 impl ShardStatus {
+    /// Adds a batch to the cohort with which it will expire, unless it has no times.
+    pub(crate) fn enrol(&mut self, table: &Table, entry: &Entry) {
+        let Some(times) = entry.extent.times else { return };
+        let one = Tally {
+            batches: 1,
+            rows: entry.rows.into(),
+            first: entry.snapshot,
+            last: entry.snapshot,
+            newest_time: times.last,
+        };
+        Arc::make_mut(&mut self.ages).cohorts.entry(table.last_floor_of(entry)).or_default().add(one);
+    }
+
     /// Its running total of batches, which counts the expired too.
     pub(crate) fn batches_ever(&self) -> u64 {
         self.batches.saturating_add(self.ages.expired.batches)
@@ -91,11 +100,26 @@ impl ShardStatus {
 }
 
 impl State {
+    /// Where a table's floor belongs at the time `now`, if that is above where it is.
+    pub fn raised_floor(&self, table: &Table, now: i64) -> Option<Floor> {
+        let mut floor = Floor::at(now, table.spec.retention?);
+        while floor > table.floor {
+            let statuses = self.statuses(table.id).ok()?;
+            let below = statuses.flat_map(|status| status.ages.cohorts.range(..floor));
+            let cut = below.filter(|(_, cohort)| floor.0 <= cohort.newest_time);
+            match cut.map(|(&outlasts, _)| outlasts).min() {
+                Some(outlasts) => floor = outlasts,
+                None => return Some(floor),
+            }
+        }
+        None
+    }
+
     /// Raises a table's floor to where it belongs at the time `now`.
     pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
-        let Some(table) = self.catalog.tables.get(&id) else { return };
-        let floor = table.spec.retention.map(|retention| Floor::at(now, retention));
-        let Some(floor) = floor.filter(|&floor| floor > table.floor) else { return };
+        // The batches of an alteration's own snapshot are tallied by the steps from before it.
+        let table = self.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
+        let Some(floor) = table.and_then(|table| self.raised_floor(table, now)) else { return };
         self.catalog_mut(at).tables.entry(id).and_modify(|it| Arc::make_mut(it).floor = floor);
         let statuses = self.shards.get_mut(&id).map(Arc::make_mut);
         for status in statuses.into_iter().flat_map(|statuses| statuses.values_mut()) {

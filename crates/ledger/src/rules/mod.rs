@@ -5,6 +5,7 @@
 //! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
+mod alter;
 mod amendment;
 mod batches;
 mod catalog;
@@ -12,11 +13,13 @@ mod epochs;
 mod expiry;
 mod fences;
 mod founding;
+mod hidden;
 mod histogram;
 mod homes;
 mod layout;
 mod losses;
 mod seats;
+mod staged;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -33,6 +36,7 @@ use tallyfold_model::{
     Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
+pub use alter::AlterTable;
 pub(crate) use amendment::{Amendment, Stamps};
 pub use batches::{Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
@@ -43,6 +47,7 @@ pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use seats::{Health, choose_voters};
+pub use staged::Staged;
 pub use transaction::{Step, Transaction};
 
 /// How many changes may pass between a change's first try and its last.
@@ -79,6 +84,8 @@ pub(crate) enum Command {
     Close(Closing),
     /// Seals a shard's closed epochs through a snapshot.
     Seal(Shard, Snapshot),
+    /// Says that this time has come, for a hidden table's grace period.
+    Purge(TableId, i64),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -100,8 +107,9 @@ pub(crate) enum Change {
     AddPartition { partition: PartitionId, replicas: Vec<NodeId> },
     Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
     Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
-    Transact { steps: Vec<Step>, now_micros: Option<i64> },
+    Transact { steps: Vec<Step>, staged: Staged, now_micros: Option<i64> },
     GiveUp { table: TableId, known: usize, losses: Vec<Loss> },
+    ReserveTable { spec: TableSpec, now_micros: i64 },
 }
 
 /// What a command answers.
@@ -113,6 +121,7 @@ pub(crate) enum Done {
     Home(Option<PartitionId>),
     /// Batches have been sealed that the commit's sender did not check.
     CheckAgain,
+    Reserved(TableId),
 }
 
 pub(crate) fn unexpected(done: Done) -> Error {
@@ -165,7 +174,7 @@ impl State {
             Command::Close(closing) => self.close(at, closing, records),
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {
-                return Ok(self.once(at, nonce, basis, change));
+                return Ok(self.once(at, nonce, basis, change, records));
             }
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
@@ -175,19 +184,20 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
+            Command::Purge(table, now) => self.purge(at, table, now),
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
         Ok(Ok(Done::Changed(at)))
     }
 
-    fn once(&mut self, at: Snapshot, nonce: u64, basis: Snapshot, change: Change) -> Result<Done> {
+    fn once(&mut self, at: Snapshot, nonce: u64, basis: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
         if let Some(answer) = self.answers.iter().find(|answer| answer.nonce == nonce) {
             return answer.result.clone();
         }
         if basis < self.forgotten {
             return Err(Error::unavailable("the change is too old to tell whether it was made"));
         }
-        let result = self.change(at, change);
+        let result = self.change(at, change, records);
         let answers = Arc::make_mut(&mut self.answers);
         answers.push_back(Answer { nonce, at, result: result.clone() });
         if answers.len() > REMEMBERED_CHANGES {
@@ -196,7 +206,7 @@ impl State {
         result
     }
 
-    fn change(&mut self, at: Snapshot, change: Change) -> Result<Done> {
+    fn change(&mut self, at: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
         match change {
             Change::CreateTable { spec, floor, if_not_exists } => {
                 self.create_table(at, spec, floor, if_not_exists)?
@@ -223,7 +233,12 @@ impl State {
             Change::Release { partition, epoch, node } => {
                 self.release(at, partition, epoch, node)?
             }
-            Change::Transact { steps, now_micros } => self.transact(at, &steps, now_micros)?,
+            Change::Transact { steps, staged, now_micros } => {
+                self.transact(at, &steps, staged, now_micros, records)?;
+            }
+            Change::ReserveTable { spec, now_micros } => {
+                return Ok(Done::Reserved(self.reserve_table(at, spec, now_micros)));
+            }
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
         }
         Ok(Done::Changed(at))

@@ -97,7 +97,7 @@ fn spec(name: &str) -> TableSpec {
 }
 
 fn transact(steps: &[Step]) -> Change {
-    Change::Transact { steps: steps.to_vec(), now_micros: None }
+    Change::Transact { steps: steps.to_vec(), staged: Staged::default(), now_micros: None }
 }
 
 fn create() -> Change {
@@ -109,7 +109,7 @@ fn drop_table(id: TableId) -> Step {
 }
 
 fn create_view(name: &str, table: TableId) -> Step {
-    Step::CreateView { name: name.into(), table, select: String::new() }
+    Step::CreateView { name: name.into(), table, alterations: 0, select: String::new() }
 }
 
 #[test]

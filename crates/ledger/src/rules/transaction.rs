@@ -8,14 +8,15 @@
 //! A table or a view gets its id at the commit. Until then the nth that a transaction creates goes
 //! by the nth *pending* id, which only that transaction's steps and queries may use.
 //!
-//! Another kind of write joins a transaction as another variant of [`Step`].
+//! A transaction's rows are [`Staged`] on the workers, and count after all its steps, in the same
+//! snapshot. Another kind of write joins a transaction as another variant of [`Step`].
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Floor, Result, Snapshot, TableId, TableSpec, ViewId};
+use tallyfold_model::{Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, ViewId};
 
-use super::State;
+use super::{AlterTable, Records, Staged, State};
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
 const FIRST_PENDING_ID: u32 = 1 << 29;
@@ -29,7 +30,7 @@ const MOST_BYTES: usize = 2 << 20;
 pub enum Step {
     /// Makes a table, whose name must be free.
     CreateTable(TableSpec),
-    /// Drops a table, which must still exist, with its views.
+    /// Deletes a table for good, with its views. It must still exist, though it may be hidden.
     DropTable {
         /// The table. An id cannot hit a later table of the same name.
         id: TableId,
@@ -42,6 +43,8 @@ pub enum Step {
         name: String,
         /// The table that it summarises, which must still exist.
         table: TableId,
+        /// How often that table had been altered when the query was checked.
+        alterations: usize,
         /// Its query.
         select: String,
     },
@@ -52,6 +55,42 @@ pub enum Step {
         /// Its name, for the error.
         name: String,
     },
+    /// Drops a table, which must still exist, so that it can be brought back with its views.
+    SoftDropTable {
+        /// The table.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// How long it is kept.
+        grace: Duration,
+    },
+    /// Brings back a dropped table. Its name and those of its views must be free.
+    UndropTable {
+        /// The table.
+        id: TableId,
+        /// Its name.
+        name: String,
+    },
+    /// Changes the declaration of a table, which nobody else may have changed meanwhile.
+    AlterTable(AlterTable),
+    /// Stands where rows were inserted into a table, which must still exist. Another transaction may
+    /// have altered it, since rows fit every later declaration of their table.
+    Insert {
+        /// The table.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+    },
+}
+
+impl Step {
+    /// Whether the commit has to know the time.
+    pub(crate) fn needs_clock(&self) -> bool {
+        match self {
+            Self::CreateTable(spec) => spec.retention.is_some(),
+            other => matches!(other, Self::SoftDropTable { .. }),
+        }
+    }
 }
 
 /// The steps of a transaction that has not been committed. Cheap to clone.
@@ -102,31 +141,44 @@ impl Transaction {
         let at = committed.version;
         let mut draft =
             State { catalog: committed, names_made: FIRST_PENDING_ID, ..State::default() };
-        draft.take_steps(at, &self.steps, None)?;
+        draft.take_steps(at, &self.steps, &BTreeMap::new(), None)?;
         Ok(draft.catalog)
     }
 }
 
 impl State {
-    /// Takes all the steps or none. `now_micros` sets the floors of new tables with a retention.
+    /// Takes all the steps and counts all the batches, or does nothing. `now_micros` is given if a
+    /// step [needs it](Step::needs_clock).
     pub(super) fn transact(
         &mut self,
         at: Snapshot,
         steps: &[Step],
+        staged: Staged,
         now_micros: Option<i64>,
+        records: &mut impl Records,
     ) -> Result<()> {
         let mut draft = self.clone();
-        draft.take_steps(at, steps, now_micros)?;
+        draft.take_steps(at, steps, &staged.reserved, now_micros)?;
+        for (shard, record) in draft.count_staged(at, staged.commits)? {
+            records.add(shard, record);
+        }
         *self = draft;
         Ok(())
     }
 
-    fn take_steps(&mut self, at: Snapshot, steps: &[Step], now_micros: Option<i64>) -> Result<()> {
+    fn take_steps(
+        &mut self,
+        at: Snapshot,
+        steps: &[Step],
+        reserved: &BTreeMap<TableId, TableId>,
+        now_micros: Option<i64>,
+    ) -> Result<()> {
         // Each step that creates something takes the next id, so pending ids map to ids in order.
         let first_id = self.names_made;
-        let resolve = |id: u32| match id.checked_sub(FIRST_PENDING_ID) {
-            Some(nth) => first_id.saturating_add(nth),
-            None => id,
+        let resolve = |id: u32| match (reserved.get(&TableId(id)), id.checked_sub(FIRST_PENDING_ID)) {
+            (Some(reserved), _) => reserved.0,
+            (None, Some(nth)) => first_id.saturating_add(nth),
+            (None, None) => id,
         };
         for step in steps.iter().cloned() {
             match step {
@@ -134,7 +186,13 @@ impl State {
                     self.require_free(&spec.name)?;
                     let floor = now_micros.zip(spec.retention);
                     let floor = floor.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
-                    self.create_table(at, spec, floor, false)?;
+                    match reserved.get(&TableId(FIRST_PENDING_ID + (self.names_made - first_id))) {
+                        Some(&id) => {
+                            self.next_id();
+                            self.create_reserved(at, id, spec, floor)?;
+                        }
+                        None => self.create_table(at, spec, floor, false)?,
+                    }
                 }
                 Step::DropTable { id, name } => {
                     let id = TableId(resolve(id.0));
@@ -143,11 +201,19 @@ impl State {
                     }
                     self.drop_table(at, id);
                 }
-                Step::CreateView { name, table, select } => {
-                    let table = TableId(resolve(table.0));
-                    if !self.catalog.tables.contains_key(&table) {
-                        return Err(conflict(format!("dropped the table that {name:?} reads")));
-                    }
+                Step::SoftDropTable { id, name, grace } => {
+                    let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    self.soft_drop(at, id, now_micros.unwrap_or(i64::MAX), grace);
+                }
+                Step::UndropTable { id, name } => self.undrop(at, TableId(resolve(id.0)), &name)?,
+                Step::AlterTable(alter) => {
+                    self.alter_table(at, AlterTable { id: TableId(resolve(alter.id.0)), ..alter })?;
+                }
+                Step::Insert { id, name } => {
+                    self.require_visible(TableId(resolve(id.0)), &name)?;
+                }
+                Step::CreateView { name, table, alterations, select } => {
+                    let table = self.require_unaltered(TableId(resolve(table.0)), alterations, &name)?.id;
                     self.require_free(&name)?;
                     self.create_view(at, name, table, select, false)?;
                 }
@@ -163,7 +229,20 @@ impl State {
         Ok(())
     }
 
-    fn require_free(&self, name: &str) -> Result<()> {
+    fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {
+        let table = self.catalog.tables.get(&id).filter(|table| table.is_visible());
+        table.map(Arc::as_ref).ok_or_else(|| conflict(format!("dropped the table that {name:?} stands for")))
+    }
+
+    pub(super) fn require_unaltered(&self, id: TableId, alterations: usize, name: &str) -> Result<&Table> {
+        let table = self.require_visible(id, name)?;
+        match table.history.alterations.len() == alterations {
+            true => Ok(table),
+            false => Err(conflict(format!("altered the table {:?}", table.spec.name))),
+        }
+    }
+
+    pub(super) fn require_free(&self, name: &str) -> Result<()> {
         match self.catalog.has_name(name) {
             true => Err(conflict(format!("created {name:?}"))),
             false => Ok(()),
@@ -171,7 +250,7 @@ impl State {
     }
 }
 
-fn conflict(what: String) -> Error {
+pub(super) fn conflict(what: String) -> Error {
     let message = format!("another transaction has {what} meanwhile, so this one changes nothing");
     Error::new(Code::SerializationFailure, message)
 }

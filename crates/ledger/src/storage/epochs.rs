@@ -107,6 +107,11 @@ impl View {
         let statuses = statuses.map(|status| Ok(status?.without_losses(table, at)));
         let mut shards = statuses.collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);
+        // A worker answers only once it has followed a shard this far, and so knows all its columns.
+        let altered = table.history.last_altered();
+        for status in shards.iter_mut().filter(|_| altered <= at) {
+            status.changed = status.changed.max(altered);
+        }
         Ok(shards)
     }
 

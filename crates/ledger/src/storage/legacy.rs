@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_model::{
-    Catalog, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+    Catalog, Error, Floor, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, View, ViewId,
 };
 
 use super::{Head, Index, Writes, decode, encode, lsm_index::blame};
@@ -35,13 +35,30 @@ struct Beginning {
 pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
     let (old, rest) = postcard::take_from_bytes::<Beginning>(bytes).ok()?;
     let tables = old.tables.into_values().map(|(id, created, spec, floor)| {
-        (id, Arc::new(Table { id, created, spec, floor, losses: Vec::new() }))
+        (id, Arc::new(Table { floor, ..Table::new(id, created, spec) }))
     });
     let catalog =
         Catalog { version: old.catalog_version, tables: tables.collect(), views: old.views };
     let beginning = encode(&(old.generation, old.applied, old.membership, catalog));
     let seals = encode(&BTreeMap::<TableId, TableSeals>::new());
     decode(&[&beginning, rest, &seals].concat()).ok()
+}
+
+/// Version 0.1 kept no cohorts for a table without a retention, which can now be given one.
+pub(super) fn enrol_unlimited_tables(view: &mut super::View) -> Result<()> {
+    let catalog = view.head.state.catalog.clone();
+    let mut shards = view.head.state.shards.clone();
+    for table in catalog.tables.values().filter(|table| table.spec.retention.is_none()) {
+        let Some(statuses) = shards.get_mut(&table.id) else { continue };
+        for (&partition, status) in Arc::make_mut(statuses) {
+            let shard = Shard { table: table.id, partition };
+            for record in view.records(shard, Span::through(view.head.snapshot())) {
+                status.enrol(table, &record?.entry);
+            }
+        }
+    }
+    view.head.state.shards = shards;
+    Ok(())
 }
 
 /// Copies all of the index in a folder, with its note of how far it was synced.

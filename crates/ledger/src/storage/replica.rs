@@ -140,8 +140,9 @@ impl Replica {
         // Each try has the same name, so that failed ones do not pile up.
         let converted = !generation;
         let _ = self.host.remove(&self.index_path(converted));
-        let view = self.open_view((converted, head))?;
-        legacy::import(&root.join(self.index_path(generation)), &*view.index).map(|()| view)
+        let mut view = self.open_view((converted, head))?;
+        legacy::import(&root.join(self.index_path(generation)), &*view.index)?;
+        legacy::enrol_unlimited_tables(&mut view).map(|()| view)
     }
 
     /// A view of nothing, with an index of its own.

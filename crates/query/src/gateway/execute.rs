@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
 use tallyfold_sql::Fragment;
 use tokio::time::Instant;
@@ -124,7 +125,7 @@ impl Run<'_> {
     pub fn statistics(&self, fragment: &Fragment) -> Result<Statistics> {
         let gateway = self.gateway;
         let table = self.catalog.tables[&fragment.table].clone();
-        if self.snapshot < table.created {
+        if !table.was_visible_at(self.snapshot) && !Transaction::is_pending(table.id) {
             let name = &table.spec.name;
             let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
             return Err(Error::new(Code::UnknownTable, message));

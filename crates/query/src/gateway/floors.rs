@@ -95,7 +95,12 @@ impl Shared {
     fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
         let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
         for table in raised.tables.values_mut() {
-            *table = newest.tables.get(&table.id).unwrap_or(table).clone();
+            // The query was planned for these columns, whatever they are called by now.
+            if let Some(now) = newest.tables.get(&table.id) {
+                let spec = table.spec.clone();
+                let history = table.history.clone();
+                *table = Arc::new(Table { spec, history, ..Table::clone(now) });
+            }
         }
         (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
     }

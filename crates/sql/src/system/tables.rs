@@ -87,7 +87,7 @@ fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
 }
 
 fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
-    let tables = catalog.tables.values().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
+    let tables = catalog.visible_tables().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
     let views =
         catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
     let ours =
@@ -107,7 +107,7 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     let mut add = |relation, fields: Vec<Field>| {
         all.extend((1..).zip(fields).map(|(number, field)| (relation, number, field)));
     };
-    for table in names.catalog.tables.values() {
+    for table in names.catalog.visible_tables() {
         let columns = table.spec.columns.iter();
         let fields = columns.map(|it| Field::new(&it.name, it.column_type.arrow(), it.nullable));
         add(table_oid(table), fields.collect());

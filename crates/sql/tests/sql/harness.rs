@@ -60,6 +60,7 @@ impl Database {
         let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
         let table = Arc::new(Table {
             losses: Vec::new(),
+            history: Default::default(),
             id: TableId(1),
             created: Snapshot(1),
             spec,

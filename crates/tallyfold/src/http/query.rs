@@ -59,7 +59,7 @@ pub async fn ask(
 
 pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {
     let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
-    let tables = catalog.tables.values().map(|table| describe(table, &catalog));
+    let tables = catalog.visible_tables().map(|table| describe(table, &catalog));
     Ok(Json(json!({"tables": Value::from_iter(tables)})))
 }
 

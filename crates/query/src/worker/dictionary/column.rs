@@ -142,7 +142,10 @@ impl ColumnKeys {
         }
         let (through, times) = {
             let presence = &self.state.read().presence;
-            let below = TimeSpan { last: floor.0 - 1, ..TimeSpan::ALL };
+            // Slots that were made under another retention may reach a longest step past the floor.
+            let has_even_slots = table.floor == floor && !table.has_changed_retention();
+            let reach = if has_even_slots { 0 } else { Floor::LONGEST_STEP_MICROS };
+            let below = TimeSpan { last: floor.0.saturating_add(reach - 1), ..TimeSpan::ALL };
             (presence.through.min(reader.through()), (!presence.has_untimed_rows).then_some(below))
         };
         let step = Step { span: Span::through(through), is_last: true };

@@ -59,6 +59,8 @@ impl RollupPlan {
         question: &Plan,
         serves: impl Fn((usize, &Need), (usize, &Need)) -> bool,
     ) -> Option<(Fit, Vec<usize>)> {
+        // Expressions are compared by the names of their columns, which may have been renamed.
+        question.table.spec.columns.starts_with(&self.plan.table.spec.columns).then_some(())?;
         let (kept, asked) = (&self.groups.grouping.needs, &question.groups()?.grouping);
         let serving = |need| kept.iter().enumerate().position(|had| serves(had, need));
         let states = asked.needs.iter().enumerate().map(serving).collect::<Option<_>>()?;

@@ -1,0 +1,53 @@
+//! `ALTER TABLE`, which changes only the catalog.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Alteration, Result, Snapshot, TableId, TableSpec, View};
+
+use super::{State, transaction::conflict};
+
+/// A table's new declaration, with all that it was worked out from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AlterTable {
+    /// The table.
+    pub id: TableId,
+    /// How often it had been altered before.
+    pub alterations: usize,
+    /// Its declaration from now on. The columns that it had keep their positions and types.
+    pub spec: TableSpec,
+    /// The name, the former query and the new query of each of its materialized views.
+    pub views: Vec<(String, String, String)>,
+}
+
+impl State {
+    pub(super) fn alter_table(&mut self, at: Snapshot, alter: AlterTable) -> Result<()> {
+        let AlterTable { id, alterations, spec, views } = alter;
+        let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
+        let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
+        let former = former_views.iter().map(|view| (&view.name, &view.select));
+        if !former.eq(views.iter().map(|(name, select, _)| (name, select))) {
+            return Err(conflict(format!("changed the views of {:?}", table.spec.name)));
+        }
+        if spec.name != table.spec.name {
+            self.require_free(&spec.name)?;
+        }
+
+        let alteration = Alteration::between(&table.spec, &spec, at, table.floor);
+        let renames_columns = !alteration.former_names.is_empty();
+        table.history.alterations.push(Arc::new(alteration));
+        table.spec = spec;
+        self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        for (view, (name, _, select)) in former_views.iter().zip(views) {
+            if renames_columns {
+                // A rollup is matched to queries by the names of its columns, so it begins again.
+                self.drop_view(at, view.id);
+                self.create_view(at, name, id, select, false)?;
+            } else {
+                let view = View { select, ..View::clone(view) };
+                self.catalog_mut(at).views.insert(view.id, Arc::new(view));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! Tables that no client can see: dropped ones in their grace period, and reserved ones.
+//!
+//! A hidden table stays in the catalog, so its batches are repaired, sealed and expired like any
+//! others. Only its name is free, and it takes no new batches. It is purged when its time is up.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{
+    Floor, Hidden, HiddenReason, History, Result, Snapshot, Span, Table, TableId, TableSpec,
+};
+
+use super::{State, transaction::conflict};
+
+/// A transaction that creates a table and fills it must commit within this time.
+const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
+
+fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration) -> Arc<Hidden> {
+    let kept_micros = kept.as_micros().try_into().unwrap_or(i64::MAX);
+    Arc::new(Hidden { reason, since, purge_at_micros: now_micros.saturating_add(kept_micros) })
+}
+
+impl State {
+    /// Hides a table, which must exist, and takes its views along.
+    pub(super) fn soft_drop(&mut self, at: Snapshot, id: TableId, now_micros: i64, grace: Duration) {
+        let views = self.catalog.views_of(id).cloned().collect();
+        let catalog = self.catalog_mut(at);
+        catalog.views.retain(|_, view| view.table != id);
+        catalog.tables.entry(id).and_modify(|table| {
+            Arc::make_mut(table).history.hidden =
+                Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
+        });
+    }
+
+    pub(super) fn undrop(&mut self, at: Snapshot, id: TableId, name: &str) -> Result<()> {
+        let table = self.catalog.tables.get(&id).filter(|table| table.spec.name == name);
+        let Some(views) = table.and_then(|table| table.dropped_views()).map(Vec::from) else {
+            return Err(conflict(format!("purged or brought back the table {name:?}")));
+        };
+        self.require_free(name)?;
+        self.reveal(at, id);
+        for view in views {
+            self.require_free(&view.name)?;
+            self.catalog_mut(at).views.insert(view.id, view);
+        }
+        Ok(())
+    }
+
+    /// Makes a hidden table, to which an open transaction can send rows.
+    pub(super) fn reserve_table(&mut self, at: Snapshot, spec: TableSpec, now_micros: i64) -> TableId {
+        let id = TableId(self.next_id());
+        let hidden = Some(hidden(HiddenReason::Reserved, at, now_micros, RESERVED_FOR));
+        let history = History { hidden, ..History::default() };
+        let table = Table { history, ..Table::new(id, at, TableSpec { retention: None, ..spec }) };
+        self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        id
+    }
+
+    /// Creates a table under the id that was reserved for it.
+    pub(super) fn create_reserved(
+        &mut self,
+        at: Snapshot,
+        id: TableId,
+        spec: TableSpec,
+        floor: Floor,
+    ) -> Result<()> {
+        let Some(table) = self.catalog_mut(at).tables.get_mut(&id).map(Arc::make_mut) else {
+            return Err(conflict(format!("purged the uncommitted table {:?}", spec.name)));
+        };
+        table.spec = spec;
+        table.floor = floor;
+        self.reveal(at, id);
+        Ok(())
+    }
+
+    fn reveal(&mut self, at: Snapshot, id: TableId) {
+        let Some(table) = self.catalog_mut(at).tables.get_mut(&id) else { return };
+        let history = &mut Arc::make_mut(table).history;
+        let before = |snapshot: Snapshot| Snapshot(snapshot.0.saturating_sub(1));
+        let absence = |hidden: Arc<Hidden>| Span { after: before(hidden.since), through: before(at) };
+        history.absences.extend(history.hidden.take().map(absence));
+    }
+
+    /// Deletes a hidden table for good, if its time is up.
+    pub(super) fn purge(&mut self, at: Snapshot, id: TableId, now_micros: i64) {
+        if self.catalog.tables.get(&id).is_some_and(|table| table.is_due_for_purge(now_micros)) {
+            self.drop_table(at, id);
+        }
+    }
+}
