@@ -55,6 +55,15 @@ pub struct View {
     pub select: String,
 }
 
+/// A plain view: a name for a query. The names in that query are looked up whenever it is read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlainView {
+    /// Its id, which no materialized view has.
+    pub id: ViewId,
+    /// Its `SELECT`.
+    pub select: String,
+}
+
 /// All tables and views, as of some snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -62,8 +71,10 @@ pub struct Catalog {
     pub version: Snapshot,
     /// The tables.
     pub tables: BTreeMap<TableId, Arc<Table>>,
-    /// The views.
+    /// The materialized views.
     pub views: BTreeMap<ViewId, Arc<View>>,
+    /// The plain views, by name.
+    pub plain_views: BTreeMap<String, Arc<PlainView>>,
 }
 
 impl Catalog {
@@ -80,7 +91,7 @@ impl Catalog {
 
     /// Whether a table or a view has this name.
     pub fn has_name(&self, name: &str) -> bool {
-        self.table(name).is_ok() || self.view(name).is_some()
+        self.table(name).is_ok() || self.view(name).is_some() || self.plain_views.contains_key(name)
     }
 
     /// The views over one table.

@@ -39,6 +39,7 @@ mod fragment;
 mod names;
 mod parameters;
 mod pipeline;
+mod plain_view;
 mod planner;
 mod program;
 mod query;

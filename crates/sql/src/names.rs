@@ -34,7 +34,7 @@ use tallyfold_model::{Catalog, Code, Error, Table};
 
 use crate::{
     aggregate,
-    error::{carry, suggestion, unsupported},
+    error::{bad_sql, carry, suggestion, unsupported},
     scalar,
     seal::in_batches,
     series::series,
@@ -121,6 +121,8 @@ pub(crate) struct Names<'a> {
     pub(crate) now_micros: Option<i64>,
     /// The arguments of the functions in `FROM`. They are evaluated at once, so the plan lacks them.
     pub(crate) evaluated: RefCell<Vec<Expr>>,
+    /// The plain views that have been named. One that is still being planned has no source yet.
+    plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
 }
 
 impl<'a> Names<'a> {
@@ -129,7 +131,13 @@ impl<'a> Names<'a> {
         system: Option<&'a System>,
         now_micros: Option<i64>,
     ) -> Self {
-        Self { catalog, system, now_micros, evaluated: RefCell::default() }
+        Self {
+            catalog,
+            system,
+            now_micros,
+            evaluated: RefCell::default(),
+            plain_views: RefCell::default(),
+        }
     }
 
     /// DataFusion's plan for a query, not yet typed by our rules.
@@ -153,6 +161,23 @@ impl<'a> Names<'a> {
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
         Ok(Arc::new(Expanded(self.plan(syntax::parse_query(select)?)?)))
+    }
+
+    #[recursive::recursive]
+    fn plain_view(&self, name: &str, select: &str) -> Result<Arc<dyn TableSource>> {
+        if let Some(known) = self.plain_views.borrow().get(name) {
+            return known
+                .clone()
+                .ok_or_else(|| bad_sql(format!("the view \"{name}\" reads itself")));
+        }
+        self.plain_views.borrow_mut().insert(name.to_owned(), None);
+        let source = self.view(select);
+        let mut plain_views = self.plain_views.borrow_mut();
+        match &source {
+            Ok(source) => plain_views.insert(name.to_owned(), Some(source.clone())),
+            Err(_) => plain_views.remove(name),
+        };
+        source
     }
 }
 
@@ -181,8 +206,12 @@ impl ContextProvider for Names<'_> {
         if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
             return self.view(&view.select);
         }
+        if let (true, Some(view)) = (is_ours, self.catalog.plain_views.get(name.table())) {
+            return self.plain_view(name.table(), &view.select);
+        }
         let tables = self.catalog.tables.values().map(|table| table.spec.name.as_str());
         let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
+        let known = known.chain(self.catalog.plain_views.keys().map(String::as_str));
         let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));
         Err(carry(Error::new(Code::UnknownTable, message)))
     }

@@ -22,7 +22,7 @@ use crate::{
     error::unsupported,
     error_of,
     names::Names,
-    parameter_count, parameters,
+    parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
     session::{self, Session},
     syntax, typing, wire,
@@ -56,7 +56,18 @@ pub enum Statement {
         /// Whether a view of that name is no error.
         if_not_exists: bool,
     },
-    /// `DROP MATERIALIZED VIEW`.
+    /// `CREATE [OR REPLACE] VIEW`.
+    CreatePlainView {
+        /// The view.
+        name: String,
+        /// Its query.
+        select: String,
+        /// Whether it takes the place of a plain view of that name.
+        or_replace: bool,
+        /// Whether a view of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `DROP [MATERIALIZED] VIEW`.
     DropView {
         /// The view.
         name: String,
@@ -231,25 +242,31 @@ impl Planner {
                 spec: ddl::table_spec(&create)?,
                 if_not_exists: create.if_not_exists,
             },
+            ast::Statement::CreateView(create) if !create.materialized => {
+                plain_view::create(&create, catalog, now_micros)?
+            }
             ast::Statement::CreateView(create) => {
-                if !create.materialized
-                    || create.or_replace
+                if create.or_replace
                     || !create.columns.is_empty()
                     || create.options != ast::CreateTableOptions::None
                 {
                     return Err(unsupported(
-                        "a view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
+                        "a materialized view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
                     ));
                 }
                 let (name, select) =
                     (ddl::relation_name(&create.name)?, syntax::sql_of(&create.query));
                 let query = syntax::parse_query(&select)?;
                 let names_view = |name: &ast::ObjectName| match syntax::parts_of(name).last() {
-                    Some(name) if catalog.view(name).is_some() => ControlFlow::Break(()),
+                    Some(name) if catalog.has_name(name) && catalog.table(name).is_err() => {
+                        ControlFlow::Break(())
+                    }
                     _ => ControlFlow::Continue(()),
                 };
                 if ast::visit_relations(&query, names_view).is_break() {
-                    return Err(unsupported("a view must read a table, not another view"));
+                    return Err(unsupported(
+                        "a materialized view must read a table, not another view",
+                    ));
                 }
                 let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
                 Statement::CreateView { name, table, select, if_not_exists: create.if_not_exists }
@@ -285,7 +302,7 @@ impl Planner {
                     }
                     "REFRESH" => format!("\"{word}\" is not needed: a view is never stale"),
                     _ => format!(
-                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, and CREATE and DROP of a TABLE or a MATERIALIZED VIEW"
+                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, and CREATE and DROP of a TABLE or a VIEW"
                     ),
                 }));
             }
@@ -293,7 +310,7 @@ impl Planner {
     }
 }
 
-fn typed(
+pub(crate) fn typed(
     query: Box<ast::Query>,
     catalog: &Catalog,
     now_micros: Option<i64>,

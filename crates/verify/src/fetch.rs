@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use tallyfold_model::{Catalog, Snapshot, Table, TableId, View, ViewId};
+use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
-use tallyfold_workload::client::{self, Answer, Client, Listed, Missing};
+use tallyfold_workload::client::{self, Answer, Client, Listed, Missing, Question};
 
 const FETCHES_AT_ONCE: usize = 16;
 
@@ -40,6 +40,13 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));
         }
+    }
+    let views = client.ask(&Question::new("SELECT viewname, definition FROM pg_views")).await?;
+    for row in &views.rows {
+        let (name, select) =
+            row[0].as_str().zip(row[1].as_str()).context("a view is listed wrongly")?;
+        let view = PlainView { id: ViewId(0), select: select.to_owned() };
+        catalog.plain_views.insert(name.to_owned(), Arc::new(view));
     }
     Ok(catalog)
 }

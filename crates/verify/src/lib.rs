@@ -69,6 +69,10 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
     let question = Question { as_of: args.snapshot, on_unreachable, ..Question::new(&sql) };
     let answer = client.ask(&question).await.context("the cluster gave no answer")?;
     let plan = planner.whole_plan(&sql, &catalog, 0)?;
+    ensure!(
+        plan == planner.whole_plan(&sql, &catalog, Utc::now().timestamp_micros())?,
+        "a view that reads the clock cannot be verified; write its query out"
+    );
     let rows = fetch::rows(&client, &recompute::tables(&plan)?, &answer).await?;
     compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+    Catalog, Code, Error, Floor, PlainView, Result, Snapshot, Table, TableId, TableSpec, View,
+    ViewId,
 };
 
 use super::State;
@@ -55,6 +56,18 @@ impl State {
 
     pub(super) fn drop_view(&mut self, at: Snapshot, view: ViewId) {
         self.catalog_mut(at).views.remove(&view);
+    }
+
+    pub(super) fn create_plain_view(
+        &mut self,
+        at: Snapshot,
+        name: String,
+        select: String,
+    ) -> Result<()> {
+        if let Some(id) = self.id_for(&name, false)?.map(ViewId) {
+            self.catalog_mut(at).plain_views.insert(name, Arc::new(PlainView { id, select }));
+        }
+        Ok(())
     }
 
     /// The ids of dropped tables, among others that never were a table's.

@@ -52,6 +52,17 @@ pub enum Step {
         /// Its name, for the error.
         name: String,
     },
+    /// Makes a plain view, whose name must be free unless it replaces another.
+    CreatePlainView {
+        /// The view.
+        name: String,
+        /// Its query.
+        select: String,
+        /// Whether a plain view of that name gives way.
+        or_replace: bool,
+    },
+    /// Drops the plain view with this name, which must exist.
+    DropPlainView(String),
 }
 
 /// The steps of a transaction that has not been committed. Cheap to clone.
@@ -157,6 +168,18 @@ impl State {
                         return Err(conflict(format!("dropped the view {name:?}")));
                     }
                     self.drop_view(at, id);
+                }
+                Step::CreatePlainView { name, select, or_replace } => {
+                    if or_replace {
+                        self.catalog_mut(at).plain_views.remove(&name);
+                    }
+                    self.require_free(&name)?;
+                    self.create_plain_view(at, name, select)?;
+                }
+                Step::DropPlainView(name) => {
+                    if self.catalog_mut(at).plain_views.remove(&name).is_none() {
+                        return Err(conflict(format!("dropped the view {name:?}")));
+                    }
                 }
             }
         }

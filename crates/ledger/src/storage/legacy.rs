@@ -37,8 +37,12 @@ pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
     let tables = old.tables.into_values().map(|(id, created, spec, floor)| {
         (id, Arc::new(Table { id, created, spec, floor, losses: Vec::new() }))
     });
-    let catalog =
-        Catalog { version: old.catalog_version, tables: tables.collect(), views: old.views };
+    let catalog = Catalog {
+        version: old.catalog_version,
+        tables: tables.collect(),
+        views: old.views,
+        ..Catalog::default()
+    };
     let beginning = encode(&(old.generation, old.applied, old.membership, catalog));
     let seals = encode(&BTreeMap::<TableId, TableSeals>::new());
     decode(&[&beginning, rest, &seals].concat()).ok()

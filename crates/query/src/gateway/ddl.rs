@@ -63,6 +63,16 @@ fn step_of(statement: &Statement, catalog: &Catalog) -> Result<Option<Step>> {
                 Step::CreateView { name: name.clone(), table: *table, select: select.clone() };
             Ok(is_free(name, *if_not_exists)?.then_some(step))
         }
+        Statement::CreatePlainView { name, select, or_replace, if_not_exists } => {
+            let or_replace = *or_replace;
+            let replaces = or_replace && catalog.plain_views.contains_key(name);
+            let step =
+                Step::CreatePlainView { name: name.clone(), select: select.clone(), or_replace };
+            Ok((replaces || is_free(name, *if_not_exists)?).then_some(step))
+        }
+        Statement::DropView { name, .. } if catalog.plain_views.contains_key(name) => {
+            Ok(Some(Step::DropPlainView(name.clone())))
+        }
         Statement::DropTable { name, if_exists } => match catalog.table(name) {
             Ok(table) => Ok(Some(Step::DropTable { id: table.id, name: name.clone() })),
             Err(_) if *if_exists => Ok(None),

@@ -59,6 +59,16 @@ SELECT 'public' AS schemaname, name AS matviewname, 'tallyfold' AS matviewowner,
   true AS ispopulated, definition
 FROM pg_catalog.relations WHERE kind = 'm';
 
+CREATE VIEW pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'tallyfold' AS viewowner, definition
+FROM pg_catalog.relations WHERE kind = 'v' AND namespace = 2200;
+
+CREATE VIEW information_schema.views AS
+SELECT 'tallyfold' AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+  definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
+  'NO' AS is_insertable_into
+FROM pg_views;
+
 CREATE VIEW information_schema.schemata AS
 SELECT 'tallyfold' AS catalog_name, nspname AS schema_name, 'tallyfold' AS schema_owner
 FROM pg_namespace;

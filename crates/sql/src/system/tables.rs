@@ -7,7 +7,7 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 use datafusion::{common::TableReference, error::Result, logical_expr::TableSource};
-use tallyfold_model::{Catalog, Code, Error, Table, View};
+use tallyfold_model::{Catalog, Code, Error, Table, ViewId};
 
 use super::{System, qualified};
 use crate::{
@@ -43,15 +43,16 @@ fn table_oid(table: &Table) -> i32 {
     table.id.0.wrapping_mul(2).wrapping_add(FIRST_OID) as i32
 }
 
-fn view_oid(view: &View) -> i32 {
-    view.id.0.wrapping_mul(2).wrapping_add(FIRST_OID + 1) as i32
+fn view_oid(view: ViewId) -> i32 {
+    view.0.wrapping_mul(2).wrapping_add(FIRST_OID + 1) as i32
 }
 
 /// The id of the relation that a text names. The catalog does not list itself, so its own get 0.
 pub(super) fn oid_of(text: &str, catalog: &Catalog) -> Result<i32> {
     let name = words(text).map_err(carry)?.pop().unwrap_or_default();
     let of_table = catalog.table(&name).ok().map(|table| table_oid(table));
-    let found = of_table.or(catalog.view(&name).map(|view| view_oid(view)));
+    let found = of_table.or(catalog.view(&name).map(|view| view_oid(view.id)));
+    let found = found.or(catalog.plain_views.get(&name).map(|view| view_oid(view.id)));
     let unknown = || carry(Error::new(Code::UnknownTable, format!("there is no table \"{text}\"")));
     found.or(qualified(&[name]).map(|_| 0)).ok_or_else(unknown)
 }
@@ -89,10 +90,14 @@ fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
 fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
     let tables = catalog.tables.values().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
     let views =
-        catalog.views.values().map(|it| (view_oid(it), PUBLIC, &*it.name, "m", &*it.select));
+        catalog.views.values().map(|it| (view_oid(it.id), PUBLIC, &*it.name, "m", &*it.select));
+    let plain_views = catalog
+        .plain_views
+        .iter()
+        .map(|(name, it)| (view_oid(it.id), PUBLIC, &**name, "v", &*it.select));
     let ours =
         (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, &**name, "v", ""));
-    let all: Vec<_> = tables.chain(views).chain(ours).collect();
+    let all: Vec<_> = tables.chain(views).chain(plain_views).chain(ours).collect();
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.0))),
         ("namespace", numbers(all.iter().map(|it| it.1))),
@@ -115,13 +120,17 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     let shown = |field: &Arc<Field>| {
         Field::new(shown_name(field.name()), types::canonical(field.data_type()), true)
     };
+    let columns_of = |select: &str| -> Result<Vec<Field>> {
+        let plan =
+            Names::new(names.catalog, None, names.now_micros).plan(syntax::parse_query(select)?)?;
+        Ok(typing::typed(plan, names.now_micros)?.schema().fields().iter().map(shown).collect())
+    };
     for view in names.catalog.views.values() {
-        let plan = Names::new(names.catalog, None, names.now_micros)
-            .plan(syntax::parse_query(&view.select)?)?;
-        add(
-            view_oid(view),
-            typing::typed(plan, None)?.schema().fields().iter().map(shown).collect(),
-        );
+        add(view_oid(view.id), columns_of(&view.select)?);
+    }
+    for view in names.catalog.plain_views.values() {
+        // A view whose table has been dropped has no columns, and must not hide those of others.
+        add(view_oid(view.id), columns_of(&view.select).unwrap_or_default());
     }
     for (id, (_, rows)) in (SYSTEM + 1..).zip(&system.tables) {
         add(id, rows.schema().fields().iter().map(shown).collect());

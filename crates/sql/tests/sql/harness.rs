@@ -70,7 +70,7 @@ impl Database {
         let (tables, views) = ([(table.id, table.clone())].into(), [(view.id, view.into())].into());
         Self {
             planner,
-            catalog: Catalog { version: Snapshot(2), tables, views }.into(),
+            catalog: Catalog { version: Snapshot(2), tables, views, ..Catalog::default() }.into(),
             table,
             rows,
             streams_inputs: false,
