@@ -169,7 +169,7 @@ impl DeltaContext {
         let absences = notes.ints(slots)?;
         let predictions = measured.iter().map(|_| {
             // Nothing is known of a column that has been added to the table since the last batch.
-            if slots == 0 || notes.is_empty() {
+            if slots == 0 || notes.remaining() == 0 {
                 return Ok(Predictions { constant: 0, of_slot: vec![0; slots] });
             }
             Ok(Predictions { constant: notes.signed()?, of_slot: notes.ints(slots)? })
