@@ -41,6 +41,24 @@ which lists them to resume, failed with a writer's token.
 A node's certificate does not name the node. Any node can forge the ledger's messages, so a name
 would promise more than it gives.
 
+## Tokens for some tables
+
+| option | why not |
+| --- | --- |
+| check the tables of the finished plan | An error would name a hidden table's columns, and a plan that folds to nothing (`LIMIT 0`) has no table left to check. Each new statement would need its own check. |
+| **plan against a catalog without the other tables** | chosen |
+
+Hiding needs no check in any statement, and `pg_catalog`, `EXPLAIN` and "did you mean" follow by themselves. Its price is that the caches, which knew a
+catalog by its address, now compare it by value, and that the result cache keeps an entry for each text and list of tables. Partials are still shared, since
+a plan can reach only those of its own tables. A sandbox keeps sixteen catalogs where it kept one, or two tenants would throw out each other's templates.
+
+The *right* that a statement needs is a `match` without a default arm, on every plan and on every step of a commit. An HTTP route that nobody has listed is for admins,
+and one with `{table}` in its path is checked before its handler runs.
+
+A limit names tables and not their ids, so that a job which drops and creates its table keeps its token. That is why `admin` cannot be limited: it could rename
+another table into its reach. A writer may now run a query that reads no table, and see `pg_catalog`, since drivers do both before they insert.
+A `write` token of 0.1 does not get `remove`. Nothing could be removed when it was issued, and collectors' tokens are the least guarded.
+
 ## What TLS costs
 
 Nine nodes at the tiny scale, 200 queries a second; one run each, side by side on a busy machine.
@@ -69,6 +87,6 @@ about 400 bytes, so 2,000 failing queries a second would write 70 GB a day. Henc
 
 ## Left out
 
-Rights for single tables, tokens that expire, limits for each client, revocation lists for nodes, and
+Tokens that expire, limits for each client, revocation lists for nodes, and
 reloading certificates without a restart. Changing the authority by three rolling restarts was tried by
 hand on three nodes, and has no test.

@@ -1,21 +1,35 @@
 //! Who may do what.
+//!
+//! A token has some rights, and may be limited to some tables. The limit is enforced by hiding: a
+//! statement is planned against [the part of the catalog](Rights::visible) that its token may see,
+//! so no plan, listing or error message can mention any other table.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, Result};
+use crate::{Catalog, Code, Error, Result};
 
-/// One thing that a client may be allowed.
+/// One thing that a client may be allowed. The ledger stores these by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
-    /// To ask questions, and to fetch batches.
+    /// To query tables, and to fetch batches.
     Read,
-    /// To save batches. It does not include reading: a meter's token is the easiest to steal.
+    /// To add rows. It does not include reading: a meter's token is the easiest to steal.
     Write,
-    /// Both of those, and to change tables, views, nodes and tokens.
+    /// All other rights, and to change tables, views, nodes and tokens.
     Admin,
+    /// To take rows away, by retracting or replacing a batch, `DELETE` or `TRUNCATE`.
+    Remove,
+}
+
+impl Right {
+    const ALL: [Self; 4] = [Self::Read, Self::Write, Self::Remove, Self::Admin];
+
+    const fn bit(self) -> u8 {
+        1 << self as u8
+    }
 }
 
 impl fmt::Display for Right {
@@ -24,42 +38,131 @@ impl fmt::Display for Right {
             Self::Read => "read",
             Self::Write => "write",
             Self::Admin => "admin",
+            Self::Remove => "remove",
         })
     }
 }
 
-/// All that a client is allowed. It is written as a list of rights.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Right>", into = "Vec<Right>")]
-pub struct Rights(u8);
+/// The names of the only tables that a token may use. Cheap to clone.
+pub type TableScope = Arc<BTreeSet<String>>;
+
+/// All that a client is allowed. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
+pub struct Rights {
+    bits: u8,
+    scope: Option<TableScope>,
+}
 
 impl Rights {
     /// Everything.
-    pub const ALL: Self = Self(1 << Right::Admin as u8);
+    pub const ALL: Self = Self { bits: Right::Admin.bit(), scope: None };
+
+    /// No right, and no table in sight.
+    pub fn none() -> Self {
+        Self { bits: 0, scope: Some(TableScope::default()) }
+    }
+
+    /// These rights, on the tables with these names or else on all. The tables need not exist yet.
+    pub fn new(rights: &[Right], tables: Option<BTreeSet<String>>) -> Result<Self> {
+        let refuse = |why| Err(Error::new(Code::BadRequest, why));
+        match &tables {
+            Some(tables) if tables.is_empty() => refuse("name at least one table, or no list"),
+            // An admin can rename a table, or issue itself another token.
+            Some(_) if rights.contains(&Right::Admin) => {
+                refuse("the right to admin cannot be limited to tables")
+            }
+            _ => {
+                let bits = rights.iter().fold(0, |bits, right| bits | right.bit());
+                Ok(Self { bits, scope: tables.map(Arc::new) })
+            }
+        }
+    }
+
+    /// The rights that were granted by name.
+    pub fn listed(&self) -> Vec<Right> {
+        Right::ALL.into_iter().filter(|right| self.bits & right.bit() != 0).collect()
+    }
+
+    /// The tables that the rights are limited to, if they are.
+    pub fn scope(&self) -> Option<&TableScope> {
+        self.scope.as_ref()
+    }
 
     /// Fails unless `right` is among these, or follows from them.
-    pub fn require(self, right: Right) -> Result<()> {
-        if self.lists(right) || self.lists(Right::Admin) {
+    pub fn require(&self, right: Right) -> Result<()> {
+        if self.bits & (right.bit() | Right::Admin.bit()) != 0 {
             return Ok(());
         }
         Err(Error::new(Code::Forbidden, format!("this needs a token with the right to {right}")))
     }
 
-    fn lists(self, right: Right) -> bool {
-        self.0 & (1 << right as u8) != 0
+    /// Fails unless the rights extend to the table of this name, whether or not there is one.
+    pub fn require_table(&self, name: &str) -> Result<()> {
+        if self.scope().is_none_or(|scope| scope.contains(name)) {
+            return Ok(());
+        }
+        Err(Error::new(Code::Forbidden, format!("this token is not for the table {name:?}")))
+    }
+
+    /// Fails unless the client may read every table, as it must to see the cluster's row counts or
+    /// the statements of other clients.
+    pub fn require_reading_everything(&self) -> Result<()> {
+        self.require(Right::Read)?;
+        if self.scope.is_none() {
+            return Ok(());
+        }
+        Err(Error::new(Code::Forbidden, "this needs a token that is not limited to tables"))
+    }
+
+    /// The catalog with only the tables that the rights extend to, and their views.
+    pub fn visible(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        let Some(scope) = self.scope() else { return catalog };
+        let mut tables = catalog.tables.clone();
+        tables.retain(|_, table| scope.contains(&table.spec.name));
+        let mut views = catalog.views.clone();
+        views.retain(|_, view| tables.contains_key(&view.table));
+        // Each field is named, so that a new one is not shown to every token by oversight.
+        Arc::new(Catalog { version: catalog.version, tables, views })
     }
 }
 
-impl From<Vec<Right>> for Rights {
-    fn from(rights: Vec<Right>) -> Self {
-        Self(rights.into_iter().fold(0, |bits, right| bits | 1 << right as u8))
+/// [`Rights`] are stored as a list of these. The first three are what version 0.1 stored, so its
+/// tokens read as they always did.
+#[derive(Serialize, Deserialize)]
+enum Grant {
+    Read,
+    Write,
+    Admin,
+    Remove,
+    OnlyOn(TableScope),
+}
+
+impl From<Vec<Grant>> for Rights {
+    fn from(grants: Vec<Grant>) -> Self {
+        let mut rights = Self { bits: 0, scope: None };
+        for grant in grants {
+            match grant {
+                Grant::Read => rights.bits |= Right::Read.bit(),
+                Grant::Write => rights.bits |= Right::Write.bit(),
+                Grant::Admin => rights.bits |= Right::Admin.bit(),
+                Grant::Remove => rights.bits |= Right::Remove.bit(),
+                Grant::OnlyOn(scope) => rights.scope = Some(scope),
+            }
+        }
+        rights
     }
 }
 
-impl From<Rights> for Vec<Right> {
+impl From<Rights> for Vec<Grant> {
     fn from(rights: Rights) -> Self {
-        let all = [Right::Read, Right::Write, Right::Admin];
-        all.into_iter().filter(|&right| rights.lists(right)).collect()
+        let grant = |right| match right {
+            Right::Read => Grant::Read,
+            Right::Write => Grant::Write,
+            Right::Admin => Grant::Admin,
+            Right::Remove => Grant::Remove,
+        };
+        rights.listed().into_iter().map(grant).chain(rights.scope.map(Grant::OnlyOn)).collect()
     }
 }
 

@@ -13,7 +13,7 @@ mod layout;
 mod loss;
 mod schema;
 
-pub use access::{Right, Rights, Token, TokenHash};
+pub use access::{Right, Rights, TableScope, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Digest, Entry, Extent, KeySet, TimeSpan};
 pub use catalog::{Catalog, Table, View};
 pub use coverage::{Coverage, Overlap, Span};

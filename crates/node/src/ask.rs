@@ -188,14 +188,18 @@ impl Front {
         caller: Caller<'_>,
         named: BTreeSet<String>,
     ) -> Result<PlannedQuery> {
+        let may_see_cluster = question.rights.require_reading_everything();
+        if named.iter().any(|name| name.starts_with("system.")) {
+            may_see_cluster.clone()?;
+        }
         let catalog = match named.iter().all(|name| name.starts_with("system.")) {
-            true => self.ledger.catalog(),
+            true => question.rights.visible(self.ledger.catalog()),
             false => question.catalog(self.catalog().await?)?,
         };
         let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
         let status = if needs_survey { Some(self.steward.status().await) } else { None };
         let now_micros = self.host.wall_clock_micros();
-        let running = self.running.all();
+        let running = may_see_cluster.map(|()| self.running.all()).unwrap_or_default();
         let tables = move || system::tables(status.as_ref(), &running, now_micros);
         let system =
             System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };

@@ -69,10 +69,10 @@ impl Tokens {
                     *current_at = current_at.max(since);
                 }
                 let left = TOKEN_LEASE.saturating_sub(since.unwrap_or(asked).elapsed());
-                Ok(ledger.tokens().get(&hash).map(|token| (token.rights, left)))
+                Ok(ledger.tokens().get(&hash).map(|token| (token.rights.clone(), left)))
             }
             Self::ByRelay { relay, vouched } => {
-                let known = vouched.lock().get(&hash).copied();
+                let known = vouched.lock().get(&hash).cloned();
                 if let Some((rights, until)) = known.filter(|&(_, until)| asked < until) {
                     return Ok(Some((rights, until - asked)));
                 }
@@ -81,7 +81,7 @@ impl Tokens {
                 vouched.retain(|_, (_, until)| asked < *until);
                 // Counted from the call and not from its reply, which may have been long on the way.
                 let lease = |(rights, left)| (hash, (rights, asked + TOKEN_LEASE.min(left)));
-                vouched.extend(verdict.map(lease));
+                vouched.extend(verdict.clone().map(lease));
                 Ok(verdict)
             }
         }

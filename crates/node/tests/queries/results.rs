@@ -110,7 +110,7 @@ async fn others() -> Result<()> {
     ensure!(value(&cluster, Question { as_of: Some(before), ..Question::new(SUM) }).await? == "1");
     ensure!(value(&cluster, Question::new(SUM)).await? == "3");
 
-    let stranger = Question { rights: Rights::from(Vec::new()), ..Question::new(SUM) };
+    let stranger = Question { rights: Rights::new(&[], None)?, ..Question::new(SUM) };
     ensure!(cluster.put_at(0, stranger).await.is_err_and(|error| error.code == Code::Forbidden));
     let uncached = Question { cache: false, ..Question::new(SUM) };
     ensure!(cluster.gateway(0).ask(uncached).await?.cached.is_none());

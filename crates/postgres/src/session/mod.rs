@@ -5,7 +5,7 @@ mod control;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use tallyfold_model::{Code, Right};
+use tallyfold_model::Code;
 use tallyfold_node::{Cadence, Caller, Facts};
 use tallyfold_query::Question;
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
@@ -140,7 +140,6 @@ impl Session {
                 Code::Unauthenticated => Report::from(error).fatal(),
                 _ => error.into(),
             })?;
-        rights.require(Right::Read)?;
         let session = self.last.as_ref().map(|last| last.session.clone());
         let transaction = Some(self.transaction.writes.clone());
         Ok(Question { session, rights, transaction, ..self.settings.question(sql)? })

@@ -1,18 +1,18 @@
 //! `CREATE` and `DROP`. Each becomes a step of the client's transaction, or commits by itself.
 
 use tallyfold_ledger::Step;
-use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::Statement;
 use tokio::time::timeout_at;
 
-use super::{Gateway, Question, Shared};
+use super::{Gateway, Question, Shared, access::authorize_step};
 
 impl Gateway {
     /// Commits the transaction of a question, with that question's rights and timeout. After a
     /// retryable error other than `SerializationFailure`, the transaction may yet take effect.
     pub async fn commit(&self, question: &Question) -> Result<Snapshot> {
-        question.rights.require(Right::Admin)?;
         let transaction = question.transaction.clone().unwrap_or_default();
+        transaction.steps().iter().try_for_each(|step| authorize_step(&question.rights, step))?;
         let outcome = timeout_at(question.deadline(), self.0.ledger.transact(transaction)).await;
         outcome.map_err(|_| question.too_late())?
     }
@@ -25,7 +25,6 @@ impl Shared {
         statement: &Statement,
         question: &Question,
     ) -> Result<(Snapshot, Option<Step>)> {
-        question.rights.require(Right::Admin)?;
         loop {
             let catalog = question.catalog(self.ledger.catalog())?;
             match step_of(statement, &catalog)? {

@@ -1,5 +1,6 @@
 //! A gateway's side of a question: from SQL text to an answer that names its snapshot.
 
+mod access;
 mod cache;
 mod clock;
 mod ddl;

@@ -47,12 +47,14 @@ impl Question {
         Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
     }
 
-    /// The catalog as it sees it: the committed one, with the changes of its own transaction.
+    /// The catalog as it sees it: the committed one, with the changes of its own transaction, and
+    /// without the tables that its token is not for. A statement must find its names nowhere else.
     pub fn catalog(&self, committed: Arc<Catalog>) -> Result<Arc<Catalog>> {
-        match &self.transaction {
-            Some(transaction) => transaction.applied_to(committed),
-            None => Ok(committed),
-        }
+        let catalog = match &self.transaction {
+            Some(transaction) => transaction.applied_to(committed)?,
+            None => committed,
+        };
+        Ok(self.rights.visible(catalog))
     }
 
     pub(crate) fn may_cache(&self) -> bool {

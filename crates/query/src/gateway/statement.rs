@@ -4,14 +4,19 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tallyfold_model::{Catalog, Code, Error, Result, Right, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::{
     sync::OwnedSemaphorePermit,
     time::{Instant, timeout_at},
 };
 
-use super::{Answer, Gateway, OnUnreachable, Question, Shared, Stats, run::Run, session::Session};
+use super::{
+    Answer, Gateway, OnUnreachable, Question, Shared, Stats,
+    access::{authorize, authorize_query},
+    run::Run,
+    session::Session,
+};
 use crate::{
     log::QueryId,
     tuning::gateway::{LONGEST_ELECTION, LONGEST_QUEUEING},
@@ -47,7 +52,6 @@ pub struct Statement<'a> {
 
 impl<'a> Statement<'a> {
     async fn begin(gateway: &'a Arc<Shared>, question: &'a Question, stats: Stats) -> Result<Self> {
-        question.rights.require(Right::Read)?;
         let deadline = question.deadline();
         let session: Session =
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
@@ -102,12 +106,16 @@ impl<'a> Statement<'a> {
         self.gateway.ledger.applied().max(self.required)
     }
 
+    /// Fails if the asker lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
         self.take_place().await?;
         let Question { sql, .. } = self.question;
         let sandboxed = self.gateway.planner.sandboxed();
         let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.question.cache);
-        timeout_at(self.deadline, Box::pin(planning)).await.map_err(|_| self.question.too_late())?
+        let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
+        let planned = outcome.map_err(|_| self.question.too_late())??;
+        authorize(&self.question.rights, &planned)?;
+        Ok(planned)
     }
 
     pub async fn execute(mut self, planned: Planned) -> Result<Answer> {
@@ -131,6 +139,8 @@ impl<'a> Statement<'a> {
 
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
+        // The query may be part of a statement that needs another right, such as `INSERT … SELECT`.
+        authorize_query(&self.question.rights, query)?;
         self.take_place().await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.

@@ -13,6 +13,7 @@ mod query;
 mod service;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -37,14 +38,17 @@ use crate::{Statement, Subject, System, Weight, error_of, syntax};
 /// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.
 const VIEW_USAGE: Usage = Usage { grown_bytes: 8 << 20, cpu_time: Duration::from_millis(100) };
 
+/// Tokens that are limited to different tables see different catalogs. So many are kept at once.
+const MOST_CATALOGS: usize = 16;
+
 /// A node's way to have statements planned and run by its sandboxes. Dropping any of the futures
 /// or streams that come from here ends their work.
 pub struct Sandboxed {
     pool: Arc<Pool>,
     /// The runtime that drives the sandboxes, if they are processes.
     runtime: Option<Handle>,
-    /// The catalog of the last statement. A sandbox is sent it only if it lacks that number.
-    catalog: Mutex<Option<NumberedCatalog>>,
+    /// Those of the last statements. A sandbox is sent one only if it lacks that number.
+    catalogs: Mutex<VecDeque<NumberedCatalog>>,
     numbers: AtomicU64,
 }
 
@@ -67,7 +71,7 @@ pub enum Planned {
 impl Sandboxed {
     pub(crate) fn new(pool: Arc<Pool>) -> Arc<Self> {
         let runtime = pool.isolates().then(Handle::current);
-        Arc::new(Self { pool, runtime, catalog: Mutex::default(), numbers: AtomicU64::new(0) })
+        Arc::new(Self { pool, runtime, catalogs: Mutex::default(), numbers: AtomicU64::new(0) })
     }
 
     pub(crate) fn runtime(&self) -> Option<&Handle> {
@@ -183,13 +187,13 @@ impl Sandboxed {
     }
 
     fn numbered(&self, catalog: &Arc<Catalog>) -> NumberedCatalog {
-        let mut last = self.catalog.lock();
-        last.take_if(|last| !Arc::ptr_eq(&last.catalog, catalog));
-        let new = || NumberedCatalog {
-            number: self.numbers.fetch_add(1, Relaxed),
-            catalog: catalog.clone(),
-        };
-        last.get_or_insert_with(new).clone()
+        let mut catalogs = self.catalogs.lock();
+        if let Some(known) = catalogs.iter().find(|known| known.catalog == *catalog) {
+            return known.clone();
+        }
+        let number = self.numbers.fetch_add(1, Relaxed);
+        catalogs.truncate(MOST_CATALOGS - 1);
+        catalogs.push_front_mut(NumberedCatalog { number, catalog: catalog.clone() }).clone()
     }
 }
 

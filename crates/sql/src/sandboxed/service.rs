@@ -20,6 +20,7 @@ use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sandbox::Service;
 
 use super::{
+    MOST_CATALOGS,
     cursor::Cursor,
     messages::{
         Explanation, Outline, Piece, PlanRef, Reply, Request, Source, read_batch, read_rows,
@@ -37,14 +38,19 @@ const MOST_KEPT: usize = 256;
 /// What runs in a node's sandboxes.
 pub struct SqlService {
     planner: Planner,
-    catalog: Option<(u64, Arc<Catalog>)>,
-    /// For that catalog.
-    templates: Templates,
+    /// The most recently sent first. All have the same version.
+    catalogs: VecDeque<KnownCatalog>,
     /// The most recently used first.
     kept: VecDeque<Arc<Plan>>,
     cursor: Option<Cursor>,
     /// The expressions that it last evaluated, since a scan sends the same with every batch.
     compiled: Option<(Bytes, Arc<Schema>, Compiled)>,
+}
+
+struct KnownCatalog {
+    number: u64,
+    catalog: Arc<Catalog>,
+    templates: Templates,
 }
 
 struct Plan {
@@ -71,8 +77,7 @@ impl SqlService {
     pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
         Self {
             planner: Planner::new(memory_bytes, spill_dir),
-            catalog: None,
-            templates: Templates::default(),
+            catalogs: VecDeque::new(),
             kept: VecDeque::new(),
             cursor: None,
             compiled: None,
@@ -85,8 +90,10 @@ impl SqlService {
         let cursor = self.cursor.take().filter(|_| matches!(request, Request::Resume(_)));
         let reply = match request {
             Request::Catalog(number, catalog) => {
-                self.catalog = Some((number, catalog));
-                self.templates = Templates::default();
+                self.catalogs.retain(|known| known.catalog.version == catalog.version);
+                self.catalogs.truncate(MOST_CATALOGS - 1);
+                let templates = Templates::default();
+                self.catalogs.push_front(KnownCatalog { number, catalog, templates });
                 Reply::Done
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
@@ -115,7 +122,7 @@ impl SqlService {
     }
 
     fn catalog(&self, wanted: u64) -> Option<Arc<Catalog>> {
-        self.catalog.clone().filter(|(number, _)| *number == wanted).map(|(_, catalog)| catalog)
+        self.catalogs.iter().find(|known| known.number == wanted).map(|known| known.catalog.clone())
     }
 
     fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Answer> {
@@ -125,7 +132,7 @@ impl SqlService {
         Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))
     }
 
-    /// `catalog` must be the one that this sandbox was last sent.
+    /// `catalog` must be the one that the source names.
     fn statement(&mut self, source: &Source, catalog: &Catalog) -> Result<Statement> {
         let Source { sql, system, now_micros, may_cache, .. } = source;
         if let Some(system) = system {
@@ -133,7 +140,8 @@ impl SqlService {
             return Ok(Statement::Query(query));
         }
         if *may_cache
-            && let Some(query) = self.templates.plan(&self.planner, sql, catalog, *now_micros)
+            && let Some(known) = self.catalogs.iter_mut().find(|it| it.number == source.catalog)
+            && let Some(query) = known.templates.plan(&self.planner, sql, catalog, *now_micros)
         {
             return Ok(Statement::Query(query));
         }

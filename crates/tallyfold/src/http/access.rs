@@ -15,13 +15,19 @@ use serde_json::{Value, json};
 use tallyfold_model::{Code, Error, Result, Right, Rights};
 
 use super::{App, Reply, Shared, TIMEOUT, within};
-use crate::security::tokens::{Issued, Listing};
+use crate::security::tokens::{DescribedToken, Issued, Listing};
 
 const NO_LEDGER: &str = "the ledger is out of reach; the change may or may not be made";
 
-/// The rights of a request's sender, if they suffice for its route. Outside `/v1` are only the
-/// node's health, its counters and the console's files, which hold no data and need no rights.
-pub async fn admit(app: &App, method: &Method, route: &str, headers: &HeaderMap) -> Result<Rights> {
+/// The rights of a request's sender, if they suffice for its route and for the table in its path.
+/// Outside `/v1` are only the node's health, its counters and the console's files, which hold no data.
+pub async fn admit(
+    app: &App,
+    method: &Method,
+    route: &str,
+    table: Option<&str>,
+    headers: &HeaderMap,
+) -> Result<Rights> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let host = text(header::HOST.as_str());
     if let Some(name) = host.filter(|host| app.is_only_for_this_machine && !is_fixed(host)) {
@@ -29,7 +35,7 @@ pub async fn admit(app: &App, method: &Method, route: &str, headers: &HeaderMap)
         return Err(Error::new(Code::Forbidden, why));
     }
     if !route.starts_with("/v1/") {
-        return Ok(Vec::new().into());
+        return Ok(Rights::none());
     }
     let is_foreign = match (text("sec-fetch-site"), text("origin")) {
         (Some(site), _) => !matches!(site, "same-origin" | "none"),
@@ -42,21 +48,26 @@ pub async fn admit(app: &App, method: &Method, route: &str, headers: &HeaderMap)
     let credentials = text("authorization").and_then(|value| value.split_once(' '));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let rights = app.guard.rights(token.map(|(_, token)| token.trim())).await?;
-    needed(method, route).map_or(Ok(()), |right| rights.require(right))?;
+    if route.contains("{table}") {
+        rights.require_table(table.unwrap_or_default())?;
+    }
+    authorize(&rights, method, route)?;
     Ok(rights)
 }
 
-/// `None` if any token will do. A route that nobody has listed here is closed to all but admins.
-fn needed(method: &Method, route: &str) -> Option<Right> {
+/// A route that nobody has listed here is closed to all but admins.
+fn authorize(rights: &Rights, method: &Method, route: &str) -> Result<()> {
     const BATCH: &str = "/v1/tables/{table}/batches/{producer}/{seq}";
     match (method.as_str(), route) {
         // Writers too need to know a table's columns, and which of their batches are saved.
-        ("GET", "/v1/tables" | "/v1/tables/{table}/batches") => None,
-        ("PUT", BATCH) => Some(Right::Write),
-        ("GET", BATCH | "/v1/cluster") => Some(Right::Read),
-        // The gateway asks for more if the statement changes anything.
-        ("POST", "/v1/query") => Some(Right::Read),
-        _ => Some(Right::Admin),
+        ("GET", "/v1/tables" | "/v1/tables/{table}/batches") => Ok(()),
+        ("PUT", BATCH) => rights.require(Right::Write),
+        ("DELETE", BATCH) => rights.require(Right::Remove),
+        ("GET", BATCH) => rights.require(Right::Read),
+        ("GET", "/v1/cluster") => rights.require_reading_everything(),
+        // The gateway decides, once it has planned the statement.
+        ("POST", "/v1/query") => Ok(()),
+        _ => rights.require(Right::Admin),
     }
 }
 
@@ -69,14 +80,15 @@ fn is_fixed(host: &str) -> bool {
 }
 
 pub async fn issue(State(app): Shared, request: Request) -> Reply<Json<Issued>> {
-    let token = app.uploads.json(request).await?;
+    let described: DescribedToken = app.uploads.json(request).await?;
+    let token = described.try_into()?;
     Ok(Json(Issued { token: within(TIMEOUT, NO_LEDGER, app.guard.issue(token)).await? }))
 }
 
 pub async fn list(State(app): Shared) -> Reply<Json<Listing>> {
     let ledger = app.node.ledger()?;
     within(TIMEOUT, Error::NO_LEDGER, ledger.newest()).await?;
-    let mut tokens: Vec<_> = ledger.tokens().values().cloned().collect();
+    let mut tokens: Vec<_> = ledger.tokens().values().map(DescribedToken::from).collect();
     tokens.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(Listing { tokens }))
 }

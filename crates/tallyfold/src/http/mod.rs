@@ -15,8 +15,8 @@ mod server;
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use axum::{
-    Router,
-    extract::{MatchedPath, Request, State},
+    RequestExt, Router,
+    extract::{MatchedPath, RawPathParams, Request, State},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post, put},
@@ -90,7 +90,10 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let handling = async {
-        match access::admit(&app, &method, route, request.headers()).await {
+        let parameters = request.extract_parts::<RawPathParams>().await.ok();
+        let table = parameters.iter().flatten().find(|&(name, _)| name == "table");
+        let table = table.map(|(_, table)| table);
+        match access::admit(&app, &method, route, table, request.headers()).await {
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };

@@ -57,8 +57,12 @@ pub async fn ask(
     Ok(response)
 }
 
-pub async fn tables(State(app): Shared) -> Reply<Json<Value>> {
+pub async fn tables(
+    State(app): Shared,
+    Extension(rights): Extension<Rights>,
+) -> Reply<Json<Value>> {
     let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
+    let catalog = rights.visible(catalog);
     let tables = catalog.tables.values().map(|table| describe(table, &catalog));
     Ok(Json(json!({"tables": Value::from_iter(tables)})))
 }

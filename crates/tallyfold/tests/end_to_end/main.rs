@@ -14,6 +14,7 @@ mod load;
 mod operations;
 mod postgres;
 mod retention;
+mod scopes;
 mod sealing;
 mod security;
 mod shell;

@@ -202,12 +202,23 @@ fn a_secure_gateway_wants_tls_and_a_token_with_the_right() {
             cluster.token(&format!("create {} --rights {rights}", rights.replace(',', "-")));
         Client::secure(&cluster, &token).0
     });
-    for sql in ["SELECT 1", "SELECT * FROM pg_class", "SELECT * FROM system.queries"] {
-        assert_eq!(writer.ask(sql), "42501 Z");
-    }
     assert_eq!(reader.ask("CREATE TABLE t (n INT)"), "42501 Z");
     assert_eq!(admin.ask("CREATE TABLE t (n INT)"), "C Z");
     assert_eq!(reader.ask("SELECT count(*) FROM t"), "T N 0 C Z");
+    for sql in ["SELECT count(*) FROM t", "SELECT n FROM t LIMIT 1", "SELECT * FROM system.queries"]
+    {
+        assert!(writer.ask(sql).ends_with("42501 Z"), "{sql}");
+    }
+    // A driver that is about to insert rows asks such things first.
+    assert_eq!(writer.ask("SELECT relname FROM pg_class WHERE relname = 't'"), "T t C Z");
+
+    let token = cluster.token("create limited --rights read --tables u");
+    let mut limited = Client::secure(&cluster, &token).0;
+    assert_eq!(limited.ask("SELECT count(*) FROM t"), "42P01 Z");
+    limited.say(b'P', "\0SELECT count(*) FROM t WHERE n = $1\0\0\0").say(b'D', "S\0");
+    assert!(limited.say(b'S', "").hear().ends_with("42P01 Z"));
+    assert_eq!(limited.ask("SELECT relname FROM pg_class WHERE relname = 't'"), "T C Z");
+
     cluster.token("revoke read");
     assert_eq!(reader.ask("SELECT count(*) FROM t"), "28P01");
 }

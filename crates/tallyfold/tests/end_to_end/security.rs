@@ -39,13 +39,13 @@ impl Cluster {
         text(&output.stdout).trim().into()
     }
 
-    fn bearer(&self, gateway: usize, token: Option<&str>) -> Client {
+    pub fn bearer(&self, gateway: usize, token: Option<&str>) -> Client {
         let credentials = Credentials::new(token, &self.local.dir().join("certs/ca.pem")).unwrap();
         credentials.client(&self.node(gateway).http.to_string())
     }
 }
 
-fn status<T>(outcome: Result<T, Failure>) -> u16 {
+pub fn status<T>(outcome: Result<T, Failure>) -> u16 {
     if outcome.is_ok() { 200 } else { refusal(outcome.map(drop)).status }
 }
 

@@ -7,14 +7,14 @@ use tallyfold_model::{Catalog, Result};
 use tallyfold_sql::Planned;
 use tokio::{sync::OnceCell, time::timeout_at};
 
-use super::{ResultCache, encoding::Encodings, result::CachedQuery};
+use super::{Key, ResultCache, encoding::Encodings, result::CachedQuery};
 use crate::gateway::{Answer, statement::Statement};
 
 /// About what an entry takes besides its text, its plan and its rows.
 const EMPTY_BYTES: usize = 1 << 10;
 
 pub struct Entry {
-    pub(super) sql: Arc<str>,
+    pub(super) key: Key,
     /// They outlast the plan, since a window that has slid has mostly the same rows.
     pub(super) encodings: Encodings,
     plan: Mutex<Option<Arc<PlanSlot>>>,
@@ -29,8 +29,8 @@ struct PlanSlot {
 }
 
 impl Entry {
-    pub(super) fn new(sql: Arc<str>, cache: Weak<ResultCache>) -> Self {
-        Self { sql, encodings: Encodings::default(), plan: Mutex::default(), cache }
+    pub(super) fn new(key: Key, cache: Weak<ResultCache>) -> Self {
+        Self { key, encodings: Encodings::default(), plan: Mutex::default(), cache }
     }
 
     pub async fn answer(self: Arc<Self>, mut statement: Statement<'_>) -> Result<Answer> {
@@ -55,7 +55,7 @@ impl Entry {
     /// The current plan if it holds for the statement, or else an empty slot in its stead.
     fn slot_for(&self, Statement { catalog, now_micros, .. }: &Statement) -> Arc<PlanSlot> {
         let holds = |slot: &&Arc<PlanSlot>| {
-            Arc::ptr_eq(&slot.catalog, catalog)
+            slot.catalog == *catalog
                 && (slot.now_micros == *now_micros
                     || slot.query.get().is_some_and(|it| it.plan.holds_at(*now_micros)))
         };
@@ -78,6 +78,9 @@ impl Entry {
     pub(super) fn bytes(&self) -> usize {
         let slot = self.plan.lock().clone();
         let query = slot.as_ref().and_then(|slot| slot.query.get());
-        EMPTY_BYTES + self.sql.len() + query.map_or(0, CachedQuery::bytes) + self.encodings.bytes()
+        EMPTY_BYTES
+            + self.key.sql.len()
+            + query.map_or(0, CachedQuery::bytes)
+            + self.encodings.bytes()
     }
 }

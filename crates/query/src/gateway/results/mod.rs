@@ -5,14 +5,14 @@
 //!
 //! | what is kept | is used only if | module |
 //! | --- | --- | --- |
-//! | a plan | the catalog is the very same, and `now()` would fold to the same constants | `entry` |
+//! | a plan | the catalog is the same, and `now()` would fold to the same constants | `entry` |
 //! | its rows | the ledger shows no new batch within the plan's footprints | `result` |
 //! | a row's bytes | that row has the same values | `encoding` |
 //!
-//! The text is the whole key, since nothing else can change a complete answer: every session is in
-//! UTC, no function is volatile, and a reader may read every table. A statement with `as_of`, with
-//! `cache` off or in a transaction that has written does not come here, and a partial answer is
-//! never kept.
+//! The key is the text and the tables that the token is limited to. Nothing else can change a complete
+//! answer, since every session is in UTC and no function is volatile. A statement with `as_of`, with
+//! `cache` off, without the right to read or in a transaction that has written does not come here,
+//! and a partial answer is never kept.
 
 mod encoding;
 mod entry;
@@ -21,7 +21,8 @@ mod result;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quick_cache::{Weighter, unsync::Cache};
+use quick_cache::{Equivalent, Weighter, unsync::Cache};
+use tallyfold_model::{Right, TableScope};
 use tallyfold_sql::LONG_TEXT_BYTES;
 
 pub use self::encoding::{CachedRows, EncodedRows};
@@ -34,8 +35,27 @@ const USUAL_ENTRY_BYTES: usize = 16 << 10;
 
 /// One gateway's entries. Texts that are asked only once are the first to be evicted.
 pub struct ResultCache {
-    entries: Mutex<Cache<Arc<str>, Weighed, ByBytes>>,
+    entries: Mutex<Cache<Key, Weighed, ByBytes>>,
     largest_result_bytes: usize,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    sql: Arc<str>,
+    scope: Option<TableScope>,
+}
+
+/// Finds a [`Key`] without copying the text.
+#[derive(Hash)]
+struct KeyRef<'a> {
+    sql: &'a str,
+    scope: Option<&'a TableScope>,
+}
+
+impl Equivalent<Key> for KeyRef<'_> {
+    fn equivalent(&self, key: &Key) -> bool {
+        *self.sql == *key.sql && self.scope == key.scope.as_ref()
+    }
 }
 
 struct Weighed {
@@ -51,8 +71,8 @@ impl Weighed {
 
 struct ByBytes;
 
-impl Weighter<Arc<str>, Weighed> for ByBytes {
-    fn weight(&self, _: &Arc<str>, weighed: &Weighed) -> u64 {
+impl Weighter<Key, Weighed> for ByBytes {
+    fn weight(&self, _: &Key, weighed: &Weighed) -> u64 {
         weighed.bytes as u64
     }
 }
@@ -72,20 +92,23 @@ impl ResultCache {
         if !question.may_cache() || sql.len() > LONG_TEXT_BYTES || self.largest_result_bytes == 0 {
             return None;
         }
+        question.rights.require(Right::Read).ok()?;
+        let scope = question.rights.scope();
         let mut entries = self.entries.lock();
-        if let Some(known) = entries.get(sql) {
+        if let Some(known) = entries.get(&KeyRef { sql, scope }) {
             return Some(known.entry.clone());
         }
-        let entry = Arc::new(Entry::new(sql.into(), Arc::downgrade(self)));
-        entries.insert(entry.sql.clone(), Weighed::now(&entry));
+        let key = Key { sql: sql.into(), scope: scope.cloned() };
+        let entry = Arc::new(Entry::new(key, Arc::downgrade(self)));
+        entries.insert(entry.key.clone(), Weighed::now(&entry));
         Some(entry)
     }
 
     /// Takes note that an entry has grown or shrunk, unless it has been evicted.
     fn reweigh(&self, entry: &Arc<Entry>) {
         let mut entries = self.entries.lock();
-        if entries.peek(&entry.sql).is_some_and(|known| Arc::ptr_eq(&known.entry, entry)) {
-            entries.insert(entry.sql.clone(), Weighed::now(entry));
+        if entries.peek(&entry.key).is_some_and(|known| Arc::ptr_eq(&known.entry, entry)) {
+            entries.insert(entry.key.clone(), Weighed::now(entry));
         }
     }
 }

@@ -1,0 +1,44 @@
+//! Which right each kind of statement needs.
+//!
+//! Every plan passes through [`authorize`] before it is carried out, and every commit through
+//! [`authorize_step`]. Neither match has a default arm, so a new statement does not compile until it
+//! has a right. Which *tables* a token may use needs no check here, since a statement is planned
+//! against [a catalog](super::Question::catalog) that has no others.
+
+use tallyfold_ledger::Step;
+use tallyfold_model::{Result, Right, Rights};
+use tallyfold_sql::{Planned, PlannedQuery, Statement};
+
+pub fn authorize(rights: &Rights, planned: &Planned) -> Result<()> {
+    match planned {
+        Planned::Query(query) | Planned::Explain(query, _) => authorize_query(rights, query),
+        Planned::Change(statement) => rights.require(right_for(statement)),
+    }
+}
+
+/// Any token may run a query that reads no table, as a connection pool's `SELECT 1` does.
+pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
+    if query.fragments.is_empty() && query.later_tables().is_empty() {
+        return Ok(());
+    }
+    rights.require(Right::Read)
+}
+
+pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
+    rights.require(match step {
+        Step::CreateTable(_)
+        | Step::DropTable { .. }
+        | Step::CreateView { .. }
+        | Step::DropView { .. } => Right::Admin,
+    })
+}
+
+fn right_for(statement: &Statement) -> Right {
+    match statement {
+        Statement::Query(_) | Statement::Explain { .. } => Right::Read,
+        Statement::CreateTable { .. }
+        | Statement::DropTable { .. }
+        | Statement::CreateView { .. }
+        | Statement::DropView { .. } => Right::Admin,
+    }
+}
