@@ -1,0 +1,279 @@
+//! `INSERT`: which columns it fills, and where its rows come from.
+
+mod constants;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::{DataType, Field, Schema},
+};
+use bytes::Bytes;
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, Expr, SetExpr, TableObject},
+};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, TableId};
+
+use crate::{
+    Planner, Statement,
+    ddl::{column_position, relation_name},
+    error::{bad_sql, carry, unsupported},
+    error_of,
+    sandboxed::{read_batch, write_batch},
+    scalar,
+    syntax::{self, parts_of},
+    type_name,
+};
+
+/// A planned `INSERT`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Insert {
+    /// The table.
+    pub table: TableId,
+    /// The columns that it gives values for, in the order of those values.
+    columns: Vec<Column>,
+    source: Source,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Source {
+    /// Rows with the types of the columns, as Arrow IPC.
+    Constants(Bytes),
+    Query(String),
+}
+
+/// Where the rows of an `INSERT` come from.
+pub enum InsertSource<'a> {
+    /// They were written in the statement, and have the names and types of their columns.
+    Constants(RecordBatch),
+    /// This query gives them. They must go through [`Insert::assign`].
+    Query(&'a str),
+}
+
+impl Insert {
+    /// Where its rows come from.
+    pub fn source(&self) -> tallyfold_model::Result<InsertSource<'_>> {
+        Ok(match &self.source {
+            Source::Constants(rows) => InsertSource::Constants(read_batch(rows.clone())?),
+            Source::Query(select) => InsertSource::Query(select),
+        })
+    }
+
+    /// Gives some rows of its query the names and types of their columns.
+    pub fn assign(&self, rows: &RecordBatch) -> tallyfold_model::Result<RecordBatch> {
+        if rows.num_columns() != self.columns.len() {
+            let message = "the query's tables have been altered meanwhile";
+            return Err(Error::new(Code::SerializationFailure, message));
+        }
+        let convert = |(values, column): (&ArrayRef, &Column)| {
+            let converted = converted(values, &column.column_type.arrow());
+            converted.map_err(|error| error_of(error).at(format_args!("column {:?}", column.name)))
+        };
+        let arrays = rows.columns().iter().zip(&self.columns).map(convert);
+        named(&self.columns, arrays.collect::<Result<_, _>>()?).map_err(error_of)
+    }
+}
+
+pub(crate) fn plan(
+    planner: &Planner,
+    insert: ast::Insert,
+    catalog: &Catalog,
+    now_micros: i64,
+) -> Result<Statement> {
+    let (table, mut columns, mut query) = parts(insert, catalog)?;
+    if let Some(rows) = plain_values(&mut query) {
+        let width = rows[0].len();
+        if rows.iter().any(|row| row.len() != width) {
+            return Err(bad_sql("all rows of \"VALUES\" must have the same length"));
+        }
+        columns.fit(width)?;
+        let cells = rows.iter_mut().flat_map(|row| row.iter_mut());
+        cells.filter(|cell| is_default(cell)).for_each(|it| *it = Expr::value(ast::Value::Null));
+        if let Some(arrays) = constants::evaluate(&rows, &columns.list)? {
+            let rows = write_batch(&named(&columns.list, arrays)?).map_err(carry)?;
+            let source = Source::Constants(rows.into());
+            return Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }));
+        }
+        cast_cells(rows, &columns.list)?;
+    }
+
+    let select = syntax::sql_of(&query);
+    let given = planner.select(query, catalog, now_micros)?.columns;
+    columns.fit(given.len())?;
+    for (given, column) in given.iter().zip(&columns.list) {
+        check_assignable(&given.data_type, column)?;
+    }
+    let source = Source::Query(select);
+    Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }))
+}
+
+/// The query of an `INSERT`, in which each parameter that is a whole value is cast to its column's type.
+pub(crate) fn query_with_typed_parameters(
+    insert: ast::Insert,
+    catalog: &Catalog,
+) -> Result<Box<ast::Query>> {
+    let (_, columns, mut query) = parts(insert, catalog)?;
+    let rows = match &mut *query.body {
+        SetExpr::Values(values) => {
+            values.rows.iter_mut().map(|row| row.iter_mut().map(Some).collect()).collect()
+        }
+        SetExpr::Select(select) => vec![Vec::from_iter(select.projection.iter_mut().map(
+            |item| match item {
+                ast::SelectItem::UnnamedExpr(expr)
+                | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+                _ => None,
+            },
+        ))],
+        _ => Vec::new(),
+    };
+    for row in rows {
+        for (cell, column) in row.into_iter().map_while(|cell| cell).zip(&columns.list) {
+            if matches!(cell, Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_))) {
+                cast(cell, &sql_type(column.column_type)?);
+            }
+        }
+    }
+    Ok(query)
+}
+
+/// The columns that an `INSERT` fills.
+struct Targets {
+    list: Vec<Column>,
+    are_listed: bool,
+}
+
+impl Targets {
+    /// Without a list, the values fill the table's first columns.
+    fn fit(&mut self, values: usize) -> Result<()> {
+        if values > self.list.len() {
+            return Err(bad_sql("\"INSERT\" has more values than columns"));
+        }
+        if values < self.list.len() && self.are_listed {
+            return Err(bad_sql("\"INSERT\" has more columns than values"));
+        }
+        self.list.truncate(values);
+        Ok(())
+    }
+}
+
+fn parts(
+    mut insert: ast::Insert,
+    catalog: &Catalog,
+) -> Result<(&Arc<Table>, Targets, Box<ast::Query>)> {
+    if insert.on.is_some() {
+        return Err(unsupported("there is no \"CONFLICT\" to handle, since a table has no keys"));
+    }
+    if insert.returning.is_some() {
+        return Err(unsupported("\"RETURNING\" is not supported; no column has a default"));
+    }
+    let source = insert.source.take();
+    let names = std::mem::take(&mut insert.columns);
+    insert.table_alias = None;
+    let name = match &insert.table {
+        TableObject::TableName(name)
+            if insert.to_string() == format!("INSERT INTO {name} DEFAULT VALUES") =>
+        {
+            relation_name(name)?
+        }
+        _ => return Err(unsupported("write INSERT INTO table [(columns)], then VALUES or a query")),
+    };
+    let table = table_to_write(catalog, &name).map_err(carry)?;
+    let names = Vec::from_iter(names.iter().map(|name| parts_of(name).join(".")));
+    let list = listed_columns(table, &names).map_err(carry)?;
+    let query = source.map_or_else(|| syntax::parse_query("VALUES (NULL)"), Ok)?;
+    Ok((table, Targets { list, are_listed: !names.is_empty() }, query))
+}
+
+/// The table with this name, or an error that says why rows cannot be added to it.
+pub fn table_to_write<'a>(
+    catalog: &'a Catalog,
+    name: &str,
+) -> tallyfold_model::Result<&'a Arc<Table>> {
+    catalog.table(name).map_err(|unknown| match catalog.has_name(name) {
+        true => Error::new(Code::Unsupported, format!("{name:?} is a view; write to its table")),
+        false => unknown,
+    })
+}
+
+/// The columns that an `INSERT` or a `COPY` lists, or all of them if it lists none.
+pub fn listed_columns(table: &Table, names: &[String]) -> tallyfold_model::Result<Vec<Column>> {
+    if names.is_empty() {
+        return Ok(table.spec.columns.clone());
+    }
+    let mut seen = BTreeSet::new();
+    let find = |name: &String| match column_position(&table.spec, name)? {
+        at if seen.insert(at) => Ok(table.spec.columns[at].clone()),
+        _ => Err(bad_sql(format!("the column \"{name}\" is given twice"))),
+    };
+    names.iter().map(find).collect::<Result<_>>().map_err(error_of)
+}
+
+/// The rows of a query that is `VALUES` and nothing else.
+fn plain_values(query: &mut ast::Query) -> Option<Vec<&mut Vec<Expr>>> {
+    let is_plain = query.with.is_none()
+        && query.order_by.is_none()
+        && query.limit_clause.is_none()
+        && query.fetch.is_none();
+    match &mut *query.body {
+        SetExpr::Values(values) if is_plain && !values.rows.is_empty() => {
+            Some(values.rows.iter_mut().map(|row| &mut **row).collect())
+        }
+        _ => None,
+    }
+}
+
+fn is_default(cell: &Expr) -> bool {
+    matches!(cell, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+/// In `INSERT` each value takes the type of its column, and not one that all the rows have in common.
+fn cast_cells(rows: Vec<&mut Vec<Expr>>, columns: &[Column]) -> Result<()> {
+    let types = columns.iter().map(|it| sql_type(it.column_type)).collect::<Result<Vec<_>>>()?;
+    for row in rows {
+        row.iter_mut().zip(&types).for_each(|(cell, to)| cast(cell, to));
+    }
+    Ok(())
+}
+
+fn cast(cell: &mut Expr, to: &ast::DataType) {
+    let expr = Box::new(std::mem::replace(cell, Expr::value(ast::Value::Null)));
+    let kind = ast::CastKind::Cast;
+    *cell = Expr::Cast { kind, expr, data_type: to.clone(), array: false, format: None };
+}
+
+/// A column holds instants, so an offset in a value counts.
+fn sql_type(of: ColumnType) -> Result<ast::DataType> {
+    let name = if of == ColumnType::Timestamp { "TIMESTAMPTZ".into() } else { of.to_string() };
+    match syntax::parse_expr(&format!("NULL::{name}"))? {
+        Expr::Cast { data_type, .. } => Ok(data_type),
+        _ => Err(carry(Error::met_a_bug())),
+    }
+}
+
+/// PostgreSQL's assignment casts, and text to any type, since a quoted constant has become text by now.
+fn check_assignable(from: &DataType, column: &Column) -> Result<()> {
+    let to = column.column_type.arrow();
+    let is_time = |of: &DataType| matches!(of, DataType::Date32 | DataType::Timestamp(..));
+    let is_assignable = matches!(from, DataType::Null | DataType::Utf8)
+        || *from == to
+        || to == DataType::Utf8
+        || from.is_numeric() && to.is_numeric()
+        || is_time(from) && is_time(&to);
+    is_assignable.then_some(()).ok_or_else(|| {
+        let Column { name, column_type, .. } = column;
+        bad_sql(format!("\"{name}\" has the type {column_type}, but its value is {}", type_name(from)))
+    })
+}
+
+/// Unlike a cast, this keeps the sign of a zero.
+fn converted(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(if values.data_type() == to { values.clone() } else { scalar::convert(values, to)? })
+}
+
+fn named(columns: &[Column], arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
+    let field = |column: &Column| Field::new(&column.name, column.column_type.arrow(), true);
+    let schema = Schema::new(Vec::from_iter(columns.iter().map(field)));
+    Ok(RecordBatch::try_new(schema.into(), arrays)?)
+}
