@@ -115,15 +115,18 @@ impl Rights {
         Err(Error::new(Code::Forbidden, "this needs a token that is not limited to tables"))
     }
 
-    /// The catalog with only the tables that the rights extend to, and their views.
+    /// The catalog with only the tables that the rights extend to, and their materialized views.
     pub fn visible(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
         let Some(scope) = self.scope() else { return catalog };
         let mut tables = catalog.tables.clone();
         tables.retain(|_, table| scope.contains(&table.spec.name));
         let mut views = catalog.views.clone();
         views.retain(|_, view| tables.contains_key(&view.table));
+        // A plain view may read any table, so it has to be named. It then reads only visible ones.
+        let mut plain_views = catalog.plain_views.clone();
+        plain_views.retain(|name, _| scope.contains(name));
         // Each field is named, so that a new one is not shown to every token by oversight.
-        Arc::new(Catalog { version: catalog.version, tables, views })
+        Arc::new(Catalog { version: catalog.version, tables, views, plain_views })
     }
 }
 

@@ -29,7 +29,9 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::CreateTable(_)
         | Step::DropTable { .. }
         | Step::CreateView { .. }
-        | Step::DropView { .. } => Right::Admin,
+        | Step::DropView { .. }
+        | Step::CreatePlainView { .. }
+        | Step::DropPlainView(_) => Right::Admin,
     })
 }
 
@@ -39,6 +41,7 @@ fn right_for(statement: &Statement) -> Right {
         Statement::CreateTable { .. }
         | Statement::DropTable { .. }
         | Statement::CreateView { .. }
-        | Statement::DropView { .. } => Right::Admin,
+        | Statement::DropView { .. }
+        | Statement::CreatePlainView { .. } => Right::Admin,
     }
 }
