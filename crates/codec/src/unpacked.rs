@@ -6,7 +6,9 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array, new_null_array},
+    array::{
+        Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array, new_null_array,
+    },
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     compute::{cast, take},
     datatypes::DataType,

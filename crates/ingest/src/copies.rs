@@ -6,7 +6,9 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{DeltaContext, Reader, Writer};
-use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec};
+use tallyfold_model::{
+    Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::Wanted;
 
@@ -117,7 +119,9 @@ pub enum Reference {
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
-        let (Self::Whole { copy: bytes, .. } | Self::Delta { coded: bytes, .. } | Self::Uncommitted { copy: bytes, .. }) = self;
+        let (Self::Whole { copy: bytes, .. }
+        | Self::Delta { coded: bytes, .. }
+        | Self::Uncommitted { copy: bytes, .. }) = self;
         bytes
     }
 }

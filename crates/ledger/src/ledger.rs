@@ -7,13 +7,15 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId,
-    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash, WriterId,
+    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
+    WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Staged, Step, Storage, Transaction,
+    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Staged, Step, Storage,
+    Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -344,7 +346,11 @@ impl Ledger {
     }
 
     /// The same with rows, which count from that same snapshot.
-    pub async fn transact_with(&self, transaction: Transaction, staged: Staged) -> Result<Snapshot> {
+    pub async fn transact_with(
+        &self,
+        transaction: Transaction,
+        staged: Staged,
+    ) -> Result<Snapshot> {
         let steps = transaction.steps().to_vec();
         let now_micros = match steps.iter().any(Step::needs_clock) {
             true => Some(retention::agreed_time(&self.0).await),

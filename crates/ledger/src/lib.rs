@@ -29,5 +29,7 @@ mod ticks;
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{AlterTable, Staged, Commit, Epoch, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
+pub use rules::{
+    AlterTable, Commit, Epoch, Fences, Outcome, ShardStatus, Staged, Step, Transaction, too_old,
+};
 pub use sealing::{Inventory, Lost};

@@ -6,7 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
+    Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot, TableId,
+    TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -29,7 +30,14 @@ pub struct Table {
 impl Table {
     /// A table as it is just after `CREATE TABLE`, with no floor.
     pub fn new(id: TableId, created: Snapshot, spec: TableSpec) -> Self {
-        Self { id, created, spec, floor: Floor::NONE, losses: Vec::new(), history: History::default() }
+        Self {
+            id,
+            created,
+            spec,
+            floor: Floor::NONE,
+            losses: Vec::new(),
+            history: History::default(),
+        }
     }
 
     /// Whether clients can see it now.

@@ -34,6 +34,11 @@ impl Error {
         Self::new(Code::Unavailable, message)
     }
 
+    /// A commit was sent to the ledger, and no answer came.
+    pub fn in_doubt(cause: impl std::fmt::Display) -> Self {
+        Self::new(Code::InDoubt, format!("the transaction may yet commit, as a whole: {cause}"))
+    }
+
     /// A query has panicked. It runs a client's expressions, and must not stop the node.
     pub fn met_a_bug() -> Self {
         Self::new(Code::Internal, "the query met a bug")
@@ -98,6 +103,8 @@ pub enum Code {
     Internal,
     /// Another transaction has changed what this one relies on, so this one changed nothing.
     SerializationFailure,
+    /// A transaction may or may not have committed, so to run it again might add its rows twice.
+    InDoubt,
 }
 
 impl Code {
@@ -126,6 +133,7 @@ impl Code {
             Self::Forbidden => "forbidden",
             Self::Internal => "internal",
             Self::SerializationFailure => "serialization_failure",
+            Self::InDoubt => "in_doubt",
         }
     }
 

@@ -57,7 +57,12 @@ pub enum HiddenReason {
 
 impl Alteration {
     /// The change from one declaration of a table to the next.
-    pub fn between(before: &TableSpec, after: &TableSpec, snapshot: Snapshot, floor: Floor) -> Self {
+    pub fn between(
+        before: &TableSpec,
+        after: &TableSpec,
+        snapshot: Snapshot,
+        floor: Floor,
+    ) -> Self {
         let pairs = before.columns.iter().zip(&after.columns).enumerate();
         let renamed = pairs.filter(|(_, (old, new))| old.name != new.name);
         Self {

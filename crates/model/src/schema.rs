@@ -2,7 +2,10 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use arrow::{array::{RecordBatch, new_null_array}, datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit}};
+use arrow::{
+    array::{RecordBatch, new_null_array},
+    datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -128,7 +131,8 @@ impl TableSpec {
     /// Rows that have the table's first columns, with NULL in all the others.
     pub fn padded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let added = self.columns.iter().skip(rows.num_columns());
-        let nulls = added.map(|column| new_null_array(&column.column_type.arrow(), rows.num_rows()));
+        let nulls =
+            added.map(|column| new_null_array(&column.column_type.arrow(), rows.num_rows()));
         let columns = rows.columns().iter().cloned().chain(nulls).collect();
         RecordBatch::try_new(self.arrow_schema(), columns)
             .map_err(|error| Error::corrupt(format!("rows do not fit their table: {error}")))

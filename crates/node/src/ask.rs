@@ -15,7 +15,7 @@ use tallyfold_sql::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Facts, Front, system};
+use crate::{Facts, Front, Writes, system};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
@@ -68,16 +68,40 @@ impl Caller<'_> {
     }
 }
 
-async fn before<T>(deadline: Instant, work: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) async fn before<T>(
+    deadline: Instant,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let late = |_| Error::new(Code::Timeout, "no answer in the time allowed");
     timeout_at(deadline, work).await.map_err(late)?
 }
 
 impl Front {
-    /// Runs one statement, which is listed in `system.queries` until its rows end or are dropped.
-    /// An answer about the system rests on no batches, and so comes without facts.
+    /// Runs one statement, which commits whatever it changes. An answer about the system rests on no
+    /// batches, and so comes without facts.
     pub async fn ask(
         &self,
+        question: Question,
+        caller: Caller<'_>,
+    ) -> Result<(Answer, Option<Facts>)> {
+        self.answer(None, question, caller).await
+    }
+
+    /// The same within an open transaction, which is given what the statement changes.
+    pub async fn ask_in(
+        &self,
+        writes: &mut Writes,
+        question: Question,
+        caller: Caller<'_>,
+    ) -> Result<(Answer, Option<Facts>)> {
+        let question = Question { transaction: Some(writes.steps().clone()), ..question };
+        self.answer(Some(writes), question, caller).await
+    }
+
+    /// The statement is listed in `system.queries` until its rows end or are dropped.
+    async fn answer(
+        &self,
+        writes: Option<&mut Writes>,
         question: Question,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
@@ -86,7 +110,11 @@ impl Front {
         let deadline = question.deadline();
         let (mut answer, facts) = match before(deadline, self.subject(&question.sql)).await? {
             Subject::Data { sql, facts: wanted } => {
-                let mut answer = self.gateway.ask(Question { sql, ..question }).await?;
+                let question = Question { sql, ..question };
+                let mut answer = self.gateway.ask(question.clone()).await?;
+                if answer.insert.is_some() || answer.uncommitted.is_some() {
+                    Box::pin(self.carry_out(&mut answer, writes, &question, deadline)).await?;
+                }
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
                 (answer, Some(facts))
@@ -178,6 +206,8 @@ impl Front {
             session: question.session.unwrap_or_default(),
             stats: Stats::default(),
             uncommitted: None,
+            insert: None,
+            rows_affected: None,
         })
     }
 

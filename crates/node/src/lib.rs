@@ -17,6 +17,7 @@ pub mod json;
 mod system;
 pub mod tabular;
 mod tokens;
+mod writes;
 
 use std::sync::Arc;
 
@@ -35,6 +36,7 @@ pub use cadence::Cadence;
 pub use facts::Facts;
 pub use front::{Front, Listed};
 pub use tokens::TOKEN_LEASE;
+pub use writes::Writes;
 
 use self::tokens::Tokens;
 

@@ -17,6 +17,46 @@ class Jdbc {
     if (!found.matches(wanted)) throw new AssertionError(found + ", not " + wanted);
   }
 
+  /** Batches of INSERT, as they are and rewritten into long VALUES, and then COPY. */
+  static void write(String url) throws Exception {
+    for (var rewrites : List.of(false, true)) {
+      try (var db = DriverManager.getConnection(url + "&reWriteBatchedInserts=" + rewrites)) {
+        var statement = db.createStatement();
+        db.setAutoCommit(false);
+        statement.execute("CREATE TABLE jdbc (n BIGINT NOT NULL, name TEXT, kwh DECIMAL(8,3), ts TIMESTAMP, v FLOAT8)");
+        var insert = db.prepareStatement("INSERT INTO jdbc VALUES (?, ?, ?, ?, ?)");
+        for (int n = 1; n <= 300; n++) {
+          insert.setLong(1, n);
+          insert.setString(2, n % 2 == 0 ? null : "o'" + n);
+          insert.setBigDecimal(3, BigDecimal.valueOf(n, 3));
+          insert.setObject(4, LocalDateTime.of(2026, 1, 1, 0, 0).plusSeconds(n));
+          insert.setDouble(5, 0.5);
+          insert.addBatch();
+        }
+        expect("300", "" + Arrays.stream(insert.executeBatch()).filter(it -> it == 1 || it == Statement.SUCCESS_NO_INFO).count());
+        db.commit();
+
+        db.setAutoCommit(true);
+        for (var n : new Long[] {7L, null}) {
+          insert.setObject(1, n);
+          insert.addBatch();
+        }
+        try {
+          insert.executeBatch();
+          throw new AssertionError("NULL was taken");
+        } catch (BatchUpdateException refused) {
+          expect("23502", refused.getSQLState());
+        }
+        var copier = db.unwrap(org.postgresql.PGConnection.class).getCopyAPI();
+        expect("1", "" + copier.copyIn("COPY jdbc (n) FROM STDIN", new java.io.StringReader("1000\n")));
+        var out = new java.io.StringWriter();
+        copier.copyOut("COPY (SELECT count(*), sum(n), count(name), sum(kwh), max(ts), sum(v) FROM jdbc) TO STDOUT CSV", out);
+        expect("301,46150,150,45.150,2026-01-01 00:05:00,150\n", out.toString());
+        statement.execute("DROP TABLE jdbc");
+      }
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     try (var db = DriverManager.getConnection(arguments[0])) {
       var meta = db.getMetaData();
@@ -69,5 +109,6 @@ class Jdbc {
       }
       db.rollback();
     }
+    write(arguments[0]);
   }
 }

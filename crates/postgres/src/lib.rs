@@ -8,6 +8,7 @@
 //! | `extended` | prepared statements and portals |
 //! | `session`, `settings` | what a statement does, and what a connection remembers |
 //! | `transaction` | what a transaction has done so far, and the statements that control it |
+//! | `copy` | the messages and the three formats of `COPY` |
 //! | `rows`, `value`, `parameter` | values on their way out and in |
 //! | `report` | errors and notices |
 //!
@@ -15,6 +16,7 @@
 //! answered: it hands text to a [`Front`], as HTTP does.
 
 mod connection;
+mod copy;
 mod extended;
 mod link;
 mod parameter;

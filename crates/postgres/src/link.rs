@@ -6,6 +6,10 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::{
     DecodeContext, PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
     ProtocolVersion, SslNegotiationMetaMessage,
+    copy::{
+        MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA, MESSAGE_TYPE_BYTE_COPY_DONE as COPY_DONE,
+        MESSAGE_TYPE_BYTE_COPY_FAIL as COPY_FAIL,
+    },
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -32,11 +36,24 @@ pub struct Link {
     socket: Box<dyn Socket>,
     incoming: BytesMut,
     outgoing: BytesMut,
+    /// What is left of a message of a `COPY`. It may have any length, and so is taken as it arrives.
+    unread_copy_bytes: usize,
+}
+
+/// What a client sends during `COPY … FROM STDIN`.
+pub enum CopyInput {
+    Data(BytesMut),
+    Done,
 }
 
 impl Link {
     pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), incoming: BytesMut::new(), outgoing: BytesMut::new() }
+        Self {
+            socket: Box::new(socket),
+            incoming: BytesMut::new(),
+            outgoing: BytesMut::new(),
+            unread_copy_bytes: 0,
+        }
     }
 
     /// Begins TLS. Bytes that came before the handshake are dropped: anyone could have sent them.
@@ -65,8 +82,61 @@ impl Link {
     }
 
     /// Returns once a message has begun to arrive. Can be dropped without loss.
+    ///
+    /// The messages of a `COPY` are passed over, since a client sends them until it hears of an error.
     pub async fn readable(&mut self) -> Result<()> {
-        self.fill(1).await
+        loop {
+            self.fill(1).await?;
+            if self.unread_copy_bytes > 0 {
+                self.take_copy_bytes();
+            } else if matches!(self.incoming[0], COPY_DATA | COPY_DONE | COPY_FAIL) {
+                self.open_copy_message().await?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The next bytes of a `COPY … FROM STDIN`, or its end.
+    pub async fn copy_input(&mut self) -> Result<CopyInput> {
+        loop {
+            self.incoming.reserve(FLUSH_BYTES);
+            self.fill(1).await?;
+            if self.unread_copy_bytes > 0 {
+                return Ok(CopyInput::Data(self.take_copy_bytes()));
+            }
+            if self.incoming[0] == COPY_DATA {
+                self.open_copy_message().await?;
+                continue;
+            }
+            match self.receive().await? {
+                Frontend::CopyDone(_) => return Ok(CopyInput::Done),
+                Frontend::CopyFail(fail) => {
+                    return Err(Report::error(
+                        "57014",
+                        format!("COPY from stdin failed: {}", fail.message),
+                    ));
+                }
+                // A driver may have sent these before it knew that the statement was a `COPY`.
+                Frontend::Sync(_) | Frontend::Flush(_) => {}
+                _ => return Err(Report::violation("that message has no place in a COPY")),
+            }
+        }
+    }
+
+    async fn open_copy_message(&mut self) -> Result<()> {
+        self.fill(1 + size_of::<u32>()).await?;
+        self.incoming.advance(1);
+        let length = (self.incoming.get_u32() as usize).checked_sub(size_of::<u32>());
+        self.unread_copy_bytes =
+            length.ok_or_else(|| Report::violation("a message is too short"))?;
+        Ok(())
+    }
+
+    fn take_copy_bytes(&mut self) -> BytesMut {
+        let bytes = self.incoming.split_to(self.unread_copy_bytes.min(self.incoming.len()));
+        self.unread_copy_bytes -= bytes.len();
+        bytes
     }
 
     pub async fn receive(&mut self) -> Result<Frontend> {

@@ -117,7 +117,8 @@ fn is_array(of: &Type) -> bool {
     of.name().starts_with('_')
 }
 
-fn numeric(rest: &mut &[u8]) -> Option<String> {
+/// The text form of a binary `NUMERIC`.
+pub fn numeric(rest: &mut &[u8]) -> Option<String> {
     let mut next = || rest.try_get_u16().ok();
     let (count, power, sign, scale) = (next()?, i32::from(next()? as i16), next()?, next()?);
     if ![0, NEGATIVE].contains(&sign) || power.abs() > 100 || scale > 400 {

@@ -11,7 +11,7 @@ use futures::{
 };
 use pgwire::messages::{
     PgWireBackendMessage as Backend,
-    data::{FieldDescription, RowDescription},
+    data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription},
     extendedquery::PortalSuspended,
     response::CommandComplete,
 };
@@ -128,7 +128,9 @@ impl Rows {
         if let Some((batches, cached)) = self.source.take() {
             let are_binary = formats.are_binary(self.columns.len())?;
             let format = format!("postgres {:?}", formats.0).into();
-            let encode = move |rows: &RecordBatch| value::rows(rows, &are_binary);
+            let encode = move |rows: &RecordBatch| {
+                value::rows(rows, &are_binary, MESSAGE_TYPE_BYTE_DATA_ROW)
+            };
             self.pieces = tallyfold_node::encoded(batches, cached, format, encode);
         }
         let mut sent = 0;
@@ -170,6 +172,16 @@ impl Cancel {
 
     /// Drops the work, which stops it on every node, if the client cancels it or goes away.
     pub async fn or<T>(&self, link: &mut Link, work: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = self.or_requested(work) => outcome,
+            // Busy work uses up the task's turn, after which tokio would not look at the socket.
+            why = tokio::task::unconstrained(link.hung_up()) => Err(why),
+        }
+    }
+
+    /// The same for work that reads from the client, and so notices by itself if that goes away.
+    pub async fn or_requested<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let mut requests = self.0.subscribe();
         tokio::select! {
             biased;
@@ -177,8 +189,6 @@ impl Cancel {
                 Err(Report::error("57014", "canceling statement due to user request"))
             }
             outcome = work => Ok(outcome),
-            // Busy work uses up the task's turn, after which tokio would not look at the socket.
-            why = tokio::task::unconstrained(link.hung_up()) => Err(why),
         }
     }
 }

@@ -8,7 +8,10 @@ use pgwire::messages::startup::ParameterStatus;
 use tallyfold_model::Snapshot;
 use tallyfold_query::{OnUnreachable, Question};
 
-use crate::report::{Report, Result};
+use crate::{
+    report::{Report, Result},
+    transaction::Isolation,
+};
 
 const MOST_VALUE_BYTES: usize = 1024;
 
@@ -23,6 +26,8 @@ const FREE: &[(&str, &str)] = &[
     ("extra_float_digits", "1"),
     ("default_transaction_read_only", "off"),
     ("transaction_read_only", "off"),
+    ("default_transaction_isolation", "read committed"),
+    ("transaction_isolation", "read committed"),
     ("idle_in_transaction_session_timeout", "0"),
     ("lock_timeout", "0"),
     ("jit", "off"),
@@ -45,10 +50,14 @@ const FIXED: &[(&str, &str)] = &[
     ("lc_collate", "C"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
-    ("transaction_isolation", "read committed"),
-    ("default_transaction_isolation", "read committed"),
 ];
 const REPORTED: usize = 9;
+
+/// The settings of one transaction, each with the one that the next transaction takes it from.
+const TRANSACTION_MODES: [(&str, &str); 2] = [
+    ("transaction_read_only", "default_transaction_read_only"),
+    ("transaction_isolation", "default_transaction_isolation"),
+];
 
 const NAMES_OF_UTC: [&str; 8] = ["utc", "etc/utc", "gmt", "etc/gmt", "local", "0", "+00", "+00:00"];
 
@@ -134,6 +143,10 @@ impl Settings {
         }
         let is_switch = name == "cache" || name.ends_with("read_only");
         let value = if is_switch { on_or_off(name, &value)? } else { value };
+        let value = match name.ends_with("isolation") {
+            true => Isolation::named(&value).map(|_| value.to_lowercase())?,
+            false => value,
+        };
         let mut values = self.values.clone();
         let before = values.insert(name, value).unwrap_or_default();
         question(&values, "")?;
@@ -146,11 +159,10 @@ impl Settings {
         Ok(None)
     }
 
-    /// The transaction stays read-only if it was.
+    /// The transaction keeps its modes.
     pub fn reset_all(&mut self) {
-        let read_only = self.values["transaction_read_only"].clone();
-        self.values = self.initial.clone();
-        self.values.insert("transaction_read_only", read_only);
+        let before = std::mem::replace(&mut self.values, self.initial.clone());
+        self.values.extend(TRANSACTION_MODES.map(|(mode, _)| (mode, before[mode].clone())));
         self.hidden.clear();
     }
 
@@ -162,11 +174,26 @@ impl Settings {
         self.values["transaction_read_only"] == "on"
     }
 
+    pub fn looks_back(&self) -> bool {
+        !self.values["as_of"].eq_ignore_ascii_case("newest")
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        Isolation::named(&self.values["transaction_isolation"])
+            .expect("it was checked when it was set")
+    }
+
+    /// Takes over the modes of the last transaction, for `AND CHAIN`.
+    pub fn keep_modes_of(&mut self, last: &Self) {
+        self.values.extend(TRANSACTION_MODES.map(|(mode, _)| (mode, last.values[mode].clone())));
+    }
+
     /// Undoes what was set for one transaction only.
     pub fn next_transaction(&mut self) {
         self.values.append(&mut self.hidden);
-        let read_only = self.values["default_transaction_read_only"].clone();
-        self.values.insert("transaction_read_only", read_only);
+        for (mode, default) in TRANSACTION_MODES {
+            self.values.insert(mode, self.values[default].clone());
+        }
     }
 
     /// The setting that some words name.

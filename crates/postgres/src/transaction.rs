@@ -1,11 +1,15 @@
 //! A session's transaction: its state, its savepoints, and the statements that control it.
 //!
 //! A session is always in a transaction. Outside `BEGIN` that is an implicit one, which ends with
-//! the request: one Query message, or all messages up to a Sync. What a transaction has done is a
-//! list of steps for the ledger and the session's settings, so to roll back is to shorten that
-//! list and restore those settings. This module does no I/O: the session does the committing.
+//! the request: one Query message, or all messages up to a Sync. What a transaction has done is its
+//! [`Writes`] and the session's settings, so a savepoint is a copy of both.
+//! This module does no I/O: the session does the committing.
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use pgwire::messages::response::TransactionStatus;
+use tallyfold_model::{Snapshot, Table, TableId};
+use tallyfold_node::Writes;
 use tallyfold_sql::words;
 
 use crate::{
@@ -22,7 +26,11 @@ pub struct Transaction {
     /// `Idle` in an implicit transaction, as the client is told.
     pub status: TransactionStatus,
     /// What the commit will ask of the ledger.
-    pub writes: tallyfold_ledger::Transaction,
+    pub writes: Writes,
+    /// The snapshot of its first statement, if all the others must read the same.
+    pub pinned: Option<Snapshot>,
+    /// The tables that it has read at that snapshot. A rollback to a savepoint does not forget them.
+    pub tables_read: BTreeMap<TableId, Arc<Table>>,
     /// How many statements the gateway has run in it.
     pub statements_run: usize,
     /// The last of those statements that made a write.
@@ -34,7 +42,7 @@ pub struct Transaction {
 
 struct Savepoint {
     name: String,
-    steps: usize,
+    writes: Writes,
     settings: Settings,
 }
 
@@ -45,6 +53,8 @@ impl Transaction {
         Self {
             status: TransactionStatus::Idle,
             writes: Default::default(),
+            pinned: None,
+            tables_read: BTreeMap::new(),
             statements_run: 0,
             last_write: None,
             settings_before: settings.clone(),
@@ -68,9 +78,20 @@ impl Transaction {
         Ok(())
     }
 
-    /// Whether it is too late to turn a read-only transaction into one that writes.
+    /// Whether it is too late to change its isolation level, or to let it write after all.
     pub fn is_under_way(&self) -> bool {
         self.statements_run > 0 || !self.savepoints.is_empty()
+    }
+
+    /// Takes its writes, with the conditions under which they may commit.
+    pub fn take_writes(&mut self, isolation: Isolation) -> Result<Writes> {
+        let mut writes = std::mem::take(&mut self.writes);
+        if let Some(pinned) = self.pinned.filter(|_| isolation == Isolation::Serializable) {
+            for table in self.tables_read.values() {
+                writes.require_unchanged(table, pinned)?;
+            }
+        }
+        Ok(writes)
     }
 
     pub fn require_explicit(&self, statement: &str) -> Result<()> {
@@ -86,7 +107,7 @@ impl Transaction {
         }
         self.savepoints.push(Savepoint {
             name: shortened(name).into(),
-            steps: self.writes.steps().len(),
+            writes: self.writes.clone(),
             settings: settings.clone(),
         });
         Ok(())
@@ -104,7 +125,7 @@ impl Transaction {
         self.require_explicit("ROLLBACK TO SAVEPOINT")?;
         let position = self.position_of(name)?;
         self.savepoints.truncate(position + 1);
-        self.writes.truncate(self.savepoints[position].steps);
+        self.writes = self.savepoints[position].writes.clone();
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;
         Ok(())
@@ -142,8 +163,30 @@ pub enum Control<'a> {
 #[derive(Default)]
 pub struct Modes {
     pub is_read_only: Option<bool>,
-    /// Whether it asks for more than `READ COMMITTED`.
-    pub wants_one_snapshot: bool,
+    /// The name of an isolation level.
+    pub isolation: Option<String>,
+}
+
+/// What a transaction is promised about the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Isolation {
+    /// Each statement reads the newest snapshot.
+    ReadCommitted,
+    /// All statements read the snapshot of the first.
+    RepeatableRead,
+    /// The same, and its writes commit only if no table that it has read has changed since.
+    Serializable,
+}
+
+impl Isolation {
+    pub fn named(name: &str) -> Result<Self> {
+        match name.to_lowercase().as_str() {
+            "read uncommitted" | "read committed" => Ok(Self::ReadCommitted),
+            "repeatable read" => Ok(Self::RepeatableRead),
+            "serializable" => Ok(Self::Serializable),
+            _ => Err(Report::error("22023", format!("there is no isolation level \"{name}\""))),
+        }
+    }
 }
 
 impl<'a> Control<'a> {
@@ -192,14 +235,15 @@ impl Modes {
                     modes.is_read_only = Some(*access == "only");
                     rest
                 }
-                ["isolation", "level", "serializable", rest @ ..]
-                | ["isolation", "level", "repeatable", "read", rest @ ..] => {
-                    modes.wants_one_snapshot = true;
+                ["isolation", "level", "serializable", rest @ ..] => {
+                    modes.isolation = Some("serializable".into());
                     rest
                 }
-                ["isolation", "level", "read", "committed" | "uncommitted", rest @ ..]
-                | ["not", "deferrable", rest @ ..]
-                | ["deferrable" | ",", rest @ ..] => rest,
+                ["isolation", "level", first @ ("read" | "repeatable"), second, rest @ ..] => {
+                    modes.isolation = Some(format!("{first} {second}"));
+                    rest
+                }
+                ["not", "deferrable", rest @ ..] | ["deferrable" | ",", rest @ ..] => rest,
                 [word, ..] => return Err(syntax_error(word)),
             };
         }

@@ -6,7 +6,6 @@ use arrow::{
     error::ArrowError,
 };
 use bytes::BufMut;
-use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
 use tallyfold_query::EncodedRows;
 use tallyfold_sql::{output_text, postgres_type};
@@ -20,17 +19,20 @@ pub const NEGATIVE: u16 = 0x4000;
 /// A column's values. `None` is NULL.
 type Cells = Vec<Option<Vec<u8>>>;
 
-/// Each row as a whole `DataRow` message.
-pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<EncodedRows> {
+pub fn unwritable(why: ArrowError) -> Error {
+    Error::new(Code::Overflow, format!("a value cannot be written: {why}"))
+}
+
+/// Each row as a whole message of some type: a `DataRow`, or the `CopyData` of a binary `COPY`.
+pub fn rows(batch: &RecordBatch, are_binary: &[bool], message_type: u8) -> Result<EncodedRows> {
     let encode = |(column, &is_binary)| if is_binary { binary(column) } else { text(column) };
     let columns: Result<Vec<_>, _> = batch.columns().iter().zip(are_binary).map(encode).collect();
-    let unwritable = |why| Error::new(Code::Overflow, format!("a value cannot be written: {why}"));
     let columns = columns.map_err(unwritable)?;
     EncodedRows::write(batch.num_rows(), |row, out| {
         let values_bytes: usize =
             columns.iter().map(|cells| 4 + cells[row].as_ref().map_or(0, Vec::len)).sum();
         let too_long = |_| Error::new(Code::TooLarge, "a row is too long for a message");
-        out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
+        out.put_u8(message_type);
         out.put_i32(i32::try_from(4 + 2 + values_bytes).map_err(too_long)?);
         out.put_i16(columns.len() as i16);
         columns.iter().for_each(|cells| put(out, &cells[row]));

@@ -35,6 +35,7 @@ mod worker;
 
 pub use gateway::{
     Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+    authorize_step,
 };
 pub use log::QueryId;
 pub use memory::Memory;

@@ -45,6 +45,7 @@ async fn measure_all() -> Result<()> {
         created: Snapshot(1),
         floor: Default::default(),
         losses: Default::default(),
+        history: Default::default(),
     };
     let tables = [(table.id, Arc::new(table.clone()))].into();
     let catalog = Arc::new(Catalog { tables, ..Catalog::default() });

@@ -170,7 +170,8 @@ impl CopyOptions {
             match (name.as_str(), argument) {
                 // Rows have no versions here, so they are all frozen.
                 ("format" | "freeze", _) => {}
-                ("encoding", Argument::Text(it)) if it.to_lowercase().replace('-', "") == "utf8" => {}
+                ("encoding", Argument::Text(it))
+                    if it.to_lowercase().replace('-', "") == "utf8" => {}
                 ("delimiter", Argument::Text(it)) if has_lines => options.delimiter = byte(&it)?,
                 ("null", Argument::Text(it)) if has_lines => options.null = it,
                 ("header", Argument::None) if has_lines => options.header = CopyHeader::Present,
@@ -184,13 +185,16 @@ impl CopyOptions {
                 }
                 ("quote", Argument::Text(it)) if is_csv => options.quote = byte(&it)?,
                 ("escape", Argument::Text(it)) if is_csv => options.escape = byte(&it)?,
-                ("force_quote", Argument::Columns(it)) if is_csv && !is_in => options.force_quote = it,
+                ("force_quote", Argument::Columns(it)) if is_csv && !is_in => {
+                    options.force_quote = it
+                }
                 ("force_not_null", Argument::Columns(it)) if is_csv && is_in => {
                     options.force_not_null = it;
                 }
                 ("force_null", Argument::Columns(it)) if is_csv && is_in => options.force_null = it,
                 _ => {
-                    let message = format!("this COPY cannot have the option \"{name}\" as it is given");
+                    let message =
+                        format!("this COPY cannot have the option \"{name}\" as it is given");
                     return Err(Error::new(Code::Unsupported, message));
                 }
             }
@@ -223,7 +227,8 @@ struct Tokens<'a>(&'a [(Token, Range<usize>)]);
 impl Tokens<'_> {
     /// Takes the next token if it is this keyword or sign.
     fn take(&mut self, wanted: &str) -> bool {
-        let is_next = self.0.first().is_some_and(|it| it.0.to_string().eq_ignore_ascii_case(wanted));
+        let is_next =
+            self.0.first().is_some_and(|it| it.0.to_string().eq_ignore_ascii_case(wanted));
         self.0 = &self.0[usize::from(is_next)..];
         is_next
     }
@@ -242,7 +247,9 @@ impl Tokens<'_> {
     /// A name, or a constant as text.
     fn text(&mut self) -> Result<String> {
         let text = match self.0.first().map(|(token, _)| token) {
-            Some(Token::Word(word)) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
+            Some(Token::Word(word)) if word.quote_style.is_none() => {
+                word.value.to_ascii_lowercase()
+            }
             Some(Token::Word(word)) => word.value.clone(),
             Some(
                 Token::SingleQuotedString(text)
@@ -288,7 +295,8 @@ impl Tokens<'_> {
     fn table_and_direction(&mut self) -> Result<CopyDirection> {
         let name = self.list(".")?;
         let columns = self.enclosed_list()?.unwrap_or_default();
-        let joined = |names: &[String], by| Vec::from_iter(names.iter().map(|it| quoted_name(it))).join(by);
+        let joined =
+            |names: &[String], by| Vec::from_iter(names.iter().map(|it| quoted_name(it))).join(by);
         if self.take("to") {
             let columns = if columns.is_empty() { "*".into() } else { joined(&columns, ", ") };
             return Ok(CopyDirection::Out(format!("SELECT {columns} FROM {}", joined(&name, "."))));
@@ -298,7 +306,10 @@ impl Tokens<'_> {
             [schema @ .., table] if schema.is_empty() || schema == ["public"] => {
                 Ok(CopyDirection::In { table: table.clone(), columns })
             }
-            _ => Err(Error::new(Code::UnknownTable, format!("there is no table {}", joined(&name, ".")))),
+            _ => Err(Error::new(
+                Code::UnknownTable,
+                format!("there is no table {}", joined(&name, ".")),
+            )),
         }
     }
 
@@ -358,10 +369,17 @@ mod tests {
     fn both_syntaxes_say_the_same() {
         let parse = |sql| CopyStatement::parse(sql).unwrap();
         assert_eq!(
-            parse(r#"COPY public."T" (A, b) FROM stdin WITH CSV HEADER DELIMITER AS ';' FORCE NOT NULL a"#),
-            parse(r#"copy "T"(a,b) from STDIN (format 'csv', header on, delimiter ';', force_not_null (a));"#),
+            parse(
+                r#"COPY public."T" (A, b) FROM stdin WITH CSV HEADER DELIMITER AS ';' FORCE NOT NULL a"#
+            ),
+            parse(
+                r#"copy "T"(a,b) from STDIN (format 'csv', header on, delimiter ';', force_not_null (a));"#
+            ),
         );
-        assert_eq!(parse("COPY BINARY t TO STDOUT"), parse(r#"COPY (SELECT * FROM "t") TO STDOUT (FORMAT binary)"#));
+        assert_eq!(
+            parse("COPY BINARY t TO STDOUT"),
+            parse(r#"COPY (SELECT * FROM "t") TO STDOUT (FORMAT binary)"#)
+        );
         let nested = parse("COPY (SELECT (1), ')') TO STDOUT").direction;
         assert_eq!(nested, CopyDirection::Out("SELECT (1), ')'".into()));
     }

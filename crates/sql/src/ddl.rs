@@ -36,7 +36,7 @@ pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
     }
 }
 
-fn checked_name(name: &str) -> Result<String> {
+pub(crate) fn checked_name(name: &str) -> Result<String> {
     if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains(char::is_control) {
         let rule = format!("1 to {LONGEST_NAME_BYTES} bytes, and no control characters");
         return Err(bad_sql(format!("the name {name:?} must have {rule}")));
@@ -55,9 +55,7 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
              constraints, queries or files",
         ));
     }
-    if !(1..=MOST_COLUMNS).contains(&create.columns.len()) {
-        return Err(bad_sql(format!("a table has 1 to {MOST_COLUMNS} columns")));
-    }
+    check_width(create.columns.len())?;
     let columns = create.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
     let mut names = BTreeSet::new();
     if let Some(twice) = columns.iter().find(|column| !names.insert(&column.name)) {
@@ -86,13 +84,30 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
             return Err(bad_sql(format!("the option \"{key}\" is given twice")));
         }
     }
+    check_retention(&spec).map(|()| spec)
+}
+
+pub(crate) fn check_width(columns: usize) -> Result<()> {
+    if !(1..=MOST_COLUMNS).contains(&columns) {
+        return Err(bad_sql(format!("a table has 1 to {MOST_COLUMNS} columns")));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_retention(spec: &TableSpec) -> Result<()> {
     if spec.retention.is_some() && spec.time_column.is_none() {
         return Err(bad_sql("\"retention\" needs a time_column to go by"));
     }
-    Ok(spec)
+    Ok(())
 }
 
-fn column(definition: &ast::ColumnDef) -> Result<Column> {
+pub(crate) fn column_position(spec: &TableSpec, name: &str) -> Result<usize> {
+    let names = || spec.columns.iter().map(|column| column.name.as_str());
+    let unknown = || bad_sql(format!("there is no column \"{name}\"{}", suggestion(name, names())));
+    names().position(|known| known == name).ok_or_else(unknown)
+}
+
+pub(crate) fn column(definition: &ast::ColumnDef) -> Result<Column> {
     let name = checked_name(&name_of(&definition.name))?;
     // A column holds instants, however its type is written.
     let data_type = types::named(&definition.data_type)?;
@@ -116,7 +131,7 @@ fn column(definition: &ast::ColumnDef) -> Result<Column> {
     Ok(Column { name, column_type, nullable })
 }
 
-fn key_and_value(option: &SqlOption) -> Result<(String, String)> {
+pub(crate) fn key_and_value(option: &SqlOption) -> Result<(String, String)> {
     let pair = match option {
         SqlOption::KeyValue { key, value: ast::Expr::Identifier(word) } => {
             Some((key, name_of(word)))
@@ -131,7 +146,7 @@ fn key_and_value(option: &SqlOption) -> Result<(String, String)> {
     Ok((name_of(key), value))
 }
 
-fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result<()> {
+pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result<()> {
     let names = || spec.columns.iter().map(|column| column.name.as_str());
     let find = || {
         let at = names()
@@ -157,9 +172,13 @@ fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result<()> {
             }
             (at, _) => spec.cluster_by = Some(at),
         },
+        "retention" if value.eq_ignore_ascii_case("forever") => spec.retention = None,
         "retention" => {
-            let refuse =
-                || bad_sql(format!("\"{key}\" must be a time like '35 days', not '{value}'"));
+            let refuse = || {
+                bad_sql(format!(
+                    "\"{key}\" must be a time like '35 days', or 'forever', not '{value}'"
+                ))
+            };
             spec.retention = Some(duration(value).ok_or_else(refuse)?);
         }
         "placement" => {

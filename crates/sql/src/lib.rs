@@ -29,13 +29,16 @@
 mod accumulator;
 mod accuracy;
 mod aggregate;
+mod alter;
 mod clock;
+mod copy;
 mod cost;
 mod cut;
 mod ddl;
 mod error;
 mod expand;
 mod fragment;
+mod insert;
 mod names;
 mod parameters;
 mod pipeline;
@@ -64,8 +67,10 @@ mod wire;
 
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
+pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use error::error_of;
 pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
@@ -79,7 +84,8 @@ pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::Statistic;
 pub use text::{
-    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, statements, words,
+    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
+    words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

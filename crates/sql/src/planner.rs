@@ -16,11 +16,11 @@ use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Fragment, Program, Query, Subject, System,
+    Fragment, Insert, Program, Query, Subject, System, alter,
     clock::Readings,
     ddl,
     error::unsupported,
-    error_of,
+    error_of, insert,
     names::Names,
     parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
@@ -44,13 +44,34 @@ pub enum Statement {
         name: String,
         /// Whether its absence is no error.
         if_exists: bool,
+        /// Whether it is deleted at once, with no grace period.
+        purge: bool,
     },
+    /// `UNDROP TABLE`, with the table's name.
+    UndropTable(String),
+    /// `ALTER TABLE`.
+    AlterTable {
+        /// The table.
+        id: TableId,
+        /// How often it had been altered before.
+        alterations: usize,
+        /// Its new declaration.
+        spec: TableSpec,
+        /// The name, the former query and the new query of each of its materialized views.
+        views: Vec<(String, String, String)>,
+    },
+    /// An `ALTER TABLE` that finds nothing to change.
+    Nothing,
+    /// `INSERT`.
+    Insert(Insert),
     /// `CREATE MATERIALIZED VIEW`.
     CreateView {
         /// The view.
         name: String,
         /// The table that it summarises.
         table: TableId,
+        /// How often that table has been altered.
+        alterations: usize,
         /// Its query, from which [`Planner::view_fragment`] can make a fragment.
         select: String,
         /// Whether a view of that name is no error.
@@ -129,7 +150,13 @@ impl Planner {
 
     /// Plans one statement. `now()` is `now_micros` after the start of 1970.
     pub fn plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<Statement> {
-        guarded(sql, || self.statement(syntax::parse(sql)?, catalog, now_micros))
+        guarded(sql, || match syntax::parse(sql) {
+            Ok(statement) => self.statement(statement, catalog, now_micros),
+            Err(error) => {
+                let name = syntax::parse_undrop(sql).ok_or(error)??;
+                Ok(Statement::UndropTable(ddl::relation_name(&name)?))
+            }
+        })
     }
 
     /// Plans a query about data. Must be called within [`guarded`].
@@ -171,9 +198,15 @@ impl Planner {
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
             let names = Names::new(catalog, system, Some(0));
-            if guarded(sql, || parameters::infer(syntax::parse_query(sql)?, names, &mut types))
-                .is_ok()
-            {
+            let infer = || {
+                let query = match syntax::parse(sql)? {
+                    ast::Statement::Query(query) => query,
+                    ast::Statement::Insert(it) => insert::query_with_typed_parameters(it, catalog)?,
+                    _ => return Ok(()),
+                };
+                parameters::infer(query, names, &mut types)
+            };
+            if guarded(sql, infer).is_ok() {
                 break;
             }
         }
@@ -269,18 +302,23 @@ impl Planner {
                     ));
                 }
                 let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
-                Statement::CreateView { name, table, select, if_not_exists: create.if_not_exists }
+                let alterations = catalog.tables[&table].history.alterations.len();
+                let if_not_exists = create.if_not_exists;
+                Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
+            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog)?,
+            ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, now_micros)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),
                 if_exists,
                 names,
+                purge,
                 ..
             } => {
                 let [name] = &names[..] else { return Err(unsupported("drop one at a time")) };
                 let name = ddl::relation_name(name)?;
                 if kind == Table {
-                    Statement::DropTable { name, if_exists }
+                    Statement::DropTable { name, if_exists, purge }
                 } else {
                     Statement::DropView { name, if_exists }
                 }
@@ -289,8 +327,8 @@ impl Planner {
                 let text = other.to_string();
                 let word = text.split(' ').next().unwrap_or_default();
                 return Err(unsupported(match word {
-                    "INSERT" | "COPY" => format!(
-                        "\"{word}\" is not supported: send rows as a batch, or use tallyfold load"
+                    "COPY" => format!(
+                        "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, send rows as a batch"
                     ),
                     "UPDATE" | "DELETE" | "TRUNCATE" | "MERGE" => {
                         format!("\"{word}\" is not supported: rows are only ever added")
@@ -302,7 +340,7 @@ impl Planner {
                     }
                     "REFRESH" => format!("\"{word}\" is not needed: a view is never stale"),
                     _ => format!(
-                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, and CREATE and DROP of a TABLE or a VIEW"
+                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, INSERT, ALTER TABLE, UNDROP TABLE, and CREATE and DROP of a TABLE or a VIEW"
                     ),
                 }));
             }

@@ -16,7 +16,7 @@ pub const LONG_TEXT_BYTES: usize = 16 << 10;
 const MOST_WORDS: usize = 2048;
 
 /// The tokens other than spaces and comments, and the bytes that each is made of.
-fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
+pub(crate) fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
     let mut rest = sql.chars();
     let mut reached = Location::new(1, 1);
     let mut end = 0;
@@ -80,6 +80,11 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
 /// A text as a constant. It has no type until it meets one.
 pub fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
+}
+
+/// A name that is read exactly as it is spelled.
+pub fn quoted_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// Which parameter `$n` is, counted from 0.

@@ -125,6 +125,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.unpacked_bytes = settings.max_batch_bytes.max(settings.memory_bytes / 16);
     config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
+    config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);

@@ -123,6 +123,8 @@ pub struct Settings {
     pub ledger_tick_ms: u64,
     /// How many batches of one table in one partition are sealed together.
     pub epoch_batches: NonZeroU64,
+    /// How long a table that is dropped through this gateway can be brought back by `UNDROP TABLE`.
+    pub undrop_grace_ms: u64,
     /// The most partials that this node merges for one question.
     pub fan_in: usize,
     /// This and the next four are explained in [`QueryConfig`].
@@ -165,6 +167,7 @@ impl Default for Settings {
             memory_bytes: DEFAULT_MEMORY_BYTES,
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
+            undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
             epoch_batches: NonZeroU64::new(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES)
                 .expect("the default is not zero"),
             replace_after_ms: ingest.replace_after.as_millis() as u64,

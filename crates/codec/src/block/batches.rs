@@ -187,7 +187,8 @@ impl Batches {
             Reader::new(&[]).afford(self.rows() * carriers.len(), size_of::<i64>())?;
             self.columns = carriers.iter().cloned().map(CodeColumn::new).collect();
         }
-        let are_alike = self.columns.iter().map(|column| &column.carrier).take(carriers.len()).eq(carriers);
+        let are_alike =
+            self.columns.iter().map(|column| &column.carrier).take(carriers.len()).eq(carriers);
         are_alike
             .then_some(())
             .ok_or_else(|| corrupt("the batches of a block have different columns"))

@@ -55,7 +55,14 @@ impl<'a> Gatherer<'a> {
             present.push(at);
         }
         matcher.finish()?;
-        Ok(Self { table, present, pieces: vec![Vec::new(); table.columns.len()], rows: 0, rows_before: 0, budget })
+        Ok(Self {
+            table,
+            present,
+            pieces: vec![Vec::new(); table.columns.len()],
+            rows: 0,
+            rows_before: 0,
+            budget,
+        })
     }
 
     /// Where a failure to read the next record batch lies.

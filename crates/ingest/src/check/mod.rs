@@ -84,7 +84,8 @@ pub fn check(
 /// Makes rows of `table` from columns that are named like its own, by the rules for an Arrow body.
 /// Errors count rows as if `rows_before` others had come first.
 pub fn conform(table: &TableSpec, rows: &RecordBatch, rows_before: usize) -> Result<RecordBatch> {
-    let mut gatherer = arrays::Gatherer::new(table, rows.schema_ref(), Budget::new(table, usize::MAX))?;
+    let mut gatherer =
+        arrays::Gatherer::new(table, rows.schema_ref(), Budget::new(table, usize::MAX))?;
     gatherer.rows_before = rows_before;
     gatherer.push(rows)?;
     RecordBatch::try_new(table.arrow_schema(), gatherer.finish()?).map_err(bad)

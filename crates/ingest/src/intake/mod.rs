@@ -32,8 +32,8 @@ use tallyfold_store::Wanted;
 
 pub use self::stage::StagedBatch;
 use self::{
- stage::SqlProducer,    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
-    window::Window, writer::Writer,
+    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
+    stage::SqlProducer, window::Window, writer::Writer,
 };
 use crate::{
     Config, DeltaBases, Format, Relay,
@@ -179,8 +179,10 @@ impl Intake {
                 Ok(table) => self.save_in(table, &batch, format, &body).await,
                 Err(unknown) => Err(unknown.clone()),
             };
-            let was_altered = verdict.as_ref().is_err_and(|it| it.code == Code::SerializationFailure);
-            let is_final = verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate);
+            let was_altered =
+                verdict.as_ref().is_err_and(|it| it.code == Code::SerializationFailure);
+            let is_final =
+                verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate);
             if !was_altered && (is_final || is_newest) {
                 return verdict;
             }
@@ -203,7 +205,8 @@ impl Intake {
         body: &Bytes,
     ) -> Result<Receipt> {
         let verdict = self.save_as_named(table, batch, format, body).await;
-        let is_misread = verdict.as_ref().is_err_and(|it| matches!(it.code, Code::BadRow | Code::Conflict));
+        let is_misread =
+            verdict.as_ref().is_err_and(|it| matches!(it.code, Code::BadRow | Code::Conflict));
         if is_misread
             && table.specs_before_renames().next().is_some()
             && let Some((_, saved)) = self.0.ledger.find(table.id, batch).await?
@@ -257,13 +260,20 @@ impl Intake {
         })?;
         let shard = Shard { table: table.id, partition };
         let rows = self.0.read_copy(&table, shard, (&entry).into()).await;
-        rows.ok_or_else(|| Error::unavailable(format!("no good copy of batch {batch} is within reach")))
+        rows.ok_or_else(|| {
+            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+        })
     }
 }
 
 impl Shared {
     /// The rows of a copy, from the first holder that has a good one.
-    async fn read_copy(&self, table: &Arc<Table>, shard: Shard, wanted: Wanted) -> Option<RecordBatch> {
+    async fn read_copy(
+        &self,
+        table: &Arc<Table>,
+        shard: Shard,
+        wanted: Wanted,
+    ) -> Option<RecordBatch> {
         let fetch = Fetch { shard, wanted: vec![wanted] };
         let holders = copies::holders(&self.net, &self.ledger.layout(), shard);
         let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));

@@ -91,7 +91,8 @@ impl Intake {
     pub async fn restage(&self, staged: &StagedBatch) -> Result<Option<StagedBatch>> {
         let Commit { shard, epoch, attempt, .. } = staged.commit;
         let ledger = &self.0.ledger;
-        let has_moved = ledger.layout().partitions.get(&shard.partition).map(|it| it.epoch) != Some(epoch);
+        let has_moved =
+            ledger.layout().partitions.get(&shard.partition).map(|it| it.epoch) != Some(epoch);
         if ledger.is_fenced(attempt) {
             ledger.was_fenced(attempt).await;
         } else if !has_moved {

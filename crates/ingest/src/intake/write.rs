@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Commit, Outcome};
 use tallyfold_model::{
-    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement, Result, Shard, Snapshot,
-    Table,
+    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement,
+    Result, Shard, Snapshot, Table,
 };
 
 use super::{
@@ -95,7 +95,8 @@ impl<'a> Copier<'a> {
         while let Some(tries) = self.tries.next() {
             let attempt = intake.ledger.begin_attempt().await?;
             let layout = intake.ledger.layout();
-            let handicap = |id, it: &_| (!intake.seems_reachable(it), self.failures.get(&id).copied());
+            let handicap =
+                |id, it: &_| (!intake.seems_reachable(it), self.failures.get(&id).copied());
             let (id, partition) = place(&layout, self.home, &parcel.batch, handicap)
                 .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
             let shard = Shard { table: table.id, partition: id };
@@ -112,7 +113,8 @@ impl<'a> Copier<'a> {
                 intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
                 delta = intake.deltas.encode(table, shard, attempt.name, parcel, audience).await;
             }
-            let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await else {
+            let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await
+            else {
                 let Parcel { batch, digest, rows, extent, .. } = parcel;
                 let commit = Commit {
                     shard,

@@ -8,7 +8,15 @@
 //! is too slow for that, or the gateway restarts, the ledger refuses the commit and the worker tries
 //! again. So no clock has to be right.
 
-use std::{collections::BTreeSet, ops::Range, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

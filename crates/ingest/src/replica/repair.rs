@@ -131,9 +131,7 @@ impl Sweep<'_> {
             let table = self.table.clone();
             let mut page = page.to_vec();
             let prove = move || {
-                page.retain(|(batch, copy)| {
-                    copies::decode(&table, copy, batch.digest).is_ok()
-                });
+                page.retain(|(batch, copy)| copies::decode(&table, copy, batch.digest).is_ok());
                 page
             };
             let proven = replica.host.bulk(prove).await;

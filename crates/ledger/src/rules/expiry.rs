@@ -64,7 +64,11 @@ impl ShardStatus {
             last: entry.snapshot,
             newest_time: times.last,
         };
-        Arc::make_mut(&mut self.ages).cohorts.entry(table.last_floor_of(entry)).or_default().add(one);
+        Arc::make_mut(&mut self.ages)
+            .cohorts
+            .entry(table.last_floor_of(entry))
+            .or_default()
+            .add(one);
     }
 
     /// Its running total of batches, which counts the expired too.

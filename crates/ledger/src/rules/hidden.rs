@@ -21,7 +21,13 @@ fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration
 
 impl State {
     /// Hides a table, which must exist, and takes its views along.
-    pub(super) fn soft_drop(&mut self, at: Snapshot, id: TableId, now_micros: i64, grace: Duration) {
+    pub(super) fn soft_drop(
+        &mut self,
+        at: Snapshot,
+        id: TableId,
+        now_micros: i64,
+        grace: Duration,
+    ) {
         let views = self.catalog.views_of(id).cloned().collect();
         let catalog = self.catalog_mut(at);
         catalog.views.retain(|_, view| view.table != id);
@@ -46,7 +52,12 @@ impl State {
     }
 
     /// Makes a hidden table, to which an open transaction can send rows.
-    pub(super) fn reserve_table(&mut self, at: Snapshot, spec: TableSpec, now_micros: i64) -> TableId {
+    pub(super) fn reserve_table(
+        &mut self,
+        at: Snapshot,
+        spec: TableSpec,
+        now_micros: i64,
+    ) -> TableId {
         let id = TableId(self.next_id());
         let hidden = Some(hidden(HiddenReason::Reserved, at, now_micros, RESERVED_FOR));
         let history = History { hidden, ..History::default() };
@@ -76,7 +87,8 @@ impl State {
         let Some(table) = self.catalog_mut(at).tables.get_mut(&id) else { return };
         let history = &mut Arc::make_mut(table).history;
         let before = |snapshot: Snapshot| Snapshot(snapshot.0.saturating_sub(1));
-        let absence = |hidden: Arc<Hidden>| Span { after: before(hidden.since), through: before(at) };
+        let absence =
+            |hidden: Arc<Hidden>| Span { after: before(hidden.since), through: before(at) };
         history.absences.extend(history.hidden.take().map(absence));
     }
 

@@ -190,7 +190,14 @@ impl State {
         Ok(Ok(Done::Changed(at)))
     }
 
-    fn once(&mut self, at: Snapshot, nonce: u64, basis: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
+    fn once(
+        &mut self,
+        at: Snapshot,
+        nonce: u64,
+        basis: Snapshot,
+        change: Change,
+        records: &mut impl Records,
+    ) -> Result<Done> {
         if let Some(answer) = self.answers.iter().find(|answer| answer.nonce == nonce) {
             return answer.result.clone();
         }

@@ -13,8 +13,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, ViewId};
+use tallyfold_model::{
+    Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, ViewId,
+};
 
 use super::{AlterTable, Records, Staged, State};
 
@@ -92,6 +95,15 @@ pub enum Step {
         /// Its name, for the error.
         name: String,
     },
+    /// Changes nothing, but fails if a table's rows have changed since the transaction read them.
+    Unchanged {
+        /// The table.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// The snapshot that was read.
+        since: Snapshot,
+    },
 }
 
 impl Step {
@@ -108,11 +120,14 @@ impl Step {
 #[derive(Clone, Debug, Default)]
 pub struct Transaction {
     steps: Arc<Vec<Step>>,
+    /// The last committed catalog that these steps were applied to, and the result. A sandbox is sent
+    /// each catalog once, so a run of statements should see the very same one.
+    applied: Arc<Mutex<Option<[Arc<Catalog>; 2]>>>,
 }
 
 impl From<Step> for Transaction {
     fn from(step: Step) -> Self {
-        Self { steps: Arc::new(vec![step]) }
+        Self { steps: Arc::new(vec![step]), ..Self::default() }
     }
 }
 
@@ -135,12 +150,23 @@ impl Transaction {
             return Err(Error::new(Code::TooLarge, format!("a transaction may make {limit}")));
         }
         Arc::make_mut(&mut self.steps).push(step);
+        self.applied = Arc::default();
         Ok(())
     }
 
-    /// Forgets all but the first `count` steps.
-    pub fn truncate(&mut self, count: usize) {
-        Arc::make_mut(&mut self.steps).truncate(count);
+    /// Lets it commit only if the rows of a table are still those of a snapshot.
+    pub fn require_unchanged(&mut self, table: &Table, since: Snapshot) -> Result<()> {
+        if !Self::is_pending(table.id) {
+            self.push(Step::Unchanged { id: table.id, name: table.spec.name.clone(), since })?;
+            // The check comes before the transaction's own changes.
+            Arc::make_mut(&mut self.steps).rotate_right(1);
+        }
+        Ok(())
+    }
+
+    /// Whether it has added rows to a table.
+    pub fn has_written(&self, table: TableId) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Insert { id, .. } if *id == table))
     }
 
     /// The catalog as this transaction sees it: the committed one, with the steps applied. The
@@ -149,10 +175,14 @@ impl Transaction {
         if self.steps.is_empty() {
             return Ok(committed);
         }
-        let at = committed.version;
+        let mut applied = self.applied.lock();
+        if let Some([_, result]) = applied.as_ref().filter(|[it, _]| Arc::ptr_eq(it, &committed)) {
+            return Ok(result.clone());
+        }
         let mut draft =
-            State { catalog: committed, names_made: FIRST_PENDING_ID, ..State::default() };
-        draft.take_steps(at, &self.steps, &BTreeMap::new(), None)?;
+            State { catalog: committed.clone(), names_made: FIRST_PENDING_ID, ..State::default() };
+        draft.take_steps(committed.version, &self.steps, &BTreeMap::new(), None)?;
+        *applied = Some([committed, draft.catalog.clone()]);
         Ok(draft.catalog)
     }
 }
@@ -186,7 +216,8 @@ impl State {
     ) -> Result<()> {
         // Each step that creates something takes the next id, so pending ids map to ids in order.
         let first_id = self.names_made;
-        let resolve = |id: u32| match (reserved.get(&TableId(id)), id.checked_sub(FIRST_PENDING_ID)) {
+        let resolve = |id: u32| match (reserved.get(&TableId(id)), id.checked_sub(FIRST_PENDING_ID))
+        {
             (Some(reserved), _) => reserved.0,
             (None, Some(nth)) => first_id.saturating_add(nth),
             (None, None) => id,
@@ -220,11 +251,17 @@ impl State {
                 Step::AlterTable(alter) => {
                     self.alter_table(at, AlterTable { id: TableId(resolve(alter.id.0)), ..alter })?;
                 }
+                Step::Unchanged { id, name, since } => {
+                    if self.has_changed(id, since) {
+                        return Err(conflict(format!("changed the rows of {name:?}")));
+                    }
+                }
                 Step::Insert { id, name } => {
                     self.require_visible(TableId(resolve(id.0)), &name)?;
                 }
                 Step::CreateView { name, table, alterations, select } => {
-                    let table = self.require_unaltered(TableId(resolve(table.0)), alterations, &name)?.id;
+                    let table =
+                        self.require_unaltered(TableId(resolve(table.0)), alterations, &name)?.id;
                     self.require_free(&name)?;
                     self.create_view(at, name, table, select, false)?;
                 }
@@ -252,12 +289,26 @@ impl State {
         Ok(())
     }
 
-    fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {
-        let table = self.catalog.tables.get(&id).filter(|table| table.is_visible());
-        table.map(Arc::as_ref).ok_or_else(|| conflict(format!("dropped the table that {name:?} stands for")))
+    /// Whether a table has been given rows since a snapshot, or has been dropped.
+    fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
+        let hidden = self.catalog.tables.get(&id).and_then(|table| table.history.hidden.as_ref());
+        hidden.is_some_and(|hidden| hidden.since > since)
+            || self.statuses(id).map_or(true, |mut all| all.any(|status| status.changed > since))
     }
 
-    pub(super) fn require_unaltered(&self, id: TableId, alterations: usize, name: &str) -> Result<&Table> {
+    fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {
+        let table = self.catalog.tables.get(&id).filter(|table| table.is_visible());
+        table
+            .map(Arc::as_ref)
+            .ok_or_else(|| conflict(format!("dropped the table that {name:?} stands for")))
+    }
+
+    pub(super) fn require_unaltered(
+        &self,
+        id: TableId,
+        alterations: usize,
+        name: &str,
+    ) -> Result<&Table> {
         let table = self.require_visible(id, name)?;
         match table.history.alterations.len() == alterations {
             true => Ok(table),

@@ -29,7 +29,18 @@ pub fn answer(
     asked: Instant,
     trace: bool,
 ) -> impl Stream<Item = Result<Bytes>> + Send {
-    let Answer { columns, rows, cached, snapshot, missing, tables, session, stats, .. } = answer;
+    let Answer {
+        columns,
+        rows,
+        cached,
+        snapshot,
+        missing,
+        tables,
+        session,
+        stats,
+        rows_affected,
+        ..
+    } = answer;
     let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
     let mut is_first = true;
     let rows = encoded(rows, cached, "json".into(), value::rows).map_ok(move |rows| {
@@ -38,6 +49,7 @@ pub fn answer(
     });
     let closing = async move {
         let closing = Closing {
+            rows_affected,
             snapshot,
             complete: missing.is_empty(),
             missing: missing.iter().map(gap).collect(),
@@ -58,6 +70,8 @@ pub fn answer(
 /// The fields that follow the rows.
 #[derive(Serialize)]
 struct Closing {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_affected: Option<u64>,
     snapshot: Snapshot,
     complete: bool,
     missing: Vec<Value>,

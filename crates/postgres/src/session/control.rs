@@ -11,7 +11,7 @@ use crate::{
     link::Link,
     report::{Report, Result, Severity},
     rows::Rows,
-    transaction::{Control, Modes, Transaction},
+    transaction::{Control, Isolation, Modes, Transaction},
 };
 
 impl Session {
@@ -39,17 +39,17 @@ impl Session {
         match control {
             Control::Begin(modes) => {
                 let is_nested = self.transaction.is_explicit();
-                let warning = self.set_modes("transaction_read_only", &modes)?;
+                self.set_modes("transaction", &modes)?;
                 self.transaction.status = TransactionStatus::Transaction;
                 let message = "there is already a transaction in progress";
                 let nested = is_nested.then(|| Report::new(Severity::Warning, "25001", message));
-                Ok(Rows::none("BEGIN").with(warning.or(nested)))
+                Ok(Rows::none("BEGIN").with(nested))
             }
             Control::Set(modes) => {
-                Ok(Rows::none("SET").with(self.set_modes("transaction_read_only", &modes)?))
+                self.set_modes("transaction", &modes).map(|()| Rows::none("SET"))
             }
             Control::SetDefaults(modes) => {
-                Ok(Rows::none("SET").with(self.set_modes("default_transaction_read_only", &modes)?))
+                self.set_modes("default_transaction", &modes).map(|()| Rows::none("SET"))
             }
             Control::End { commits, chains } => self.end(link, commits, chains).await,
             Control::Savepoint(name) => {
@@ -70,7 +70,12 @@ impl Session {
     /// Runs the words that follow `SET`.
     pub(super) fn set(&mut self, words: &[&str]) -> Result<Option<Report>> {
         let was_read_only = self.settings.is_read_only();
+        let isolation = self.settings.isolation();
         let warning = self.settings.set(words)?;
+        if isolation != self.settings.isolation() && self.transaction.is_under_way() {
+            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+            return Err(Report::error("25001", message));
+        }
         if was_read_only && !self.settings.is_read_only() && self.transaction.is_under_way() {
             let message = "transaction read-write mode must be set before any query";
             return Err(Report::error("25001", message));
@@ -78,12 +83,15 @@ impl Session {
         Ok(warning)
     }
 
-    fn set_modes(&mut self, read_only_setting: &str, modes: &Modes) -> Result<Option<Report>> {
+    /// `prefix` is what the names of the settings begin with.
+    fn set_modes(&mut self, prefix: &str, modes: &Modes) -> Result<()> {
         if let Some(is_read_only) = modes.is_read_only {
-            self.set(&[read_only_setting, "=", &is_read_only.to_string()])?;
+            self.set(&[&format!("{prefix}_read_only"), "=", &is_read_only.to_string()])?;
         }
-        let truth = "each statement reads the newest snapshot; SET as_of to keep to one";
-        Ok(modes.wants_one_snapshot.then(|| Report::warning(truth)))
+        if let Some(isolation) = &modes.isolation {
+            self.set(&[&format!("{prefix}_isolation"), "=", isolation])?;
+        }
+        Ok(())
     }
 
     async fn end(&mut self, link: &mut Link, commits: bool, chains: bool) -> Result<Rows> {
@@ -93,7 +101,7 @@ impl Session {
         let message = "there is no transaction in progress";
         let is_stray = !self.transaction.is_explicit();
         let warning = is_stray.then(|| Report::new(Severity::Warning, "25P01", message));
-        let was_read_only = self.settings.is_read_only();
+        let chained = chains.then(|| self.settings.clone());
         let tag = if commits && self.status() != TransactionStatus::Error {
             self.commit(link).await?;
             "COMMIT"
@@ -101,8 +109,8 @@ impl Session {
             self.roll_back();
             "ROLLBACK"
         };
-        if chains {
-            self.set(&["transaction_read_only", "=", &was_read_only.to_string()])?;
+        if let Some(last) = chained {
+            self.settings.keep_modes_of(&last);
             self.transaction.status = TransactionStatus::Transaction;
         }
         Ok(Rows::none(tag).with(warning))
@@ -115,10 +123,12 @@ impl Session {
 
     /// The transaction ends even if this fails: it is then implicit, and the error rolls it back.
     async fn commit(&mut self, link: &mut Link) -> Result<()> {
-        let is_lone = !self.transaction.is_explicit() && self.transaction.statements_run == 1;
+        let is_lone = !self.transaction.is_explicit()
+            && self.transaction.statements_run == 1
+            && self.settings.isolation() == Isolation::ReadCommitted;
         let lone_write = self.transaction.last_write.take().filter(|_| is_lone);
         self.transaction.status = TransactionStatus::Idle;
-        if !self.transaction.writes.steps().is_empty() {
+        if !self.transaction.writes.is_empty() {
             self.commit_writes(link, lone_write).await?;
         }
         self.transaction = Transaction::implicit(&mut self.settings);
@@ -129,35 +139,27 @@ impl Session {
         let question = self.question("COMMIT").await?;
         let front = &self.door.front;
         let caller = Caller::plain(super::PROTOCOL);
+        let writes = self.transaction.take_writes(self.settings.isolation())?;
         let committing = async {
-            match (front.gateway.commit(&question).await, lone_write) {
+            match (front.commit(writes, &question).await, lone_write) {
                 // The client has seen nothing that depends on the first try, so there can be another.
                 (Err(Error { code: Code::SerializationFailure, .. }), Some(sql)) => {
-                    let alone = Question { sql, transaction: None, ..question };
-                    front.ask(alone, caller).await.map(drop)
+                    let alone = Question { sql, transaction: None, pinned: None, ..question };
+                    front.ask(alone, caller).await.map(drop).map_err(|error| match error.code {
+                        Code::Timeout => Error::in_doubt(error),
+                        _ => error,
+                    })
                 }
                 (outcome, _) => outcome.map(drop),
             }
         };
         match self.cancel.or(link, committing.boxed()).await {
-            Ok(Err(error)) if is_in_doubt(&error) => Err(unknown_outcome(error.into())),
             Ok(outcome) => Ok(outcome?),
-            Err(interruption) => Err(unknown_outcome(interruption)),
+            // Clients take any other error at a commit to mean that the transaction was rolled back.
+            Err(interruption) => {
+                let in_doubt = Report::from(Error::in_doubt(&interruption.message));
+                Err(Report { severity: interruption.severity, ..in_doubt })
+            }
         }
     }
-}
-
-/// Whether a commit that failed so may have reached the ledger all the same.
-fn is_in_doubt(error: &Error) -> bool {
-    match error.code {
-        Code::SerializationFailure => false,
-        Code::Internal => true,
-        other => other.is_retryable(),
-    }
-}
-
-/// Clients take any other error at a commit to mean that the transaction was rolled back.
-fn unknown_outcome(cause: Report) -> Report {
-    let message = format!("the transaction may yet commit, as a whole: {}", cause.message);
-    Report { state: "08007", message, ..cause }
 }

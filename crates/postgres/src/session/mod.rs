@@ -1,13 +1,14 @@
 //! What a statement does: the few that concern the connection are run here, the rest by the gateway.
 
 mod control;
+mod copy;
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use tallyfold_model::Code;
 use tallyfold_node::{Cadence, Caller, Facts};
-use tallyfold_query::Question;
+use tallyfold_query::{Answer, Question};
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
 
 use crate::{
@@ -17,10 +18,12 @@ use crate::{
     report::{Report, Result, Severity},
     rows::{Cancel, Rows},
     settings::Settings,
-    transaction::{Control, Transaction},
+    transaction::{Control, Isolation, Transaction},
 };
 
 const PROTOCOL: &str = "postgres";
+/// The first words of the statements that a read-only transaction refuses.
+const WRITING_VERBS: &[&str] = &["insert", "create", "alter", "drop", "undrop"];
 
 pub struct Session {
     door: Arc<Door>,
@@ -78,32 +81,64 @@ impl Session {
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
         }
-        if matches!(words[..], ["create" | "drop", ..]) && self.settings.is_read_only() {
-            let message = format!("cannot execute {} in a read-only transaction", tag_of(&words));
-            return Err(Report::error("25006", message));
+        if words.first() == Some(&"copy") {
+            return Box::pin(self.copy(link, sql)).await;
         }
+        let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
+        if is_write {
+            self.require_writable(&tag_of(&words))?;
+            self.transaction.last_write = Some(sql.into());
+        }
+        let (answer, notice) = self.ask(link, sql, original).await?;
+        Ok(match (answer.rows_affected, tag_of(&words)) {
+            _ if !answer.columns.is_empty() => {
+                Rows::of(answer.columns, answer.rows, answer.cached).with(notice)
+            }
+            // The zero stands where PostgreSQL once had the new row's oid.
+            (Some(count), tag) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
+            (Some(count), tag) => Rows::none(&format!("{tag} {count}")),
+            (None, tag) => Rows::none(&tag),
+        })
+    }
+
+    /// Has the gateway run a statement in this transaction. Gives the notice that goes with its rows.
+    async fn ask(
+        &mut self,
+        link: &mut Link,
+        sql: &str,
+        original: &str,
+    ) -> Result<(Answer, Option<Report>)> {
         let is_looping = self.cadence.note_query();
         let question = Question { is_looping, ..self.question(sql).await? };
-        let caller = Caller { protocol: PROTOCOL, settings: &|| self.all_settings() };
-        let asking = self.cancel.or(link, self.door.front.ask(question, caller));
+        let Self { door, settings, last, transaction, cancel, .. } = self;
+        let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
+        let asking = cancel.or(link, door.front.ask_in(&mut transaction.writes, question, caller));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
         self.cadence.note_answer();
         self.transaction.statements_run += 1;
-        if let Some(step) = answer.uncommitted {
-            self.transaction.writes.push(step)?;
-            self.transaction.last_write = Some(sql.into());
+        // An answer about the system, or a look back, does not say what the newest snapshot is.
+        let is_newest = facts.is_some() && !self.settings.looks_back();
+        if is_newest && self.settings.isolation() != Isolation::ReadCommitted {
+            self.transaction.pinned.get_or_insert(answer.snapshot);
+            self.transaction.tables_read.extend(answer.tables.iter().map(|it| (it.id, it.clone())));
         }
         if answer.columns.is_empty() {
-            return Ok(Rows::none(&tag_of(&words)));
+            return Ok((answer, None));
         }
-        let notice = facts.as_ref().map(notice);
         let is_wanted =
             |it: &Report| it.severity == Severity::Warning || self.settings.wants_notices();
-        let rows =
-            Rows::of(answer.columns, answer.rows, answer.cached).with(notice.filter(is_wanted));
+        let notice = facts.as_ref().map(notice).filter(is_wanted);
         self.last = facts.or(self.last.take());
-        Ok(rows)
+        Ok((answer, notice))
+    }
+
+    fn require_writable(&self, statement: &str) -> Result<()> {
+        if self.settings.is_read_only() {
+            let message = format!("cannot execute {statement} in a read-only transaction");
+            return Err(Report::error("25006", message));
+        }
+        Ok(())
     }
 
     /// The columns that [`Self::run`] would give.
@@ -117,7 +152,10 @@ impl Session {
             Some("show") => Ok(self.run(link, sql, original).await?.columns),
             _ if !is_question(sql)? => Ok(Vec::new()),
             _ => {
-                let caller = Caller { protocol: PROTOCOL, settings: &|| self.all_settings() };
+                let caller = Caller {
+                    protocol: PROTOCOL,
+                    settings: &|| all_settings(&self.settings, &self.last),
+                };
                 let planning = self.door.front.columns(self.question(sql).await?, caller);
                 let columns = self.cancel.or(link, planning).await?;
                 columns.map_err(|error| Report::located(error, sql, original))
@@ -141,17 +179,9 @@ impl Session {
                 _ => error.into(),
             })?;
         let session = self.last.as_ref().map(|last| last.session.clone());
-        let transaction = Some(self.transaction.writes.clone());
-        Ok(Question { session, rights, transaction, ..self.settings.question(sql)? })
-    }
-
-    /// With the facts of the last answer.
-    fn all_settings(&self) -> Vec<(String, String)> {
-        let mut settings = self.settings.all();
-        if let Some(last) = &self.last {
-            settings.extend(Fact::ALL.map(|(fact, name, _)| (name.into(), last.text(fact))));
-        }
-        settings
+        let transaction = Some(self.transaction.writes.steps().clone());
+        let pinned = self.transaction.pinned;
+        Ok(Question { session, rights, transaction, pinned, ..self.settings.question(sql)? })
     }
 
     /// `None` if the statement is for the gateway.
@@ -199,9 +229,22 @@ impl Session {
     }
 }
 
-/// What PostgreSQL calls a `CREATE` or a `DROP`.
+/// With the facts of the last answer.
+fn all_settings(settings: &Settings, last: &Option<Facts>) -> Vec<(String, String)> {
+    let mut settings = settings.all();
+    if let Some(last) = last {
+        settings.extend(Fact::ALL.map(|(fact, name, _)| (name.into(), last.text(fact))));
+    }
+    settings
+}
+
+/// What PostgreSQL calls a statement that gives no rows.
 fn tag_of(words: &[&str]) -> String {
-    let length = if words.get(1) == Some(&"materialized") { 3 } else { 2 };
+    let length = match words {
+        ["insert", ..] => 1,
+        [_, "materialized", ..] => 3,
+        _ => 2,
+    };
     words[..length.min(words.len())].join(" ").to_uppercase()
 }
 

@@ -24,9 +24,15 @@ pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
     rights.require(Right::Read)
 }
 
+/// Fails unless a client with these rights may commit the step.
 pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
     rights.require(match step {
+        Step::Unchanged { .. } => Right::Read,
+        Step::Insert { .. } => Right::Write,
         Step::CreateTable(_)
+        | Step::SoftDropTable { .. }
+        | Step::UndropTable { .. }
+        | Step::AlterTable(_)
         | Step::DropTable { .. }
         | Step::CreateView { .. }
         | Step::DropView { .. }
@@ -38,7 +44,11 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
 fn right_for(statement: &Statement) -> Right {
     match statement {
         Statement::Query(_) | Statement::Explain { .. } => Right::Read,
+        Statement::Insert(_) => Right::Write,
         Statement::CreateTable { .. }
+        | Statement::UndropTable(_)
+        | Statement::AlterTable { .. }
+        | Statement::Nothing
         | Statement::DropTable { .. }
         | Statement::CreateView { .. }
         | Statement::DropView { .. }

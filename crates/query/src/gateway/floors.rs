@@ -30,14 +30,14 @@ impl Run<'_> {
         &mut self,
         query: &PlannedQuery,
         session: &Session,
-        is_look_back: bool,
+        keeps_snapshot: bool,
     ) -> Result<(Rows, Vec<Missing>)> {
         loop {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
             let Some(raised) = raised else { return outcome };
-            if !is_look_back {
+            if !keeps_snapshot {
                 self.snapshot = self.snapshot.max(raised.version);
             }
             self.catalog = raised;

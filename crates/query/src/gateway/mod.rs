@@ -28,6 +28,7 @@ use tallyfold_net::Net;
 use tallyfold_sql::Planner;
 use tokio::sync::{Semaphore, watch};
 
+pub use self::access::authorize_step;
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{cache::Cache, clock::SharedClock, directory::Directories, results::ResultCache};

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
-use tallyfold_sql::OutputColumn;
+use tallyfold_sql::{Insert, OutputColumn};
 use tokio::time::Instant;
 
 use super::CachedRows;
@@ -26,6 +26,9 @@ pub struct Question {
     pub session: Option<String>,
     /// An earlier snapshot to look back at.
     pub as_of: Option<Snapshot>,
+    /// The snapshot that its `REPEATABLE READ` transaction reads. Unlike a look back, it is held to
+    /// the session.
+    pub pinned: Option<Snapshot>,
     /// What to do about a partition that is out of reach.
     pub on_unreachable: OnUnreachable,
     /// How long the client will wait, for the last row as for the first.
@@ -60,7 +63,7 @@ impl Question {
     pub(crate) fn may_cache(&self) -> bool {
         // Caches go by a table's id, and a pending id means another table in each transaction.
         let has_written = self.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
-        self.cache && self.as_of.is_none() && !has_written
+        self.cache && self.as_of.or(self.pinned).is_none() && !has_written
     }
 
     pub(crate) fn too_late(&self) -> Error {
@@ -73,6 +76,7 @@ impl Question {
             sql: sql.into(),
             session: None,
             as_of: None,
+            pinned: None,
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
             cache: true,
@@ -116,10 +120,16 @@ pub struct Answer {
     pub stats: Stats,
     /// What the statement changes, for the caller to add to the question's transaction.
     pub uncommitted: Option<Step>,
+    /// An `INSERT` into the only one of `tables`. The caller must carry it out, since a gateway's
+    /// side of a question does not know how batches are saved.
+    pub insert: Option<Insert>,
+    /// How many rows the statement has added or removed, if it is of such a kind.
+    pub rows_affected: Option<u64>,
 }
 
 impl Answer {
-    pub(crate) fn without_rows(snapshot: Snapshot, session: String, stats: Stats) -> Self {
+    /// An answer that has no columns, and has changed nothing.
+    pub fn without_rows(snapshot: Snapshot, session: String, stats: Stats) -> Self {
         let (columns, missing) = Default::default();
         Self {
             columns,
@@ -131,6 +141,8 @@ impl Answer {
             session,
             stats,
             uncommitted: None,
+            insert: None,
+            rows_affected: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
-use tallyfold_ledger::ShardStatus;
+use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_sql::{PlannedQuery, Weight};
 use tokio::time::{Instant, timeout_at};
@@ -23,6 +23,7 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
+    pub transaction: Option<Transaction>,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -45,7 +46,7 @@ impl<'a> Run<'a> {
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
-        let snapshot = question.as_of.unwrap_or(newest);
+        let snapshot = question.as_of.or(question.pinned).unwrap_or(newest);
         if newest < snapshot {
             let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
             return Err(Error::new(Code::BadRequest, message));
@@ -55,6 +56,7 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: question.may_cache(),
+            transaction: question.transaction.clone(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
@@ -74,8 +76,9 @@ impl<'a> Run<'a> {
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let is_look_back = question.as_of.is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };
+        let keeps_snapshot = is_look_back || question.pinned.is_some();
         let outcome =
-            timeout_at(self.deadline, self.under_one_floor(query, &seen, is_look_back)).await;
+            timeout_at(self.deadline, self.under_one_floor(query, &seen, keeps_snapshot)).await;
         let (rows, missing) = outcome
             .map_err(|_| self.waiting_for.take().unwrap_or_else(|| question.too_late()))??;
         let session = match is_look_back || self.tables.is_empty() {
@@ -92,6 +95,8 @@ impl<'a> Run<'a> {
             session: session.to_string(),
             stats: self.stats,
             uncommitted: None,
+            insert: None,
+            rows_affected: None,
         })
     }
 

@@ -28,8 +28,18 @@ impl Gateway {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
         let mut line = self.0.log.begin(query, "query", Some(&question.sql));
-        let answering =
-            async { Statement::begin(&self.0, &question, Stats::of(query)).await?.answer().await };
+        let deadline = question.deadline();
+        let answering = async {
+            loop {
+                let statement = Statement::begin(&self.0, &question, deadline, Stats::of(query));
+                match statement.await?.answer().await {
+                    // A change that commits by itself has lost to a rival, and is planned again.
+                    Err(Error { code: Code::SerializationFailure, .. })
+                        if question.transaction.is_none() && Instant::now() < deadline => {}
+                    outcome => return outcome,
+                }
+            }
+        };
         let answer = line.note(answering.await)?;
         Ok(Answer { rows: answer.rows.map(move |rows| line.note(rows)).boxed(), ..answer })
     }
@@ -51,8 +61,12 @@ pub struct Statement<'a> {
 }
 
 impl<'a> Statement<'a> {
-    async fn begin(gateway: &'a Arc<Shared>, question: &'a Question, stats: Stats) -> Result<Self> {
-        let deadline = question.deadline();
+    async fn begin(
+        gateway: &'a Arc<Shared>,
+        question: &'a Question,
+        deadline: Instant,
+        stats: Stats,
+    ) -> Result<Self> {
         let session: Session =
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
@@ -126,8 +140,13 @@ impl<'a> Statement<'a> {
                 let run = self.start()?;
                 Box::pin(run.explain(&query, &explanation, self.question, session)).await?
             }
+            Planned::Change(tallyfold_sql::Statement::Insert(insert)) => Answer {
+                tables: vec![self.catalog.tables[&insert.table].clone()],
+                insert: Some(insert),
+                ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
+            },
             Planned::Change(change) => {
-                let changing = self.gateway.run_ddl(&change, self.question);
+                let changing = self.gateway.run_ddl(&change, &self.catalog, self.question);
                 let outcome = timeout_at(self.deadline, Box::pin(changing)).await;
                 let (snapshot, uncommitted) = outcome.map_err(|_| self.question.too_late())??;
                 let stats = self.stats.clone();

@@ -35,7 +35,10 @@ struct Run<'a> {
 }
 
 /// An array for each column, unless some value is more than a constant.
-pub(super) fn evaluate(rows: &[&mut Vec<Expr>], columns: &[Column]) -> Result<Option<Vec<ArrayRef>>> {
+pub(super) fn evaluate(
+    rows: &[&mut Vec<Expr>],
+    columns: &[Column],
+) -> Result<Option<Vec<ArrayRef>>> {
     let column = |(at, column)| evaluate_column(rows.iter().map(|row| &row[at]), column);
     columns.iter().enumerate().map(column).collect()
 }
@@ -81,7 +84,8 @@ impl Run<'_> {
             types.try_fold(Arc::new(texts) as ArrayRef, |values, to| converted(&values, to))
         };
         cast(&self.literals).map_err(|error| {
-            let first_bad = self.literals.chunks(1).find_map(|one| Some((one[0].0, cast(one).err()?)));
+            let first_bad =
+                self.literals.chunks(1).find_map(|one| Some((one[0].0, cast(one).err()?)));
             let Some((row, error)) = first_bad else { return error };
             carry(error_of(error).at(format_args!("row {}: column {:?}", row + 1, column.name)))
         })
@@ -104,16 +108,18 @@ impl<'a> Constant<'a> {
                 },
                 _ => return None,
             }),
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+                if matches!(**expr, Expr::Value(_)) =>
+            {
                 let digits = Self::of(expr).filter(|it| it.is_number)?.text?;
                 // A number is a decimal, which has no negative zero.
                 let is_zero = digits.trim_matches(['0', '.']).is_empty();
                 Some(plain(Some(if is_zero { digits } else { format!("-{digits}").into() }), true))
             }
             Expr::Nested(inner) => Self::of(inner),
-            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
-                Self::of(expr)?.cast(data_type)
-            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
+            } => Self::of(expr)?.cast(data_type),
             _ => None,
         }
     }
@@ -123,7 +129,8 @@ impl<'a> Constant<'a> {
         use ast::DataType::*;
         match to {
             Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) => {
-                return (self.text.is_none() || self.is_number && self.casts.is_empty()).then_some(self);
+                return (self.text.is_none() || self.is_number && self.casts.is_empty())
+                    .then_some(self);
             }
             Bool | Boolean | Int(_) | Int4(_) | Integer(_) | BigInt(_) | Int8(_) => {}
             Float8 | Float(ExactNumberInfo::None) | DoublePrecision | Numeric(_) | Decimal(_) => {}

@@ -83,7 +83,7 @@ pub(crate) fn plan(
     now_micros: i64,
 ) -> Result<Statement> {
     let (table, mut columns, mut query) = parts(insert, catalog)?;
-    if let Some(rows) = plain_values(&mut query) {
+    if let Some(mut rows) = plain_values(&mut query) {
         let width = rows[0].len();
         if rows.iter().any(|row| row.len() != width) {
             return Err(bad_sql("all rows of \"VALUES\" must have the same length"));
@@ -94,7 +94,11 @@ pub(crate) fn plan(
         if let Some(arrays) = constants::evaluate(&rows, &columns.list)? {
             let rows = write_batch(&named(&columns.list, arrays)?).map_err(carry)?;
             let source = Source::Constants(rows.into());
-            return Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }));
+            return Ok(Statement::Insert(Insert {
+                table: table.id,
+                columns: columns.list,
+                source,
+            }));
         }
         cast_cells(rows, &columns.list)?;
     }
@@ -119,13 +123,13 @@ pub(crate) fn query_with_typed_parameters(
         SetExpr::Values(values) => {
             values.rows.iter_mut().map(|row| row.iter_mut().map(Some).collect()).collect()
         }
-        SetExpr::Select(select) => vec![Vec::from_iter(select.projection.iter_mut().map(
-            |item| match item {
+        SetExpr::Select(select) => {
+            vec![Vec::from_iter(select.projection.iter_mut().map(|item| match item {
                 ast::SelectItem::UnnamedExpr(expr)
                 | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
                 _ => None,
-            },
-        ))],
+            }))]
+        }
         _ => Vec::new(),
     };
     for row in rows {
@@ -177,7 +181,9 @@ fn parts(
         {
             relation_name(name)?
         }
-        _ => return Err(unsupported("write INSERT INTO table [(columns)], then VALUES or a query")),
+        _ => {
+            return Err(unsupported("write INSERT INTO table [(columns)], then VALUES or a query"));
+        }
     };
     let table = table_to_write(catalog, &name).map_err(carry)?;
     let names = Vec::from_iter(names.iter().map(|name| parts_of(name).join(".")));
@@ -263,7 +269,10 @@ fn check_assignable(from: &DataType, column: &Column) -> Result<()> {
         || is_time(from) && is_time(&to);
     is_assignable.then_some(()).ok_or_else(|| {
         let Column { name, column_type, .. } = column;
-        bad_sql(format!("\"{name}\" has the type {column_type}, but its value is {}", type_name(from)))
+        bad_sql(format!(
+            "\"{name}\" has the type {column_type}, but its value is {}",
+            type_name(from)
+        ))
     })
 }
 

@@ -219,11 +219,11 @@ pub(super) fn read_rows(bytes: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     Ok((decoder.schema().ok_or_else(|| malformed("it has no schema"))?, batches))
 }
 
-pub(super) fn write_batch(batch: &RecordBatch) -> Result<Vec<u8>> {
+pub(crate) fn write_batch(batch: &RecordBatch) -> Result<Vec<u8>> {
     write_rows(batch.schema_ref(), std::slice::from_ref(batch))
 }
 
-pub(super) fn read_batch(bytes: Bytes) -> Result<RecordBatch> {
+pub(crate) fn read_batch(bytes: Bytes) -> Result<RecordBatch> {
     read_rows(bytes)?.1.pop().ok_or_else(|| malformed("it has no rows"))
 }
 

@@ -32,6 +32,7 @@ use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
 use self::messages::{Reply, Request, Source, SystemRows};
+pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{messages::Explanation, query::PlannedQuery, service::SqlService};
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 

@@ -20,6 +20,7 @@ use datafusion::{
     sql::sqlparser::{
         ast,
         dialect::PostgreSqlDialect,
+        keywords::Keyword,
         parser::{Parser, ParserError},
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
@@ -87,6 +88,20 @@ pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
         }
         Ok(statement)
     })
+}
+
+/// The table that `sql` names, if it begins with `UNDROP`, a word that the parser does not know.
+pub(crate) fn parse_undrop(sql: &str) -> Option<Result<ast::ObjectName>> {
+    let mut parser =
+        Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql).ok()?);
+    parser.next_token().to_string().eq_ignore_ascii_case("undrop").then_some(())?;
+    let mut read = || {
+        parser.expect_keyword_is(Keyword::TABLE)?;
+        let name = parser.parse_object_name(false)?;
+        while parser.consume_token(&Token::SemiColon) {}
+        parser.expect_token(&Token::EOF).map(|_| name)
+    };
+    Some(read().map_err(syntax_error))
 }
 
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {

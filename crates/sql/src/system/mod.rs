@@ -81,7 +81,8 @@ impl Subject {
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {
-        let statement = Self::may_be_system(sql).then(|| syntax::parse(sql)).transpose()?;
+        // What does not parse is refused when it is planned.
+        let statement = Self::may_be_system(sql).then(|| syntax::parse(sql).ok()).flatten();
         let Some(ast::Statement::Query(mut query)) = statement else {
             return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
         };

@@ -88,7 +88,8 @@ fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
 }
 
 fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
-    let tables = catalog.visible_tables().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
+    let tables =
+        catalog.visible_tables().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
     let views =
         catalog.views.values().map(|it| (view_oid(it.id), PUBLIC, &*it.name, "m", &*it.select));
     let plain_views = catalog

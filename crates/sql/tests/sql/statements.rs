@@ -38,7 +38,8 @@ fn a_view_has_the_fragment_of_its_query() {
     let query = "SELECT district, ts::date, avg(kwh) FILTER (WHERE ok), \
         percentile_disc(0.5) WITHIN GROUP (ORDER BY kwh) FROM r WHERE district <> 'it''s' GROUP BY 1, 2";
     let statement = database.plan(&format!("CREATE MATERIALIZED VIEW IF NOT EXISTS v AS {query}"));
-    let Ok(Statement::CreateView { name, table, select, if_not_exists: true }) = statement else {
+    let Ok(Statement::CreateView { name, table, select, if_not_exists: true, .. }) = statement
+    else {
         panic!("{statement:?}")
     };
     let view = View { id: ViewId(9), name, table, select };
@@ -102,7 +103,7 @@ fn drop_and_explain() {
     let database = Database::new();
     let plan = |sql| database.plan(sql).unwrap();
     assert!(
-        matches!(plan("DROP TABLE R"), Statement::DropTable { name, if_exists: false } if name == "r")
+        matches!(plan("DROP TABLE R"), Statement::DropTable { name, if_exists: false, purge: false } if name == "r")
     );
     assert!(matches!(
         plan("DROP MATERIALIZED VIEW IF EXISTS v"),

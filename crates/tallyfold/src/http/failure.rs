@@ -46,7 +46,7 @@ impl From<Error> for Failure {
             | Code::Timeout
             | Code::Disk
             | Code::Corrupt => StatusCode::SERVICE_UNAVAILABLE,
-            Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Code::Internal | Code::InDoubt => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self { status, error }
     }

@@ -58,6 +58,7 @@ impl Case {
             spec,
             floor: Default::default(),
             losses: Default::default(),
+            history: Default::default(),
         });
         let shard = |number: u32| {
             let last = micros("2027-01-01 12:30:07");

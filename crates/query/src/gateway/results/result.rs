@@ -215,6 +215,8 @@ impl CachedQuery {
             session: statement.session.after(snapshot, std::iter::empty()).to_string(),
             stats,
             uncommitted: None,
+            insert: None,
+            rows_affected: None,
         }
     }
 }

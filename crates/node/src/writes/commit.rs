@@ -1,0 +1,76 @@
+//! `COMMIT`: the one moment at which a transaction can take effect.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tallyfold_ledger::Staged;
+use tallyfold_model::{Code, Error, Result, Snapshot};
+use tallyfold_query::{Question, authorize_step};
+
+use super::{PendingRows, Writes};
+use crate::{Front, ask::before};
+
+impl Front {
+    /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
+    /// effect, as a whole. After any other error it never will.
+    pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
+        let steps = writes.steps.steps();
+        steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
+        let deadline = question.deadline();
+        before(deadline, self.stage_all(&mut writes)).await?;
+        loop {
+            let committing = self.ledger.transact_with(writes.steps.clone(), writes.staged());
+            match before(deadline, committing).await {
+                Ok(snapshot) => {
+                    let batches = writes.rows.values().flat_map(|rows| &rows.staged);
+                    batches.for_each(|batch| batch.note_committed());
+                    return Ok(snapshot);
+                }
+                Err(error) if error.code == Code::SerializationFailure => {
+                    if !before(deadline, self.stage_all(&mut writes)).await? {
+                        return Err(error);
+                    }
+                }
+                Err(error) if error.code.is_retryable() || error.code == Code::Internal => {
+                    return Err(Error::in_doubt(error.message));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Leaves every row in a staged batch that the ledger would take, and says if that took any work.
+    async fn stage_all(&self, writes: &mut Writes) -> Result<bool> {
+        let staging = writes.rows.values_mut().map(|rows| rows.stage_all(self));
+        Ok(try_join_all(Vec::from_iter(staging)).await?.contains(&true))
+    }
+}
+
+impl PendingRows {
+    async fn stage_all(&mut self, front: &Front) -> Result<bool> {
+        let mut has_worked = false;
+        if !self.buffer.is_empty() {
+            let staging = self.take_batch(front).await?;
+            self.staged.push(staging.await?);
+            has_worked = true;
+        }
+        for staged in &mut self.staged {
+            if let Some(again) = front.intake.restage(staged).await? {
+                *staged = Arc::new(again);
+                has_worked = true;
+            }
+        }
+        Ok(has_worked)
+    }
+}
+
+impl Writes {
+    fn staged(&self) -> Staged {
+        let ids = self.rows.iter().map(|(&known_as, rows)| (known_as, rows.table.id));
+        let batches = self.rows.values().flat_map(|rows| &rows.staged);
+        Staged {
+            reserved: ids.filter(|(known_as, id)| known_as != id).collect(),
+            commits: batches.map(|batch| batch.commit.clone()).collect(),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Adding rows to a transaction, from `INSERT` or from `COPY`.
+
+use std::{pin::pin, sync::Arc};
+
+use arrow::array::RecordBatch;
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, FuturesOrdered},
+};
+use tallyfold_host::aside;
+use tallyfold_ingest::conform;
+use tallyfold_ledger::{Step, Transaction};
+use tallyfold_model::{Result, Right, Table};
+use tallyfold_query::{Answer, OnUnreachable, Question};
+use tallyfold_sql::{Insert, InsertSource, batch_bytes, table_to_write};
+
+use super::{MOST_BATCHES, PendingRows, Writes, too_many_batches};
+use crate::{Front, ask::before};
+
+/// So many batches of one statement are copied at once, while the next is being read.
+const BATCHES_IN_FLIGHT: usize = 3;
+/// Between statements a table's rows take no more memory than this, however long the client waits.
+const IDLE_BUFFER_BYTES: usize = 1 << 20;
+/// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
+const VALUES_A_SLICE: usize = 1 << 18;
+/// Converting more than this is no work for a socket's thread.
+const QUICK_BYTES: usize = 64 << 10;
+
+impl Front {
+    /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
+    pub async fn table_to_write(&self, name: &str, question: &Question) -> Result<Arc<Table>> {
+        question.rights.require(Right::Write)?;
+        let committed = before(question.deadline(), self.catalog()).await?;
+        table_to_write(&*question.catalog(committed)?, name).cloned()
+    }
+
+    /// Adds rows to a transaction, and says how many. Their columns are matched to the table's by
+    /// name, as those of a batch are. The question's timeout applies to each batch that is staged.
+    ///
+    /// After an error the transaction has some of the rows, so it must be rolled back.
+    pub async fn add_rows(
+        &self,
+        writes: &mut Writes,
+        table: &Arc<Table>,
+        rows: impl Stream<Item = Result<RecordBatch>>,
+        question: &Question,
+    ) -> Result<u64> {
+        let mut room = MOST_BATCHES.saturating_sub(writes.staged_batches());
+        let pending = writes.pending_rows(table)?;
+        let mut slices = pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().fuse());
+        let mut staging = FuturesOrdered::new();
+        let mut count = 0;
+        while !slices.is_done() || !staging.is_empty() {
+            let wants_rows = !slices.is_done() && staging.len() < BATCHES_IN_FLIGHT;
+            let slice = tokio::select! {
+                biased;
+                Some(staged) = staging.next() => {
+                    pending.staged.push(staged?);
+                    continue;
+                }
+                slice = slices.try_next(), if wants_rows => slice?,
+            };
+            let is_last = slice.is_none();
+            if let Some(slice) = slice {
+                let owned = table.clone();
+                let bytes = batch_bytes(&slice);
+                let checked =
+                    self.host.bulk_of(bytes, move || conform(&owned.spec, &slice, count)).await?;
+                count += checked.num_rows();
+                pending.buffer.push(checked, &table.spec, &self.intake)?;
+            }
+            let is_too_large_to_keep = is_last && pending.buffer.bytes() > IDLE_BUFFER_BYTES;
+            if pending.buffer.is_full() || is_too_large_to_keep {
+                room = room.checked_sub(1).ok_or_else(too_many_batches)?;
+                let batch = before(question.deadline(), pending.take_batch(self)).await?;
+                staging.push_back(before(question.deadline(), batch));
+            }
+        }
+        Ok(count as u64)
+    }
+
+    /// Runs a planned `INSERT` within a transaction, and says how many rows it has added. What
+    /// its query has read is noted in the statement's `outcome`.
+    pub(crate) async fn insert(
+        &self,
+        writes: &mut Writes,
+        table: &Arc<Table>,
+        insert: &Insert,
+        question: &Question,
+        outcome: &mut Answer,
+    ) -> Result<u64> {
+        let rows = match insert.source()? {
+            InsertSource::Constants(rows) => stream::iter([Ok(rows)]).left_stream(),
+            InsertSource::Query(select) => {
+                // A partial answer says what it lacks, and rows that were made from one could not.
+                let on_unreachable = match question.on_unreachable {
+                    OnUnreachable::Partial => OnUnreachable::Refuse,
+                    other => other,
+                };
+                let select = Question { sql: select.into(), on_unreachable, ..question.clone() };
+                let answer = Box::pin(self.gateway.ask(select)).await?;
+                outcome.tables = answer.tables;
+                outcome.snapshot = answer.snapshot;
+                let assign = |rows: RecordBatch| {
+                    aside(batch_bytes(&rows) > QUICK_BYTES, async move { insert.assign(&rows) })
+                };
+                answer.rows.and_then(assign).right_stream()
+            }
+        };
+        self.add_rows(writes, table, rows.boxed(), question).await
+    }
+}
+
+impl Writes {
+    /// The rows for a table, which from now on must not be dropped under the transaction.
+    fn pending_rows(&mut self, table: &Arc<Table>) -> Result<&mut PendingRows> {
+        if !self.rows.contains_key(&table.id) {
+            self.steps.push(Step::Insert { id: table.id, name: table.spec.name.clone() })?;
+        }
+        let pending = self.rows.entry(table.id).or_insert_with(|| PendingRows::new(table.clone()));
+        let is_reserved = Transaction::is_pending(table.id) && pending.table.id != table.id;
+        pending.table = match is_reserved {
+            true => {
+                let Table { id, created, .. } = *pending.table;
+                Arc::new(Table { id, created, ..Table::clone(table) })
+            }
+            false => table.clone(),
+        };
+        Ok(pending)
+    }
+}
+
+fn slices_of(rows: RecordBatch, table: &Table) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+    let most = VALUES_A_SLICE.div_ceil(table.spec.columns.len());
+    let starts = stream::iter((0..rows.num_rows()).step_by(most));
+    starts.map(move |start| Ok(rows.slice(start, most.min(rows.num_rows() - start))))
+}

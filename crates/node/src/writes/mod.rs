@@ -1,0 +1,127 @@
+//! The writes of an open transaction, and their commit.
+//!
+//! A transaction is a list of [steps](tallyfold_ledger::Step) and some rows. Rows first gather in the
+//! gateway's memory, so that many small `INSERT`s make one batch. Each full batch is then *staged*: it
+//! is copied to its replicas, where it counts for nothing yet. `COMMIT` stages the rest, and sends the
+//! ledger one command with all the steps and the names of all the batches.
+//!
+//! Nothing has to be undone. A transaction that is rolled back, or whose gateway dies, leaves only
+//! uncommitted copies, which the replicas delete once their attempts are fenced.
+
+mod buffer;
+mod commit;
+mod insert;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyfold_ingest::StagedBatch;
+use tallyfold_ledger::Transaction;
+use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
+use tallyfold_query::{Answer, Question};
+use tokio::time::Instant;
+
+use self::buffer::Buffer;
+use crate::{Front, ask::before};
+
+/// The commit names each batch, and other commits wait while it is replicated.
+const MOST_BATCHES: usize = 4096;
+
+/// All that an open transaction has done. A clone shares the rows, and so serves as a savepoint.
+#[derive(Clone, Default)]
+pub struct Writes {
+    steps: Transaction,
+    /// By the ids under which the transaction knows their tables.
+    rows: BTreeMap<TableId, PendingRows>,
+}
+
+/// The rows that a transaction has added to one table.
+#[derive(Clone)]
+struct PendingRows {
+    /// The table as it was at the last insert. Once a pending one has staged rows, it has the id here
+    /// that the ledger has reserved for it.
+    table: Arc<Table>,
+    buffer: Buffer,
+    staged: Vec<Arc<StagedBatch>>,
+}
+
+impl Writes {
+    /// Its steps, under which its own statements must be planned.
+    pub fn steps(&self) -> &Transaction {
+        &self.steps
+    }
+
+    /// Whether there is nothing to commit.
+    pub fn is_empty(&self) -> bool {
+        self.steps.steps().is_empty()
+    }
+
+    /// Lets it commit only if the rows of a table are still those of a snapshot.
+    pub fn require_unchanged(&mut self, table: &Table, since: Snapshot) -> Result<()> {
+        self.steps.require_unchanged(table, since)
+    }
+
+    fn staged_batches(&self) -> usize {
+        self.rows.values().map(|rows| rows.staged.len()).sum()
+    }
+}
+
+impl Front {
+    /// Adds what a statement changes to its transaction. Without one, an `INSERT` commits by itself.
+    pub(crate) async fn carry_out(
+        &self,
+        answer: &mut Answer,
+        open: Option<&mut Writes>,
+        question: &Question,
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut own = Writes::default();
+        let commits = open.is_none();
+        let writes = open.unwrap_or(&mut own);
+        if let Some(step) = answer.uncommitted.take() {
+            writes.steps.push(step)?;
+        }
+        if let Some((insert, table)) = answer.insert.take().zip(answer.tables.pop()) {
+            let inserting = self.insert(writes, &table, &insert, question, answer);
+            answer.rows_affected = Some(before(deadline, inserting).await?);
+        }
+        if commits {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            answer.snapshot = self.commit(own, &Question { timeout, ..question.clone() }).await?;
+        }
+        Ok(())
+    }
+}
+
+impl PendingRows {
+    fn new(table: Arc<Table>) -> Self {
+        Self { table, buffer: Buffer::default(), staged: Vec::new() }
+    }
+
+    /// Gives a pending table an id under which workers will keep its rows.
+    async fn reserve_id(&mut self, front: &Front) -> Result<()> {
+        if Transaction::is_pending(self.table.id) {
+            let id = front.ledger.reserve_table(self.table.spec.clone()).await?;
+            let created = front.ledger.catalog().tables.get(&id).map(|table| table.created);
+            let created = created.ok_or_else(Error::met_a_bug)?;
+            self.table = Arc::new(Table { id, created, ..Table::clone(&self.table) });
+        }
+        Ok(())
+    }
+
+    /// Takes the buffered rows, and gives the work of staging them.
+    async fn take_batch(
+        &mut self,
+        front: &Front,
+    ) -> Result<impl Future<Output = Result<Arc<StagedBatch>>> + Send + use<>> {
+        self.reserve_id(front).await?;
+        let buffer = std::mem::take(&mut self.buffer);
+        let table = self.table.clone();
+        let intake = front.intake.clone();
+        Ok(async move { intake.stage(&table, buffer.rows(&table.spec)?).await.map(Arc::new) })
+    }
+}
+
+fn too_many_batches() -> Error {
+    let message = format!("a transaction may write {MOST_BATCHES} batches, of about 8 MiB each");
+    Error::new(Code::TooLarge, message)
+}

@@ -1,0 +1,64 @@
+//! How a session runs `COPY`.
+
+use tallyfold_sql::{CopyDirection, CopyOptions, CopyStatement, listed_columns};
+
+use super::{Session, is_question};
+use crate::{
+    copy,
+    link::Link,
+    report::{Report, Result},
+    rows::Rows,
+};
+
+impl Session {
+    pub(super) async fn copy(&mut self, link: &mut Link, sql: &str) -> Result<Rows> {
+        let CopyStatement { direction, options } = CopyStatement::parse(sql)?;
+        let count = match direction {
+            CopyDirection::In { table, columns } => {
+                self.copy_in(link, sql, &table, &columns, options).await?
+            }
+            CopyDirection::Out(select) => self.copy_out(link, &select, options).await? as u64,
+        };
+        Ok(Rows::none(&format!("COPY {count}")))
+    }
+
+    async fn copy_in(
+        &mut self,
+        link: &mut Link,
+        sql: &str,
+        table: &str,
+        columns: &[String],
+        options: CopyOptions,
+    ) -> Result<u64> {
+        self.require_writable("COPY FROM")?;
+        let question = self.question(sql).await?;
+        let front = &self.door.front;
+        let table = self.cancel.or(link, front.table_to_write(table, &question)).await??;
+        let reader = copy::begin_in(link, options, listed_columns(&table, columns)?).await?;
+        self.transaction.statements_run += 1;
+
+        let mut failure = None;
+        let rows = copy::incoming(link, reader, &mut failure);
+        let adding = front.add_rows(&mut self.transaction.writes, &table, rows, &question);
+        let added = self.cancel.or_requested(Box::pin(adding)).await?;
+        added.map_err(|error| failure.unwrap_or_else(|| error.into()))
+    }
+
+    async fn copy_out(
+        &mut self,
+        link: &mut Link,
+        select: &str,
+        options: CopyOptions,
+    ) -> Result<usize> {
+        if !is_question(select)? {
+            return Err(Report::error("0A000", "COPY (...) TO takes a query"));
+        }
+        // A position in the query would be taken for one in the whole statement.
+        let asking = self.ask(link, select, select).await;
+        let (answer, notice) = asking.map_err(|report| Report { position: None, ..report })?;
+        if let Some(notice) = notice {
+            link.send(notice.into()).await?;
+        }
+        copy::send(link, &self.cancel, answer, options).await
+    }
+}
