@@ -13,7 +13,8 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Step, Storage, Transaction,
+    Advance, Clause, Commit, Config, Fences, Inventory, Lost, Offsets, Outcome, ShardStatus, Step,
+    Storage, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -239,7 +240,7 @@ impl Ledger {
         table: TableId,
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
-        check_producer(batch)?;
+        check_producer(&batch.producer)?;
         self.0.find(table, batch).await
     }
 
@@ -314,8 +315,27 @@ impl Ledger {
 
     /// Asks that a batch count. `Unavailable` if its identity may be sealed in a partition that is out of reach.
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
-        check_producer(&commit.batch)?;
-        self.0.commit(commit).await
+        self.commit_with(commit, None).await
+    }
+
+    /// The same with a clause. `Conflict` if that does not hold, unless the batch counts already.
+    pub async fn commit_with(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
+        check_producer(&commit.batch.producer)?;
+        self.0.commit(commit, clause).await
+    }
+
+    /// The offsets of a table's producers.
+    pub fn offsets(&self, table: TableId) -> Offsets {
+        self.0.state(|state| state.offsets.get(&table).cloned().unwrap_or_default())
+    }
+
+    /// Moves a producer's offset. `Conflict` if it is at neither end of the move.
+    pub async fn advance(&self, advance: Advance) -> Result<Snapshot> {
+        check_producer(&advance.producer)?;
+        match self.command(Command::Advance(advance)).await? {
+            Done::Changed(snapshot) => Ok(snapshot),
+            other => Err(unexpected(other)),
+        }
     }
 
     /// A name for this node's attempts from now on. Fences its earlier ones.
@@ -430,8 +450,8 @@ impl Ledger {
     }
 }
 
-fn check_producer(batch: &BatchId) -> Result<()> {
-    if batch.producer.len() <= LONGEST_PRODUCER_BYTES {
+fn check_producer(producer: &str) -> Result<()> {
+    if producer.len() <= LONGEST_PRODUCER_BYTES {
         return Ok(());
     }
     let message = format!("a producer's name has at most {LONGEST_PRODUCER_BYTES} bytes");

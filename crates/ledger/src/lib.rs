@@ -29,5 +29,8 @@ mod ticks;
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{Commit, Epoch, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
+pub use rules::{
+    Advance, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus, Step,
+    Transaction, too_old,
+};
 pub use sealing::{Inventory, Lost};

@@ -1,12 +1,12 @@
 //! What a gateway offers to clients, whatever protocol they speak.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_ingest::{Intake, Steward};
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{Advance, Ledger, Offsets};
 use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
@@ -110,6 +110,23 @@ impl Front {
         let message =
             format!("retention or a loss has removed batches of snapshot {}", span.through);
         Err(Error::new(Code::Expired, message))
+    }
+
+    /// The offsets of a table's producers, with every move that was acknowledged before the call.
+    pub async fn offsets(&self, table: &str) -> Result<Offsets> {
+        let table = self.catalog().await?.table(table)?.id;
+        Ok(self.ledger.offsets(table))
+    }
+
+    /// Moves a producer's offset from the start of a range to its end, without a batch.
+    pub async fn advance(
+        &self,
+        table: &str,
+        producer: String,
+        range: Range<u64>,
+    ) -> Result<Snapshot> {
+        let table = self.catalog().await?.table(table)?.id;
+        self.ledger.advance(Advance { table, producer, from: range.start, to: range.end }).await
     }
 
     /// Has a node hand over its partitions and leave, and says whether it is still a member.

@@ -2,6 +2,7 @@
 //!
 //! Each method is one request to one node. Whether and where to try again is the caller's policy.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -71,7 +72,51 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Saved, Failure> {
-        let url = format!("{}{}", self.url, batch_path(table, producer, seq));
+        self.save(&batch_path(table, producer, seq), format, body).await
+    }
+
+    /// Saves the rows of a range of offsets, if the producer's offset is at the start of that range.
+    pub async fn append(
+        &self,
+        table: &str,
+        producer: &str,
+        offsets: Range<u64>,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Saved, Failure> {
+        let path = batch_path(table, producer, offsets.end);
+        self.save(&format!("{path}?from_offset={}", offsets.start), format, body).await
+    }
+
+    /// Moves a producer's offset over a range that has no rows.
+    pub async fn advance(
+        &self,
+        table: &str,
+        producer: &str,
+        offsets: Range<u64>,
+    ) -> Result<(), Failure> {
+        let path = format!("/v1/tables/{}/offsets/{}", escaped(table), escaped(producer));
+        let request = serde_json::json!({"from": offsets.start, "to": offsets.end});
+        self.post(&path, &request).await.map(drop)
+    }
+
+    /// The offsets of a table's producers, or of one of them.
+    pub async fn offsets(
+        &self,
+        table: &str,
+        producer: Option<&str>,
+    ) -> Result<Vec<ListedOffset>, Failure> {
+        #[derive(Deserialize)]
+        struct Listing {
+            offsets: Vec<ListedOffset>,
+        }
+        let filter = producer.map(|name| format!("?producer={}", escaped(name)));
+        let path = format!("/v1/tables/{}/offsets{}", escaped(table), filter.unwrap_or_default());
+        parse(&self.get(&path).await?).map(|listing: Listing| listing.offsets)
+    }
+
+    async fn save(&self, path: &str, format: Format, body: Bytes) -> Result<Saved, Failure> {
+        let url = format!("{}{path}", self.url);
         let request = self.http.put(url).header("content-type", format.content_type()).body(body);
         let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
         let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
@@ -454,6 +499,15 @@ pub struct Listed {
     pub snapshot: u64,
     /// Where it lives.
     pub partition: u64,
+}
+
+/// How far a producer has come in the log that it copies from.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ListedOffset {
+    /// Its name.
+    pub producer: String,
+    /// The first position that it has not dealt with.
+    pub offset: u64,
 }
 
 /// The cluster as a gateway sees it.

@@ -87,6 +87,20 @@ impl Gateways {
         body: &Bytes,
         timeout: Duration,
     ) -> Tried<Receipt> {
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(timeout);
+            async move { client.put_for_hint(table, producer, seq, Format::Arrow, body.clone()).await }
+        };
+        self.save(table, producer, attempt).await
+    }
+
+    /// Saves a producer's batch by any request that is safe to repeat, at its home if it has one.
+    pub async fn save<Attempt: Future<Output = Result<Saved, Failure>>>(
+        &self,
+        table: &str,
+        producer: &str,
+        attempt: impl Fn(&Client) -> Attempt,
+    ) -> Tried<Receipt> {
         let key = (table.to_owned(), producer.to_owned());
         let home =
             self.homes.as_ref().and_then(|homes| homes.lock().of_producer.get(&key).cloned());
@@ -102,10 +116,6 @@ impl Gateways {
                 .unwrap_or_else(|| self.next(&self.write_turn))
                 .clone()
         });
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(timeout);
-            async move { client.put_for_hint(table, producer, seq, Format::Arrow, body.clone()).await }
-        };
         let Tried { outcome, retries } = persist(nodes, attempt, Failure::is_retryable).await;
         let hint = outcome.as_ref().ok().and_then(|saved| saved.home.as_deref());
         if let Some(homes) = &self.homes {
@@ -123,6 +133,15 @@ impl Gateways {
         let is_silence = |failure: &Failure| matches!(failure, Failure::Unanswered(_));
         let gateways = std::iter::repeat_with(|| self.next(&self.query_turn).clone());
         persist(gateways, attempt, is_silence).await
+    }
+
+    /// Makes any other request that is safe to repeat, at one gateway after another.
+    pub async fn request<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn(&Client) -> Attempt,
+    ) -> Tried<T> {
+        let gateways = std::iter::repeat_with(|| self.next(&self.query_turn).clone());
+        persist(gateways, attempt, Failure::is_retryable).await
     }
 
     /// The next in turn that is not silent, or simply the next if all are.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{Commit, Ledger, Outcome};
+use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, TableId,
 };
@@ -82,10 +82,10 @@ impl LedgerClient {
         }
     }
 
-    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.commit(commit).await,
-            Self::Worker(worker) => worker.commit(commit).await,
+            Self::Gateway { ledger, .. } => ledger.commit_with(commit, clause).await,
+            Self::Worker(worker) => worker.commit(commit, clause).await,
         }
     }
 

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
-use tallyfold_ledger::{Ledger, too_old};
+use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
@@ -128,6 +128,18 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
+        self.save_with(table, batch, None, format, body).await
+    }
+
+    /// The same, but a new batch is saved only if the clause holds.
+    pub async fn save_with(
+        &self,
+        table: &str,
+        batch: BatchId,
+        clause: Option<&Clause>,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt> {
         let Shared { config, ledger, budget, backlog, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
@@ -144,7 +156,7 @@ impl Intake {
         let _admitted = backlog.admit().ok_or_else(behind)?;
         tokio::select! {
             biased;
-            verdict = self.decide(table, batch, format, body) => verdict,
+            verdict = self.decide(table, batch, clause, format, body) => verdict,
             error = ledger.cut_off() => Err(error),
         }
     }
@@ -153,6 +165,7 @@ impl Intake {
         &self,
         table: &str,
         batch: BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
@@ -160,7 +173,7 @@ impl Intake {
         let look_up = || ledger.catalog().table(table).cloned();
         let known = look_up();
         let verdict = match &known {
-            Ok(table) => self.save_in(table, &batch, format, &body).await,
+            Ok(table) => self.save_in(table, &batch, clause, format, &body).await,
             Err(unknown) => Err(unknown.clone()),
         };
         if verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate) {
@@ -169,7 +182,7 @@ impl Intake {
         ledger.newest().await?;
         match look_up() {
             newest if newest == known => verdict,
-            newest => self.save_in(&newest?, &batch, format, &body).await,
+            newest => self.save_in(&newest?, &batch, clause, format, &body).await,
         }
     }
 
@@ -177,6 +190,7 @@ impl Intake {
         &self,
         table: &Arc<Table>,
         batch: &BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
@@ -189,7 +203,7 @@ impl Intake {
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel, turn).await,
+            None => self.0.write(table, parcel, clause, turn).await,
             Some((_, entry)) if entry.digest == parcel.digest => {
                 Ok(Receipt { snapshot: entry.snapshot, rows: entry.rows, duplicate: true })
             }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Commit, Ledger, Outcome};
+use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
 use tallyfold_model::{
     Attempt, BatchId, Entry, Extent, KeySet, PartitionId, Placement, Result, Shard, Snapshot,
     TableId,
@@ -52,6 +52,7 @@ struct TakeLease(u16);
 #[derive(Serialize, Deserialize)]
 struct RelayCommit {
     commit: Commit,
+    clause: Option<Clause>,
     /// Whether the reply may wait for a query's request to this worker.
     may_linger: bool,
 }
@@ -98,9 +99,7 @@ impl Request for RelayCommit {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(ledger.clone(), |ledger, _, RelayCommit { commit, .. }| {
-        relay_commit(ledger, commit)
-    });
+    net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| relay_commit(ledger, request));
     net.serve_with(writer.clone(), |writer, _, TakeLease(count)| writer.lease(count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
@@ -114,7 +113,8 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     });
 }
 
-async fn relay_commit(ledger: Ledger, commit: Commit) -> Result<Committed> {
+async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed> {
+    let RelayCommit { commit, clause, .. } = request;
     let table = commit.shard.table;
     let producer = commit.batch.producer.clone();
     let placement = ledger.catalog().tables.get(&table).map(|table| table.spec.placement);
@@ -122,7 +122,7 @@ async fn relay_commit(ledger: Ledger, commit: Commit) -> Result<Committed> {
         // The worker may have guessed the home. A stream that has none must still claim one.
         ledger.home(table, &commit.batch, &commit.extent, commit.rows).await?;
     }
-    let outcome = ledger.commit(commit).await?;
+    let outcome = ledger.commit_with(commit, clause).await?;
     Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
 }
 
@@ -216,8 +216,8 @@ impl Relayed {
         self.producer(table, producer)?.home
     }
 
-    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
-        let request = RelayCommit { commit, may_linger: self.relay.net.is_being_queried() };
+    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
+        let request = RelayCommit { commit, clause, may_linger: self.relay.net.is_being_queried() };
         let Committed { outcome, home } = self.relay.call(&request).await?;
         let Commit { shard, batch, extent, .. } = request.commit;
         let key = (shard.table, batch.producer);

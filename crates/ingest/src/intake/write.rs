@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_ledger::{Commit, Outcome};
+use tallyfold_ledger::{Clause, Commit, Outcome};
 use tallyfold_model::{
     BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, Placement, Result, Shard,
     Table,
@@ -40,6 +40,7 @@ impl Shared {
         &self,
         table: &Arc<Table>,
         parcel: Parcel,
+        clause: Option<&Clause>,
         turn: Turn<'_>,
     ) -> Result<Receipt> {
         let Parcel { ref batch, digest, rows, ref extent, ref copy } = parcel;
@@ -81,7 +82,7 @@ impl Shared {
             let (name, extent) = (attempt.name, extent.clone());
             let commit =
                 Commit { shard, epoch, batch: batch.clone(), attempt: name, digest, rows, extent };
-            match self.ledger.commit(commit).await? {
+            match self.ledger.commit(commit, clause.cloned()).await? {
                 Outcome::Saved(snapshot) => {
                     attempt.committed();
                     return Ok(Receipt { snapshot, rows, duplicate: false });

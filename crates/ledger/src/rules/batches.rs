@@ -31,6 +31,13 @@ pub struct Commit {
     pub extent: Extent,
 }
 
+/// Something more that a commit requires and does, in the same snapshot as its batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Clause {
+    /// The producer must be at this [offset](super::Offset), and moves on to the batch's seq.
+    FromOffset(u64),
+}
+
 /// The ledger's verdict on a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {

@@ -35,6 +35,7 @@ impl State {
         catalog.views.retain(|_, view| view.table != table);
         self.shards.remove(&table);
         self.homes.remove(&table);
+        self.offsets.remove(&table);
         self.seals.remove(&table);
         self.last_discard = at;
     }

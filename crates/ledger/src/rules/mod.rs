@@ -1,7 +1,7 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, fences, floors and seals only ever rise, and a home is
+//! commit is recognised by its batch's identity, fences, floors, seals and offsets only ever rise, and a home is
 //! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
@@ -16,6 +16,7 @@ mod histogram;
 mod homes;
 mod layout;
 mod losses;
+mod offsets;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -34,7 +35,7 @@ use tallyfold_model::{
 };
 
 pub(crate) use amendment::{Amendment, Stamps};
-pub use batches::{Commit, Outcome, ShardStatus};
+pub use batches::{Clause, Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, TableSeals};
@@ -42,6 +43,8 @@ pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
+pub(crate) use offsets::wrong_offset;
+pub use offsets::{Advance, Offset, Offsets};
 pub(crate) use seats::{Health, choose_voters};
 pub use transaction::{Step, Transaction};
 
@@ -79,6 +82,13 @@ pub(crate) enum Command {
     Close(Closing),
     /// Seals a shard's closed epochs through a snapshot.
     Seal(Shard, Snapshot),
+    /// A [`Self::CheckedCommit`] with a clause.
+    CommitWith {
+        commit: Commit,
+        checked: Snapshot,
+        clause: Clause,
+    },
+    Advance(Advance),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -113,6 +123,11 @@ pub(crate) enum Done {
     Home(Option<PartitionId>),
     /// Batches have been sealed that the commit's sender did not check.
     CheckAgain,
+    /// The producer is not at the offset that the commit begins at.
+    WrongOffset {
+        from: u64,
+        actual: u64,
+    },
 }
 
 pub(crate) fn unexpected(done: Done) -> Error {
@@ -139,6 +154,7 @@ pub(crate) struct State {
     /// The newest snapshot with a change that `answers` no longer holds.
     forgotten: Snapshot,
     seals: BTreeMap<TableId, Arc<TableSeals>>,
+    pub offsets: BTreeMap<TableId, Offsets>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +178,10 @@ impl State {
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);
             }
+            Command::CommitWith { commit, checked, clause: Clause::FromOffset(from) } => {
+                return self.commit_from_offset(at, commit, checked, from, records);
+            }
+            Command::Advance(advance) => return Ok(self.advance(at, advance)),
             Command::Close(closing) => self.close(at, closing, records),
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {

@@ -8,9 +8,9 @@ use tokio::time::sleep;
 
 use super::messages::{Found, ManifestId, ReadManifest, Search};
 use crate::{
-    Commit, Epoch, Outcome,
+    Clause, Commit, Epoch, Outcome,
     node::Node,
-    rules::{Command, Done, unexpected},
+    rules::{Command, Done, unexpected, wrong_offset},
     storage::View,
 };
 
@@ -89,7 +89,7 @@ impl Node {
     }
 
     /// Has the ledger decide about a batch, unless a sealed one has its identity.
-    pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
+    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         loop {
             let checked = match self.trace(commit.shard.table, &commit.batch).await {
                 // The ledger will find that record too, unless it has been sealed or has expired.
@@ -103,17 +103,26 @@ impl Node {
                     view.head.state.next_horizon(commit.shard.table)
                 }
             };
-            let command = Command::CheckedCommit { commit: commit.clone(), checked };
+            let command = match clause.clone() {
+                None => Command::CheckedCommit { commit: commit.clone(), checked },
+                Some(clause) => Command::CommitWith { commit: commit.clone(), checked, clause },
+            };
             let (at, mut answers) = self.submit(vec![command]).await?;
-            match answers.remove(0)? {
+            let refusal = match answers.remove(0)? {
                 Done::Commit(outcome) => return Ok(outcome),
-                Done::CheckAgain => self.reached(at).await,
+                Done::CheckAgain => None,
+                // An earlier try at this very batch may be what has moved the offset.
+                Done::WrongOffset { from, actual } => {
+                    Some(wrong_offset(&commit.batch.producer, from, actual))
+                }
                 other => return Err(unexpected(other)),
-            }
+            };
+            self.reached(at).await;
             // The record may be sealed and not yet swept, and would then be found again.
             if let Some((_, saved)) = self.find(commit.shard.table, &commit.batch).await? {
                 return Ok(commit.verdict_beside(&saved));
             }
+            refusal.map_or(Ok(()), Err)?;
         }
     }
 

@@ -15,7 +15,7 @@ use tallyfold_model::{
 use super::{Head, Index, Writes, decode, encode, lsm_index::blame};
 use crate::{
     consensus::{LogId, Membership},
-    rules::TableSeals,
+    rules::{Offsets, TableSeals},
 };
 
 const PAGE_PAIRS: usize = 8192;
@@ -45,7 +45,8 @@ pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
     };
     let beginning = encode(&(old.generation, old.applied, old.membership, catalog));
     let seals = encode(&BTreeMap::<TableId, TableSeals>::new());
-    decode(&[&beginning, rest, &seals].concat()).ok()
+    let offsets = encode(&BTreeMap::<TableId, Offsets>::new());
+    decode(&[&beginning, rest, &seals, &offsets].concat()).ok()
 }
 
 /// Copies all of the index in a folder, with its note of how far it was synced.

@@ -60,8 +60,12 @@ fn authorize(rights: &Rights, method: &Method, route: &str) -> Result<()> {
     const BATCH: &str = "/v1/tables/{table}/batches/{producer}/{seq}";
     match (method.as_str(), route) {
         // Writers too need to know a table's columns, and which of their batches are saved.
-        ("GET", "/v1/tables" | "/v1/tables/{table}/batches") => Ok(()),
-        ("PUT", BATCH) => rights.require(Right::Write),
+        ("GET", "/v1/tables" | "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets") => {
+            Ok(())
+        }
+        ("PUT", BATCH) | ("POST", "/v1/tables/{table}/offsets/{producer}") => {
+            rights.require(Right::Write)
+        }
         ("DELETE", BATCH) => rights.require(Right::Remove),
         ("GET", BATCH) => rights.require(Right::Read),
         ("GET", "/v1/cluster") => rights.require_reading_everything(),

@@ -6,7 +6,10 @@ use arrow::{
 };
 use axum::{
     Json,
-    extract::{Path, Query, Request, State, rejection::PathRejection},
+    extract::{
+        Path, Query, Request, State,
+        rejection::{PathRejection, QueryRejection},
+    },
     http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
     response::IntoResponse,
 };
@@ -14,6 +17,7 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::json;
 use tallyfold_ingest::{Format, Receipt};
+use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, Snapshot};
 use tallyfold_node::Listed;
 
@@ -29,22 +33,33 @@ pub struct Name {
     seq: u64,
 }
 
+/// An unknown parameter is refused: a misspelt condition would otherwise be no condition.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Conditions {
+    from_offset: Option<u64>,
+}
+
 pub async fn save(
     State(app): Shared,
     name: Result<Path<Name>, PathRejection>,
+    conditions: Result<Query<Conditions>, QueryRejection>,
     request: Request,
 ) -> Reply {
     let understood = || -> Reply<_> {
         let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
-        Ok((app.node.intake()?, name.0, format(request.headers())?))
+        let conditions =
+            conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
+        let clause = conditions.from_offset.map(Clause::FromOffset);
+        Ok((app.node.intake()?, name.0, clause, format(request.headers())?))
     };
-    let (intake, Name { table, producer, seq }, format) = match understood() {
+    let (intake, Name { table, producer, seq }, clause, format) = match understood() {
         Ok(understood) => understood,
         Err(why) => return Err(body::decline(request, why).await),
     };
     let upload = app.uploads.batch(request).await?;
     let batch = BatchId { producer: producer.clone(), seq };
-    let saving = intake.save(&table, batch, format, upload.bytes.clone());
+    let saving = intake.save_with(&table, batch, clause.as_ref(), format, upload.bytes.clone());
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
     let home = intake.home_url(&table, &producer).await;

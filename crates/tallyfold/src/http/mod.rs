@@ -9,6 +9,7 @@ mod failure;
 mod forms;
 mod losses;
 mod metrics;
+mod offsets;
 mod query;
 mod server;
 
@@ -73,6 +74,8 @@ pub fn router(
             "/v1/tables/{table}/batches/{producer}/{seq}",
             put(batches::save).get(batches::fetch),
         )
+        .route("/v1/tables/{table}/offsets", get(offsets::list))
+        .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/cluster", get(cluster::status))

@@ -11,6 +11,7 @@ mod greed;
 mod harness;
 mod interruptions;
 mod load;
+mod offsets;
 mod operations;
 mod postgres;
 mod retention;

@@ -1,0 +1,109 @@
+//! Offsets: how far each producer has read the log that it copies from, such as a Kafka partition.
+//!
+//! A batch's identity guards against a retry of the *same* batch. A consumer that restarts cuts its
+//! batches differently, so it needs more: its batch counts only if it begins where the producer's last
+//! one ended. That is a compare-and-swap of the offset, in the same command as the commit. Offsets only
+//! rise, so a command that comes twice, or an hour late, finds another offset and changes nothing.
+//!
+//! An offset belongs to its table and not to any batch. It outlives retention and `TRUNCATE`.
+
+use rpds::RedBlackTreeMapSync as SharedMap;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
+
+use super::{Commit, Done, Outcome, Records, State, catalog::dropped};
+
+/// They are part of every checkpoint.
+const MOST_OFFSETS_OF_A_TABLE: usize = 65_536;
+
+/// The offsets of one table, by producer. Cheap to clone.
+pub type Offsets = SharedMap<String, Offset>;
+
+/// How far a producer has come. One that has no offset yet counts as being at zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offset {
+    /// The first position in its log that it has not dealt with.
+    pub next: u64,
+    /// The snapshot at which it got there.
+    pub snapshot: Snapshot,
+}
+
+/// Moves a producer's offset without a batch, past a part of its log that has no rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advance {
+    /// The table that the producer writes to.
+    pub table: TableId,
+    /// The producer.
+    pub producer: String,
+    /// Where its offset must be.
+    pub from: u64,
+    /// Where it is afterwards.
+    pub to: u64,
+}
+
+/// The refusal of a batch or an advance that does not begin at its producer's offset.
+pub(crate) fn wrong_offset(producer: &str, from: u64, actual: u64) -> Error {
+    let message = format!("the offset of producer {producer:?} is {actual}, not {from}");
+    Error::new(Code::Conflict, message)
+}
+
+impl State {
+    /// Commits a batch only if its producer is at the offset `from`, and moves that to the batch's seq.
+    pub(super) fn commit_from_offset(
+        &mut self,
+        at: Snapshot,
+        commit: Commit,
+        checked: Snapshot,
+        from: u64,
+        records: &mut impl Records,
+    ) -> Result<Result<Done>> {
+        let table = commit.shard.table;
+        let batch = commit.batch.clone();
+        if batch.seq <= from {
+            let rule = "a batch's seq is the offset after it, and so must be above from_offset";
+            return Ok(Err(Error::new(Code::BadRequest, rule)));
+        }
+        match self.offset_to_move(table, &batch.producer) {
+            Ok(actual) if actual == from => {}
+            Ok(actual) => return Ok(Ok(Done::WrongOffset { from, actual })),
+            Err(error) => return Ok(Err(error)),
+        }
+        let done = self.commit(at, commit, checked, records)?;
+        if done == Ok(Done::Commit(Outcome::Saved(at))) {
+            self.set_offset(at, table, batch.producer, batch.seq);
+        }
+        Ok(done)
+    }
+
+    pub(super) fn advance(&mut self, at: Snapshot, advance: Advance) -> Result<Done> {
+        let Advance { table, producer, from, to } = advance;
+        if to < from {
+            return Err(Error::new(Code::BadRequest, "an offset cannot go back"));
+        }
+        // An offset that is already there is most likely the work of an earlier try.
+        let actual = self.offset_to_move(table, &producer)?;
+        if actual != from && actual != to {
+            return Err(wrong_offset(&producer, from, actual));
+        }
+        self.set_offset(at, table, producer, to);
+        Ok(Done::Changed(at))
+    }
+
+    /// A producer's offset, unless the table is gone or has no room for a new producer.
+    fn offset_to_move(&self, table: TableId, producer: &str) -> Result<u64> {
+        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        let Some(offsets) = self.offsets.get(&table) else { return Ok(0) };
+        match offsets.get(producer) {
+            Some(offset) => Ok(offset.next),
+            None if offsets.size() < MOST_OFFSETS_OF_A_TABLE => Ok(0),
+            None => {
+                let rule = format!("a table keeps offsets for {MOST_OFFSETS_OF_A_TABLE} producers");
+                Err(Error::new(Code::TooLarge, rule))
+            }
+        }
+    }
+
+    fn set_offset(&mut self, at: Snapshot, table: TableId, producer: String, next: u64) {
+        self.offsets.entry(table).or_default().insert_mut(producer, Offset { next, snapshot: at });
+    }
+}

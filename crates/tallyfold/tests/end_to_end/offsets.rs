@@ -1,0 +1,81 @@
+//! Producers that copy from a log, and cut their batches differently each time.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use serde_json::json;
+use tallyfold_workload::client::{Client, Failure, Format, Receipt};
+
+use crate::harness::{Cluster, refusal};
+
+/// Saves the numbers in a range, which are also their offsets.
+async fn append(client: &Client, offsets: Range<u64>, time: &str) -> Result<Receipt, Failure> {
+    let rows = String::from_iter(offsets.clone().map(|n| format!("{n},{time}\n")));
+    let body = format!("n,ts\n{rows}").into();
+    Ok(client.append("t", "p", offsets, Format::Csv, body).await?.receipt)
+}
+
+async fn offset(client: &Client) -> u64 {
+    client.offsets("t", Some("p")).await.unwrap().first().map_or(0, |listed| listed.offset)
+}
+
+#[tokio::test]
+async fn rivals_with_different_cuts_save_each_record_once() {
+    let cluster = Cluster::with_settings(7, &["epoch_batches=2"]);
+    cluster.ask("CREATE TABLE t (n INT, ts TIMESTAMP)").await;
+    let gateway = cluster.client(0);
+    // Nodes 5 and 6 are only workers.
+    let rival = async |(node, length): (usize, u64)| loop {
+        let from = offset(&gateway).await;
+        if from == 200 {
+            break;
+        }
+        let outcome = append(&cluster.client(node), from..(from + length).min(200), "").await;
+        assert!(outcome.is_ok() || refusal(outcome).status == 409);
+    };
+    join_all([(0, 7), (1, 10), (5, 10), (6, 13)].map(rival)).await;
+    let counted = "SELECT count(*), count(DISTINCT n), max(n) FROM t";
+    assert_eq!(cluster.rows(counted).await, json!([[200, 200, 199]]));
+
+    let first = append(&cluster.client(6), 200..210, "").await.unwrap();
+    let retry = append(&cluster.client(5), 200..210, "").await.unwrap();
+    assert_eq!(retry, Receipt { duplicate: true, ..first });
+    for stale in [200..211, 211..220] {
+        let said = refusal(append(&gateway, stale, "").await);
+        assert!(said.status == 409 && said.message.contains("is 210"), "{}", said.message);
+    }
+    assert_eq!(refusal(append(&gateway, 210..210, "").await).status, 409);
+
+    for _ in 0..2 {
+        gateway.advance("t", "p", 210..300).await.unwrap();
+    }
+    assert_eq!(refusal(gateway.advance("t", "p", 210..400).await).status, 409);
+    let backwards = Range { start: 300, end: 299 };
+    assert_eq!(refusal(gateway.advance("t", "p", backwards.clone()).await).status, 400);
+    assert_eq!(refusal(append(&gateway, backwards, "").await).status, 400);
+
+    cluster.printed_by("down");
+    cluster.local.up().unwrap();
+    assert_eq!(offset(&cluster.client(1)).await, 300);
+    cluster.ask("DROP TABLE t").await;
+    cluster.ask("CREATE TABLE t (n INT, ts TIMESTAMP)").await;
+    assert_eq!(offset(&cluster.client(1)).await, 0);
+}
+
+#[tokio::test]
+async fn an_offset_outlives_the_batch_that_set_it() {
+    let cluster = Cluster::start(1);
+    let options = "WITH (time_column = 'ts', retention = '3 seconds')";
+    cluster.ask(&format!("CREATE TABLE t (n INT, ts TIMESTAMP) {options}")).await;
+    let client = cluster.client(0);
+    let soon = cluster.rows("SELECT now() + interval '2 seconds'").await;
+    append(&client, 0..5, soon[0][0].as_str().unwrap()).await.unwrap();
+    // Retention follows the newest row as well as the clock.
+    cluster.put(0, 99, "n,ts\n99,9999-01-01\n").await.unwrap();
+    while cluster.rows("SELECT count(*) FROM t").await != json!([[1]]) {}
+
+    assert_eq!(offset(&client).await, 5);
+    assert_eq!(refusal(append(&client, 0..5, "9999-01-01").await).status, 409);
+    assert_eq!(refusal(append(&client, 5..6, "2000-01-01").await).status, 410);
+    assert_eq!(offset(&client).await, 5);
+}
