@@ -28,7 +28,12 @@ impl Intake {
     /// The URL of the node to which a producer had best send its next batch for a table.
     pub async fn home_url(&self, table: &str, producer: &str) -> Option<Arc<str>> {
         let Shared { ledger, net, urls, .. } = &*self.0;
-        let preferred = [self.0.near_replica(table, producer), ledger.relaying_gateway()];
+        // A worker relays through another site while its own has no gateway. A producer that was
+        // sent there would be given homes there, and never come back.
+        let layout = ledger.layout();
+        let is_near = |gateway: &NodeId| layout.site(*gateway) == layout.site(net.me());
+        let near_gateway = ledger.relaying_gateway().filter(is_near);
+        let preferred = [self.0.near_replica(table, producer), near_gateway];
         for node in preferred.into_iter().flatten().chain([net.me()]) {
             if let Some(url) = urls.of(node).await {
                 return Some(url);

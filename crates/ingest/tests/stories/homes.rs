@@ -71,6 +71,15 @@ async fn a_home_that_dies_is_no_longer_named_and_its_successor_is() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_worker_whose_site_has_lost_its_gateway_keeps_the_producer_in_the_site() {
+    let mut scattered = Cluster::of(6).await;
+    scattered.kill(1);
+    seconds(5).await;
+    save_at(&scattered, 4, 0..1).await;
+    assert_eq!(scattered.home(4).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_is_sent_both_ways_at_once_counts_once() {
     let cluster = packed(3).await;
     let both = join(cluster.save_csv(3, 1, "v\n1"), cluster.save_csv(1, 1, "v\n1")).await;
