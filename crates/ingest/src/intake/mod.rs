@@ -25,7 +25,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
-use tallyfold_ledger::{Ledger, too_old};
+use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_store::Wanted;
@@ -142,6 +142,18 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
+        self.save_with(table, batch, None, format, body).await
+    }
+
+    /// The same, but a new batch is saved only if the clause holds.
+    pub async fn save_with(
+        &self,
+        table: &str,
+        batch: BatchId,
+        clause: Option<&Clause>,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt> {
         let Shared { config, ledger, budget, backlog, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
@@ -158,7 +170,7 @@ impl Intake {
         let _admitted = backlog.admit().ok_or_else(behind)?;
         tokio::select! {
             biased;
-            verdict = self.decide(table, batch, format, body) => verdict,
+            verdict = self.decide(table, batch, clause, format, body) => verdict,
             error = ledger.cut_off() => Err(error),
         }
     }
@@ -167,6 +179,7 @@ impl Intake {
         &self,
         table: &str,
         batch: BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
@@ -176,7 +189,7 @@ impl Intake {
         let mut is_newest = false;
         loop {
             let verdict = match &known {
-                Ok(table) => self.save_in(table, &batch, format, &body).await,
+                Ok(table) => self.save_in(table, &batch, clause, format, &body).await,
                 Err(unknown) => Err(unknown.clone()),
             };
             let was_altered =
@@ -201,10 +214,11 @@ impl Intake {
         &self,
         table: &Arc<Table>,
         batch: &BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        let verdict = self.save_as_named(table, batch, format, body).await;
+        let verdict = self.save_as_named(table, batch, clause, format, body).await;
         let is_misread =
             verdict.as_ref().is_err_and(|it| matches!(it.code, Code::BadRow | Code::Conflict));
         if is_misread
@@ -229,6 +243,7 @@ impl Intake {
         &self,
         table: &Arc<Table>,
         batch: &BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
@@ -241,7 +256,7 @@ impl Intake {
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel, turn).await,
+            None => self.0.write(table, parcel, clause, turn).await,
             Some((_, entry)) if entry.digest == parcel.digest => Ok(Receipt::of_duplicate(&entry)),
             Some(_) => Err(conflict(batch)),
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_ledger::{Commit, Outcome};
+use tallyfold_ledger::{Clause, Commit, Outcome};
 use tallyfold_model::{
     BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement,
     Result, Shard, Snapshot, Table,
@@ -172,6 +172,7 @@ impl Shared {
         &self,
         table: &Arc<Table>,
         parcel: Parcel,
+        clause: Option<&Clause>,
         turn: Turn<'_>,
     ) -> Result<Receipt> {
         let rows = parcel.rows;
@@ -180,7 +181,7 @@ impl Shared {
         loop {
             let (attempt, commit) = copier.copy().await?;
             turn.take().into_iter().for_each(Turn::arrived);
-            match self.ledger.commit(commit).await? {
+            match self.ledger.commit(commit, clause.cloned()).await? {
                 Outcome::Saved(snapshot) => {
                     attempt.committed();
                     return Ok(Receipt { snapshot, rows, duplicate: false });
