@@ -2,6 +2,7 @@
 //!
 //! As SQL writes them they have fractions, `FILTER`, `DISTINCT` and `WITHIN GROUP`. [`resolve`]
 //! moves all that into the [`Statistic`] and the argument, which is all that a worker needs.
+//! The two arguments of `corr` or `arg_max` become one record.
 
 use std::sync::Arc;
 
@@ -16,13 +17,14 @@ use datafusion::{
         lit, when,
     },
 };
-use tallyfold_summary::{Fraction, Kind, Statistic};
+use tallyfold_summary::{Fraction, Kind, Regression, Statistic};
 
 use crate::{
     accumulator::Summarised,
     error::{bad_sql, carry, unsupported},
+    names::FUNCTIONS,
     scalar,
-    types::{TIMESTAMP, canonical, is_wall_clock, type_name, with_timestamps},
+    types::{TIMESTAMP, canonical, holds, is_wall_clock, type_name, with_timestamps},
     typing::Typer,
 };
 
@@ -57,9 +59,30 @@ pub(crate) fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
         ("approx_quantile", ApproxQuantile(half)),
         ("approx_median", ApproxQuantile(half)),
         ("approx_top_k", ApproxTopK(1)),
+        ("arg_min", ArgMin),
+        ("min_by", ArgMin),
+        ("arg_max", ArgMax),
+        ("max_by", ArgMax),
+        ("regr_count", RegrCount),
+        ("mode", Mode { descending: false }),
     ];
-    all.into_iter().map(|(name, statistic)| function(name, statistic))
+    let regressions = REGRESSIONS.map(|(name, statistic)| (name, Regression(statistic)));
+    all.into_iter().chain(regressions).map(|(name, statistic)| function(name, statistic))
 }
+
+const REGRESSIONS: [(&str, Regression); 11] = [
+    ("corr", Regression::Corr),
+    ("covar_pop", Regression::CovarPop),
+    ("covar_samp", Regression::CovarSamp),
+    ("regr_avgx", Regression::AvgX),
+    ("regr_avgy", Regression::AvgY),
+    ("regr_sxx", Regression::Sxx),
+    ("regr_syy", Regression::Syy),
+    ("regr_sxy", Regression::Sxy),
+    ("regr_slope", Regression::Slope),
+    ("regr_intercept", Regression::Intercept),
+    ("regr_r2", Regression::R2),
+];
 
 fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::from(Summarise { name, statistic }))
@@ -68,6 +91,17 @@ fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
 /// `min(argument)`, for a plan that is typed already.
 pub(crate) fn min(argument: Expr) -> Expr {
     function("min", Statistic::Min).call(vec![argument])
+}
+
+/// The array of the values of pairs `(value, sort key)`, for a plan that is typed already.
+pub(crate) fn array(pairs: Expr, distinct: bool) -> Expr {
+    let statistic = if distinct { Statistic::ArrayAggDistinct } else { Statistic::ArrayAgg };
+    function("array_agg", statistic).call(vec![pairs])
+}
+
+/// Two values as the one argument of a statistic that takes pairs.
+pub(crate) fn pair(first: Expr, second: Expr) -> Expr {
+    FUNCTIONS.scalars["struct"].call(vec![first, second])
 }
 
 /// The same call with one argument and no clauses. `DISTINCT` stays only where the statistic must
@@ -99,14 +133,21 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
         (_, ApproxTopK(_), [_, Expr::Literal(ScalarValue::Int32(Some(k @ 0..)), _)]) => {
             ApproxTopK(*k as u32)
         }
-        (_, _, [_]) if usage(name).is_none() => statistic.clone(),
+        (_, Mode { .. }, [_]) => Mode { descending: order_by.first().is_some_and(|key| !key.asc) },
+        (_, _, [_, _]) if statistic.kind().takes_pairs() => statistic.clone(),
+        (_, _, [_]) if usage(name, statistic).is_none() => statistic.clone(),
         _ => {
-            let usage = usage(name).unwrap_or("(x)");
+            let usage = usage(name, statistic).unwrap_or("(x)");
             return Err(bad_sql(format!("\"{name}\" is written {name}{usage}")));
         }
     };
     let mut argument = match statistic {
         CountDistinct | ApproxCountDistinct => counted(args, typer)?,
+        // A histogram tells -0 from 0, which to `mode` are one value.
+        Mode { .. } if typer.type_of(&args[0])?.is_floating() => {
+            typer.comparable(args[0].clone())?
+        }
+        _ if statistic.kind().takes_pairs() => paired(&statistic, args, typer)?,
         _ => args[0].clone(),
     };
     let is_constant = matches!(&argument, Expr::Literal(value, _) if !value.is_null());
@@ -121,16 +162,34 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
     if let Some(condition) = filter {
         argument = when(typer.condition(*condition)?, argument).end()?;
     }
-    let repeats_matter = !matches!(
-        statistic.kind(),
-        Kind::Min | Kind::Max | Kind::DistinctValues | Kind::DistinctSketch
-    );
-    let (function, distinct) = (function(name, statistic), distinct && repeats_matter);
+    let distinct = distinct && !statistic.kind().ignores_repeats();
+    let function = function(name, statistic);
     Ok(AggregateFunction::new_udf(function, vec![argument], distinct, None, Vec::new(), None))
 }
 
-fn usage(name: &str) -> Option<&'static str> {
+/// The record of a call's two arguments, each in the type that its statistic takes.
+fn paired(statistic: &Statistic, arguments: Vec<Expr>, typer: &Typer) -> Result<Expr> {
+    let converted = |argument: &Expr| {
+        let given = typer.type_of(argument)?;
+        let is_number = statistic.kind() == Kind::Comoments && argument.as_literal().is_some();
+        match given {
+            DataType::Utf8 if is_number => typer.convert(argument.clone(), &DataType::Float64),
+            _ => typer.convert(argument.clone(), &input_type(statistic, &given)),
+        }
+    };
+    let first = converted(&arguments[0])?;
+    let second = converted(&arguments[1])?;
+    Ok(match statistic {
+        Statistic::ArgMin | Statistic::ArgMax => pair(first, typer.comparable(second)?),
+        _ => pair(first, second),
+    })
+}
+
+fn usage(name: &str, statistic: &Statistic) -> Option<&'static str> {
     match name {
+        _ if statistic.kind() == Kind::Comoments => Some("(y, x)"),
+        _ if statistic.kind().takes_pairs() => Some("(x, by)"),
+        "mode" => Some("() WITHIN GROUP (ORDER BY x)"),
         "percentile_disc" | "percentile_cont" => Some("(fraction) WITHIN GROUP (ORDER BY x)"),
         "approx_quantile" => Some("(x, fraction)"),
         "approx_top_k" => Some("(x, k) with a constant k"),
@@ -179,11 +238,21 @@ impl AggregateUDFImpl for Summarise {
     }
 
     fn supports_within_group_clause(&self) -> bool {
-        self.name.starts_with("percentile_")
+        self.name.starts_with("percentile_") || self.name == "mode"
     }
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         let name = self.name;
+        // Until `resolve` has paired and checked the arguments, only the result's type matters.
+        match (&self.statistic, given) {
+            (_, [DataType::Struct(_)]) => {}
+            (Statistic::RegrCount, _) => return Ok(DataType::Int64),
+            (Statistic::Regression(_), _) => return Ok(DataType::Float64),
+            (Statistic::ArgMin | Statistic::ArgMax, [value, ..]) => {
+                return Ok(input_type(&self.statistic, value));
+            }
+            _ => {}
+        }
         match (self.statistic.kind(), given.first().map(|given| input_type(&self.statistic, given)))
         {
             (
@@ -193,8 +262,13 @@ impl AggregateUDFImpl for Summarise {
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),
-            (_, Some(input)) if is_wall_clock(&input) => {
-                Ok(with_timestamps(&self.return_type(&[TIMESTAMP])?, &input))
+            (_, Some(input)) if holds(&input, is_wall_clock) => {
+                let result = self.return_type(&[with_timestamps(&input, &TIMESTAMP)])?;
+                let value = match &input {
+                    DataType::Struct(pair) => pair[0].data_type(),
+                    single => single,
+                };
+                Ok(if is_wall_clock(value) { with_timestamps(&result, value) } else { result })
             }
             (_, Some(input)) => (self.statistic.result_type(&input))
                 .map_err(|error| carry(error.at(format_args!("\"{name}\"")))),
@@ -205,6 +279,7 @@ impl AggregateUDFImpl for Summarise {
     fn default_value(&self, result: &DataType) -> Result<ScalarValue> {
         match self.statistic.kind() {
             Kind::Count | Kind::DistinctValues | Kind::DistinctSketch => Ok(0i64.into()),
+            _ if self.statistic == Statistic::RegrCount => Ok(0i64.into()),
             _ => ScalarValue::try_from(result),
         }
     }

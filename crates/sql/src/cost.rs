@@ -19,7 +19,7 @@ const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim cast character_length chr
     md5 numeric octet_length parse_wall_clock reverse right rtrim split_part starts_with strpos \
     substr timezone to_char to_hex upper";
 /// Functions whose result is at most all their arguments together.
-const JOINING_FUNCTIONS: [&str; 4] = ["||", "concat", "greatest", "least"];
+const JOINING_FUNCTIONS: [&str; 5] = ["||", "concat", "greatest", "least", "struct"];
 /// A character may become three times as long in upper case.
 const GROWTH: usize = 3;
 /// The longest that a number or a time is as text.
@@ -155,6 +155,10 @@ impl Walk<'_> {
         if JOINING_FUNCTIONS.contains(&call.name()) {
             return Some((data_type, total_size(&arguments)));
         }
+        if call.name() == "sort_key" {
+            let padding = Bytes::per_row(FORMATTED_BYTES * arguments.len());
+            return Some((data_type, total_size(&arguments).times(GROWTH) + padding));
+        }
         LINEAR_FUNCTIONS.split(' ').find(|name| *name == call.name())?;
         for (expr, argument) in call.args.iter().zip(&arguments).skip(1) {
             if !is_fixed(&argument.data_type) {
@@ -249,6 +253,7 @@ mod tests {
             "date_trunc('day', ts AT TIME ZONE 'Europe/Zurich') AT TIME ZONE 'Europe/Zurich'",
             "extract(hour FROM ts), to_char(ts, 'YYYY-MM'), date_bin('5 minutes', ts, '2000-01-01')",
             "upper(s) || '-' || n, coalesce(substr(s, 2), 'none'), split_part(s, '/', 1)::int",
+            "CASE WHEN n > 0 THEN (d, s) END, sort_key(ts, true, false, s, false, true)",
             "s LIKE 'a%', s NOT ILIKE '%b_', length(trim(s)), s ~* '^a+(b|c)$'",
         ] {
             assert!(is_bounded(value), "{value}");

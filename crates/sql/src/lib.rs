@@ -6,8 +6,8 @@
 //! 1. `syntax` parses it and spells PostgreSQL's habits out.
 //! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
-//! 4. `ties` makes each order under a `LIMIT` total, and `expand` turns grouping sets and
-//!    `sum(DISTINCT x)` into plain aggregates.
+//! 4. `ties` makes each order under a `LIMIT` total. `lists` and `expand` turn `string_agg`, grouping
+//!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
@@ -36,6 +36,7 @@ mod ddl;
 mod error;
 mod expand;
 mod fragment;
+mod lists;
 mod names;
 mod parameters;
 mod pipeline;
@@ -76,7 +77,7 @@ pub use size::batch_bytes;
 pub use steps::run_whole;
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
-pub use tallyfold_summary::Statistic;
+pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, statements, words,
 };

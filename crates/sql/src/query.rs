@@ -26,6 +26,7 @@ use crate::{
     cut::{Stage, cut},
     error_of,
     expand::expand,
+    lists,
     pipeline::Pipeline,
     scalar,
     session::{self, Session},
@@ -91,7 +92,7 @@ impl Query {
         readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let plan = without_unread_columns(expand(break_ties(typed)?)?)?;
+        let plan = without_unread_columns(expand(lists::as_statistics(break_ties(typed)?)?)?)?;
         let promised = promises(&plan, &[])?;
         let (prerequisites, stage) = cut(plan)?;
         let mut query = Self::of(stage, session);

@@ -14,7 +14,7 @@ use tallyfold_model::{Error, Result};
 use crate::{
     Statistic,
     count::add_counts,
-    percentile,
+    mode, percentile,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -328,6 +328,9 @@ impl<V: Value> Summary for Histogram<V> {
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
-        percentile::finish(states, statistic, input)
+        match *statistic {
+            Statistic::Mode { descending } => mode::finish(states, descending, input),
+            _ => percentile::finish(states, statistic, input),
+        }
     }
 }

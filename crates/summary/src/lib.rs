@@ -9,7 +9,10 @@
 //! | kind | holds | any order and tree gives |
 //! | --- | --- | --- |
 //! | count, sum, moments | n, Σx and Σx², never rounded | the same bits |
+//! | comoments | the same of two columns, and Σxy | the same bits |
 //! | min, max | one value | the same bits |
+//! | arg min, arg max | one value with its rank | the same bits |
+//! | list, distinct list | every value with its sort key | the same bits |
 //! | distinct values, histogram | every value, every value with its count | the same bits |
 //! | distinct sketch | ids, then coupons, then UltraLogLog registers | the same bits |
 //! | quantiles | a histogram, thinned once it is large | the same bound |
@@ -17,14 +20,19 @@
 //!
 //! This crate must not know about SQL, disks or the network.
 
+mod arg_extreme;
+mod comoments;
 mod count;
 mod distinct;
 mod exact;
 mod extreme;
 mod frequent;
 mod histogram;
+mod list;
+mod mode;
 mod moments;
 mod narrowing;
+mod pair;
 mod percentile;
 mod quantiles;
 mod states;
@@ -36,4 +44,4 @@ mod wire;
 
 pub use narrowing::Thinning;
 pub use states::States;
-pub use statistic::{Bound, Fraction, Kind, Statistic};
+pub use statistic::{Bound, Fraction, Kind, Regression, Statistic};

@@ -17,21 +17,8 @@ use crate::{
     histogram::{Entry, Histogram},
     percentile::ranks,
     quantiles::thin,
-    value::{NARROW_DIGITS, Text, Value},
+    value::{Value, for_value_type},
 };
-
-/// Calls a function that is generic over the form in which the states keep their values.
-macro_rules! typed {
-    ($function:ident($states:expr, $($argument:expr),*)) => {
-        match *$states.input() {
-            DataType::Utf8 => $function::<Text>($states, $($argument),*),
-            DataType::Decimal128(digits, _) if digits > NARROW_DIGITS => {
-                $function::<i128>($states, $($argument),*)
-            }
-            _ => $function::<i64>($states, $($argument),*),
-        }
-    };
-}
 
 /// How many distinct values some histograms hold, and how many of them their samples do.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,18 +33,18 @@ pub struct Thinning {
 impl States {
     /// A sample of each of these groups. `salt` must differ among samples that will be merged.
     pub fn sampled(&self, groups: &[usize], salt: u64) -> (Self, Thinning) {
-        typed!(sampled(self, groups, salt))
+        for_value_type!(self.input(), V => sampled::<V>(self, groups, salt))
     }
 
     /// From merged samples, these groups' brackets, which reach so many blurs to either side of each
     /// percentile. A group gets none if they would hold half of it.
     pub fn brackets(&self, groups: &[usize], percentiles: &[Statistic], blurs: f64) -> Self {
-        typed!(brackets(self, groups, percentiles, blurs))
+        for_value_type!(self.input(), V => brackets::<V>(self, groups, percentiles, blurs))
     }
 
     /// All the groups, each collapsed outside the brackets that `places` names for it, if any.
     pub fn collapsed(&self, brackets: &Self, places: &[Option<usize>]) -> Self {
-        typed!(collapsed(self, brackets, places))
+        for_value_type!(self.input(), V => collapsed::<V>(self, brackets, places))
     }
 
     /// Whether these percentiles of the merged, collapsed groups are the true ones.
@@ -67,7 +54,7 @@ impl States {
         brackets: &Self,
         places: &[Option<usize>],
     ) -> bool {
-        typed!(are_bracketed(self, percentiles, brackets, places))
+        for_value_type!(self.input(), V => are_bracketed::<V>(self, percentiles, brackets, places))
     }
 }
 

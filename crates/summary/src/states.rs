@@ -14,17 +14,21 @@ use tallyfold_model::{Code, Error, Result};
 
 use crate::{
     Kind, Statistic,
+    arg_extreme::ArgExtreme,
+    comoments::Comoments,
     count::Count,
     distinct::{DistinctSketch, DistinctValues},
     exact::{Doubles, FixedPointSums, NarrowIntegers, Total, WideIntegers},
     extreme::{Max, Min},
     frequent::Frequent,
     histogram::Histogram,
+    list::List,
     moments::Moments,
+    pair,
     quantiles::Quantiles,
     sum::Sum,
     summary::Summary,
-    value::{Input, NARROW_DIGITS, Text, Value},
+    value::{Input, NARROW_DIGITS, Text, Value, for_value_type},
 };
 
 /// One state for each group, all of one kind and input type. A group is an index; naming one
@@ -40,6 +44,7 @@ impl States {
     pub fn new(kind: Kind, input: &DataType) -> Result<Self> {
         kind.check_input(input)?;
         let column = match *input {
+            DataType::Struct(_) if kind.takes_pairs() => of_pairs(kind, pair::types(input)?),
             DataType::Utf8 => of_values::<Text>(kind),
             DataType::Float64 => of_numbers::<Doubles>(kind),
             DataType::Decimal128(digits, _) if digits > NARROW_DIGITS => {
@@ -244,7 +249,32 @@ fn of_values<V: Value>(kind: Kind) -> Box<dyn AnyColumn> {
         Kind::Histogram => Column::<Histogram<V>>::boxed(),
         Kind::Quantiles => Column::<Quantiles<V>>::boxed(),
         Kind::Frequent => Column::<Frequent<V>>::boxed(),
-        Kind::Sum | Kind::Moments => unreachable!("only numbers pass `check_input`"),
+        _ => unreachable!("`check_input` passes only numbers or pairs for {kind:?}"),
+    }
+}
+
+fn of_pairs(kind: Kind, [first, second]: [&DataType; 2]) -> Box<dyn AnyColumn> {
+    let is_narrow_integer = |input: &DataType| match *input {
+        DataType::Decimal128(digits, _) => digits <= NARROW_DIGITS,
+        _ => input.is_integer(),
+    };
+    match kind {
+        Kind::Comoments if is_narrow_integer(first) && is_narrow_integer(second) => {
+            Column::<Comoments<NarrowIntegers>>::boxed()
+        }
+        Kind::Comoments => Column::<Comoments<Doubles>>::boxed(),
+        _ => for_value_type!(first, V => of_keyed_values::<V>(kind, second)),
+    }
+}
+
+/// The states that keep values of type `V`, which they choose or sort by a key.
+fn of_keyed_values<V: Value>(kind: Kind, key: &DataType) -> Box<dyn AnyColumn> {
+    match kind {
+        Kind::ArgMin => for_value_type!(key, K => Column::<ArgExtreme<V, K, false>>::boxed()),
+        Kind::ArgMax => for_value_type!(key, K => Column::<ArgExtreme<V, K, true>>::boxed()),
+        Kind::List => Column::<List<V, false>>::boxed(),
+        Kind::DistinctList => Column::<List<V, true>>::boxed(),
+        _ => unreachable!("{kind:?} has no key"),
     }
 }
 
@@ -345,7 +375,7 @@ impl<S: Summary> AnyColumn for Column<S> {
                 start += run.len();
             }
         };
-        match column.logical_nulls() {
+        match S::Input::skipped(column) {
             Some(nulls) => nulls.valid_slices().for_each(add_rows),
             None => add_rows((0, groups.len())),
         }
@@ -374,7 +404,7 @@ impl<S: Summary> AnyColumn for Column<S> {
                 ends[code as usize] += 1;
             }
         };
-        match column.logical_nulls() {
+        match S::Input::skipped(column) {
             Some(nulls) => nulls.valid_slices().for_each(sort_rows),
             None => sort_rows((0, codes.len())),
         }

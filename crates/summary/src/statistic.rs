@@ -6,7 +6,12 @@ use arrow::datatypes::{DataType, Field, Fields};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, ColumnType, Error, Result};
 
-/// A number computed from the values of one group. NULLs never count.
+use crate::pair;
+
+/// A number computed from the values of one group. NULLs never count, except as items of an array.
+///
+/// A statistic of two values takes them as a record with two fields. Fragments name a statistic by its
+/// position here, so new ones go last.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Statistic {
     /// How many values there are.
@@ -41,6 +46,50 @@ pub enum Statistic {
     ApproxQuantile(Fraction),
     /// Up to this many of the most frequent values, each with about its count.
     ApproxTopK(u32),
+    /// Of pairs `(value, rank)`, the value with the least rank. Ties go to the smaller value.
+    ArgMin,
+    /// Of pairs `(value, rank)`, the value with the greatest rank. Ties go to the smaller value.
+    ArgMax,
+    /// How many pairs of numbers there are.
+    RegrCount,
+    /// Something of the least-squares line through pairs `(y, x)`: the true value, rounded once.
+    Regression(Regression),
+    /// The most frequent value.
+    Mode {
+        /// Whether a tie goes to the greatest value, and not to the least.
+        descending: bool,
+    },
+    /// Of pairs `(value, sort key)`, an array of the values in the order of their keys.
+    ArrayAgg,
+    /// As [`Self::ArrayAgg`], with each pair once.
+    ArrayAggDistinct,
+}
+
+/// The statistics of two variables, as the SQL standard defines them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Regression {
+    /// Pearson's correlation coefficient.
+    Corr,
+    /// The population covariance.
+    CovarPop,
+    /// The sample covariance.
+    CovarSamp,
+    /// The mean of x.
+    AvgX,
+    /// The mean of y.
+    AvgY,
+    /// The sum of the squared deviations of x.
+    Sxx,
+    /// The sum of the squared deviations of y.
+    Syy,
+    /// The sum of the products of the deviations.
+    Sxy,
+    /// The slope of the line.
+    Slope,
+    /// The line's y where x is 0.
+    Intercept,
+    /// The square of the correlation coefficient.
+    R2,
 }
 
 impl Statistic {
@@ -63,6 +112,12 @@ impl Statistic {
             Self::ApproxCountDistinct => Kind::DistinctSketch,
             Self::ApproxQuantile(_) => Kind::Quantiles,
             Self::ApproxTopK(_) => Kind::Frequent,
+            Self::ArgMin => Kind::ArgMin,
+            Self::ArgMax => Kind::ArgMax,
+            Self::RegrCount | Self::Regression(_) => Kind::Comoments,
+            Self::Mode { .. } => Kind::Histogram,
+            Self::ArrayAgg => Kind::List,
+            Self::ArrayAggDistinct => Kind::DistinctList,
         }
     }
 
@@ -81,6 +136,12 @@ impl Statistic {
         self.kind().check_input(input)?;
         Ok(match self {
             Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
+            Self::RegrCount => DataType::Int64,
+            Self::Regression(_) => DataType::Float64,
+            Self::ArgMin | Self::ArgMax => pair::types(input)?[0].clone(),
+            Self::ArrayAgg | Self::ArrayAggDistinct => {
+                DataType::new_list(pair::types(input)?[0].clone(), true)
+            }
             Self::Sum => match *input {
                 DataType::Int32 => DataType::Int64,
                 DataType::Int64 => DataType::Decimal128(38, 0),
@@ -95,6 +156,7 @@ impl Statistic {
             }
             Self::Min
             | Self::Max
+            | Self::Mode { .. }
             | Self::PercentileDisc(_)
             | Self::PercentileDiscDesc(_)
             | Self::PercentileCont(_)
@@ -139,6 +201,16 @@ pub enum Kind {
     Quantiles,
     /// The values that are frequent, with their counts.
     Frequent,
+    /// The value with the least rank, and that rank.
+    ArgMin,
+    /// The value with the greatest rank, and that rank.
+    ArgMax,
+    /// n, Σx, Σy, Σx², Σy² and Σxy.
+    Comoments,
+    /// Every value with its sort key.
+    List,
+    /// Every distinct value with its sort key.
+    DistinctList,
 }
 
 impl Kind {
@@ -156,19 +228,40 @@ impl Kind {
 
     /// Whether it may grow with each value that it is given.
     pub fn holds_values(self) -> bool {
-        !self.is_made_of_totals() && !matches!(self, Self::Min | Self::Max)
+        use Kind::{ArgMax, ArgMin, Comoments, Max, Min};
+        !self.is_made_of_totals() && !matches!(self, Min | Max | ArgMin | ArgMax | Comoments)
     }
 
     /// Whether a value that comes again leaves the state as it was.
     pub fn ignores_repeats(self) -> bool {
-        matches!(self, Self::Min | Self::Max | Self::DistinctValues | Self::DistinctSketch)
+        use Kind::{ArgMax, ArgMin, DistinctList, DistinctSketch, DistinctValues, Max, Min};
+        matches!(self, Min | Max | ArgMin | ArgMax | DistinctValues | DistinctSketch | DistinctList)
+    }
+
+    /// Whether it takes two values of each row, as a record with two fields.
+    pub fn takes_pairs(self) -> bool {
+        use Kind::{ArgMax, ArgMin, Comoments, DistinctList, List};
+        matches!(self, ArgMin | ArgMax | Comoments | List | DistinctList)
     }
 
     pub(crate) fn check_input(self, input: &DataType) -> Result<()> {
+        if !self.takes_pairs() {
+            return self.check_value(input);
+        }
+        let [first, second] = pair::types(input)?;
+        if matches!(self, Self::List | Self::DistinctList) && *second != DataType::Utf8 {
+            return Err(Error::new(Code::BadSql, "a sort key must be text"));
+        }
+        self.check_value(first).and(self.check_value(second))
+    }
+
+    fn check_value(self, input: &DataType) -> Result<()> {
         use ColumnType::{BigInt, Decimal, Double, Int};
         let message = match (self, ColumnType::from_arrow(input)) {
             (Self::Count, _) | (_, Some(Int | BigInt | Decimal { .. } | Double)) => return Ok(()),
-            (Self::Sum | Self::Moments, Some(other)) => format!("a number is needed, not {other}"),
+            (Self::Sum | Self::Moments | Self::Comoments, Some(other)) => {
+                format!("a number is needed, not {other}")
+            }
             (_, Some(_)) => return Ok(()),
             (_, None) => format!("values of type {input} cannot be summarised"),
         };

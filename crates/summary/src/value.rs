@@ -8,6 +8,7 @@ use std::{borrow::Cow, hash::Hash, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, PrimitiveArray, StringArray},
+    buffer::NullBuffer,
     datatypes::{ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type},
     datatypes::{Int32Type, Int64Type, TimestampMicrosecondType},
 };
@@ -17,6 +18,27 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Decimals of up to this many digits are held as `i64`.
 pub const NARROW_DIGITS: u8 = 18;
+
+/// Evaluates an expression with a name for the [`Value`] in which states keep that Arrow type.
+macro_rules! for_value_type {
+    ($data_type:expr, $name:ident => $body:expr) => {
+        match *$data_type {
+            DataType::Utf8 => {
+                type $name = $crate::value::Text;
+                $body
+            }
+            DataType::Decimal128(digits, _) if digits > $crate::value::NARROW_DIGITS => {
+                type $name = i128;
+                $body
+            }
+            _ => {
+                type $name = i64;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use for_value_type;
 
 /// A value as it lies in a column, before anyone has decided to keep it.
 pub type Raw<'a, I> = <I as Input>::Raw<'a>;
@@ -28,6 +50,11 @@ pub trait Input: 'static {
 
     /// One for each row, with anything at all for a NULL. With `one_zero`, -0 is read as 0.
     fn read(column: &dyn Array, one_zero: bool) -> Result<Cow<'_, [Self::Raw<'_>]>>;
+
+    /// The rows that do not count, as the NULLs of a buffer.
+    fn skipped(column: &dyn Array) -> Option<NullBuffer> {
+        column.logical_nulls()
+    }
 
     /// One for each of the integers that a column is stored as. Text is never asked for this.
     fn of_integers(_integers: &[i64]) -> Cow<'_, [Self::Raw<'_>]> {

@@ -11,8 +11,10 @@
 mod cell;
 mod compare;
 mod fetch;
+mod lists;
 mod naive;
 mod recompute;
+mod regression;
 #[cfg(test)]
 mod tests;
 

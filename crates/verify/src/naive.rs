@@ -19,9 +19,12 @@ use datafusion::{
 use num_bigint::BigInt;
 use num_rational::BigRational;
 use num_traits::{ToPrimitive, Zero};
-use tallyfold_sql::{Statistic, statistic_of};
+use tallyfold_sql::{Regression, Statistic, statistic_of};
 
-use crate::cell::Cell;
+use crate::{
+    cell::Cell,
+    regression::{self, Sample},
+};
 
 const DISTINCT_PERCENT: u64 = 2;
 const RANK_ERROR: f64 = 0.01;
@@ -109,12 +112,39 @@ impl Tally {
 
     /// The sum of the values raised to a power. They are all finite.
     fn power_sum(&self, power: i32) -> BigRational {
-        let scale = if let DataType::Decimal128(_, scale) = self.input { scale as u32 } else { 0 };
-        let fraction = |value: &Cell| match *value {
-            Cell::Whole(digits) => BigRational::new(digits.into(), BigInt::from(10).pow(scale)),
-            _ => value.as_double().and_then(BigRational::from_float).unwrap_or_default(),
+        let term = |(value, count)| fraction(value, &self.input).pow(power) * BigInt::from(count);
+        self.values().map(term).sum()
+    }
+
+    /// The values of a statistic that takes two, in the order of [`Self::values`].
+    fn pairs(&self) -> impl Iterator<Item = &[Cell]> {
+        self.counts.keys().filter_map(|pair| match pair {
+            Cell::Many(sides) => Some(&sides[..]),
+            _ => None,
+        })
+    }
+
+    /// The smallest value among the pairs that have this rank.
+    fn value_with(&self, rank: Option<&Cell>) -> Cell {
+        let values = self.pairs().filter(|pair| Some(&pair[1]) == rank).map(|pair| &pair[0]);
+        values.min().cloned().unwrap_or(Cell::Null)
+    }
+
+    fn mode(&self, descending: bool) -> Cell {
+        let most = self.values().map(|(_, count)| count).max();
+        let mut modes = self.values().filter(|&(_, count)| Some(count) == most);
+        let first = if descending { modes.next_back() } else { modes.next() };
+        first.map_or(Cell::Null, |(value, _)| value.clone())
+    }
+
+    fn regression(&self, statistic: Regression) -> Result<Cell> {
+        let DataType::Struct(fields) = &self.input else { bail!("a regression is of pairs") };
+        let sample = |side: usize| Sample {
+            values: self.pairs().map(|it| fraction(&it[side], fields[side].data_type())).collect(),
+            beyond_numbers: beyond_numbers(self.pairs().map(|pair| &pair[side])),
         };
-        self.values().map(|(value, count)| fraction(value).pow(power) * BigInt::from(count)).sum()
+        let weights = Vec::from_iter(self.values().map(|(_, count)| count));
+        regression::evaluate(statistic, &[0, 1].map(sample), &weights)
     }
 
     fn finish(&self) -> Result<Cell> {
@@ -123,7 +153,7 @@ impl Tally {
         let n = rows as f64;
         let slack = distinct * DISTINCT_PERCENT / 100;
         Ok(match (&self.statistic, self.side) {
-            (Count, _) => Cell::Whole(rows.into()),
+            (Count | RegrCount, _) => Cell::Whole(rows.into()),
             (CountDistinct, _) | (ApproxCountDistinct, Side::Truth) => Cell::Whole(distinct.into()),
             (ApproxCountDistinct, Side::Least) => Cell::Whole((distinct - slack).into()),
             (ApproxCountDistinct, Side::Greatest) => Cell::Whole((distinct + slack).into()),
@@ -149,21 +179,23 @@ impl Tally {
                 })
             }
             (Sum | Avg | VarSamp | VarPop | StddevSamp | StddevPop, _) => self.moment(rows)?,
-            (ApproxTopK(_), _) => bail!("a list is not one value"),
+            (ArgMin, _) => self.value_with(self.pairs().map(|pair| &pair[1]).min()),
+            (ArgMax, _) => self.value_with(self.pairs().map(|pair| &pair[1]).max()),
+            (&Mode { descending }, _) => self.mode(descending),
+            (&Regression(statistic), _) => self.regression(statistic)?,
+            (ApproxTopK(_) | ArrayAgg | ArrayAggDistinct, _) => bail!("a list is not one value"),
         })
     }
 
     fn moment(&self, rows: u64) -> Result<Cell> {
         use Statistic::*;
         let freedom = rows - u64::from(matches!(self.statistic, VarSamp | StddevSamp));
-        let doubles = self.counts.keys().filter_map(Cell::as_double);
-        let beyond_numbers = doubles.filter(|x| !x.is_finite()).reduce(|sum, x| sum + x);
         let mean = || self.power_sum(1) / BigInt::from(rows);
         let variance = || (self.power_sum(2) - self.power_sum(1) * mean()) / BigInt::from(freedom);
         let rounded = |exact: BigRational| {
             exact.to_f64().filter(|x| x.is_finite()).context("a result is too large for a double")
         };
-        Ok(Cell::double(match (&self.statistic, beyond_numbers) {
+        Ok(Cell::double(match (&self.statistic, beyond_numbers(self.counts.keys())) {
             _ if freedom.is_zero() => return Ok(Cell::Null),
             (Sum, _) if self.result != DataType::Float64 => {
                 let digits = |(value, count): (&Cell, u64)| match *value {
@@ -210,7 +242,9 @@ impl Tally {
     fn count(&mut self, values: &ArrayRef, change: i64) -> fusion::Result<()> {
         for row in 0..values.len() {
             let value = Cell::at(values, row).map_err(failed)?;
-            if value != Cell::Null {
+            let lacks_a_side = matches!(&value, Cell::Many(pair) if pair.contains(&Cell::Null))
+                && self.statistic.kind().takes_pairs();
+            if value != Cell::Null && !lacks_a_side {
                 let count = self.counts.entry(value).or_default();
                 *count = count.saturating_add_signed(change);
             }
@@ -219,7 +253,21 @@ impl Tally {
     }
 }
 
-fn failed(error: impl Into<anyhow::Error>) -> DataFusionError {
+/// A finite number of this type, exactly.
+fn fraction(value: &Cell, data_type: &DataType) -> BigRational {
+    let scale = if let DataType::Decimal128(_, scale) = *data_type { scale as u32 } else { 0 };
+    match *value {
+        Cell::Whole(digits) => BigRational::new(digits.into(), BigInt::from(10).pow(scale)),
+        _ => value.as_double().and_then(BigRational::from_float).unwrap_or_default(),
+    }
+}
+
+/// The sum of those values that are NaN or infinite.
+fn beyond_numbers<'a>(values: impl Iterator<Item = &'a Cell>) -> Option<f64> {
+    values.filter_map(Cell::as_double).filter(|x| !x.is_finite()).reduce(|sum, x| sum + x)
+}
+
+pub fn failed(error: impl Into<anyhow::Error>) -> DataFusionError {
     DataFusionError::External(error.into().into())
 }
 

@@ -8,24 +8,29 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use datafusion::{
-    common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
     datasource::{MemTable, provider_as_source},
     error as fusion,
     execution::SessionStateBuilder,
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
-        AggregateUDF, Expr, FetchType, LogicalPlan, Projection, SkipType, WindowFunctionDefinition,
-        utils::grouping_set_to_exprlist,
+        AggregateUDF, Expr, ExprSchemable, FetchType, LogicalPlan, Projection, SkipType,
+        WindowFunctionDefinition, expr::AggregateFunction, utils::grouping_set_to_exprlist,
     },
     optimizer::{Optimizer, analyzer::resolve_grouping_function::ResolveGroupingFunction},
     physical_plan::common::collect,
     prelude::SessionConfig,
 };
+use tallyfold_model::ColumnType;
 use tallyfold_sql::{error_of, run_whole, statistic_of, table_of};
 
 use crate::{
     cell::Cell,
     fetch::Rows,
+    lists::NaiveList,
     naive::{Naive, Side},
 };
 
@@ -143,6 +148,17 @@ fn localised(
             *function = Arc::new(Naive { original: AggregateUDF::clone(function), side }.into());
         }
     };
+    let input = step
+        .inputs()
+        .first()
+        .map(|input| input.schema().clone())
+        .unwrap_or_else(|| DFSchema::empty().into());
+    let is_ordered_list = |call: &AggregateFunction| {
+        let is_of_columns = |value: &Expr| {
+            value.get_type(&input).is_ok_and(|it| ColumnType::from_arrow(&it).is_some())
+        };
+        !call.params.order_by.is_empty() && call.params.args.first().is_some_and(is_of_columns)
+    };
     step.map_expressions(|expr| {
         expr.transform_up(|mut node| {
             match &mut node {
@@ -152,6 +168,9 @@ fn localised(
                         let key = keys.iter().find(|&key| key.clone().unalias() == *argument);
                         *argument = key.unwrap_or(argument).clone();
                     }
+                }
+                Expr::AggregateFunction(call) if is_ordered_list(call) => {
+                    call.func = Arc::new(NaiveList(AggregateUDF::clone(&call.func)).into());
                 }
                 Expr::AggregateFunction(call) => replace(&mut call.func),
                 Expr::WindowFunction(window) => {

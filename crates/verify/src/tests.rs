@@ -64,6 +64,19 @@ async fn exact_values_must_have_the_same_bits() {
 }
 
 #[tokio::test]
+async fn statistics_of_two_columns_and_lists_are_recomputed() {
+    let sql = "SELECT corr(-n, n), regr_slope(3 * n, n), covar_pop(n, x), arg_max(n, k), \
+        mode() WITHIN GROUP (ORDER BY k) FROM t";
+    let row = |corr: f64, arg_max: i64| json!([[corr, 3.0, 0.0, arg_max, 1]]);
+    accepts_only(sql, &[row(-1.0, 2)], &[row((-1f64).next_up(), 2), row(-1.0, 5)]).await;
+
+    let sql = "SELECT array_agg(n ORDER BY k DESC), string_agg(k::text, '-' ORDER BY n), \
+        string_agg(DISTINCT k::text, '') FROM t WHERE n < 5";
+    let row = |items: [i64; 4]| json!([[items, "1-2-0-1", "012"]]);
+    accepts_only(sql, &[row([2, 1, 4, 3])], &[row([3, 1, 4, 2])]).await;
+}
+
+#[tokio::test]
 async fn groups_may_come_in_any_order_but_each_once() {
     let right = [json!([[0, 333], [1, 334], [2, 333]]), json!([[2, 333], [0, 333], [1, 334]])];
     let wrong = [json!([[0, 333], [1, 334]]), json!([[0, 333], [0, 333], [1, 334]])];

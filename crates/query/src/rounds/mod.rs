@@ -85,7 +85,10 @@ impl Method {
         };
         let states = 0..plan.types.states.len();
         let histograms = states.filter(|&state| plan.types.states[state].0 == Kind::Histogram);
-        let histograms: Vec<_> = histograms.map(taken_of).collect();
+        let mut histograms: Vec<(usize, Vec<_>)> = histograms.map(taken_of).collect();
+        // The mode may lie anywhere, so its histogram cannot be narrowed.
+        let is_mode = |statistic: &Statistic| matches!(statistic, Statistic::Mode { .. });
+        histograms.retain(|(_, statistics)| !statistics.iter().any(is_mode));
         let narrowing = (!histograms.is_empty()).then_some(Self::Narrowing(histograms));
         Goal::of(&fragment.sieve, plan).map(Self::Thresholds).or(narrowing)
     }

@@ -14,6 +14,7 @@ mod math;
 mod nested;
 mod output;
 mod regex;
+mod sort_key;
 mod string;
 mod time;
 
@@ -77,6 +78,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         output::BUILTINS,
         bytes::BUILTINS,
         nested::BUILTINS,
+        sort_key::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

@@ -24,9 +24,7 @@ use crate::{
     types::MOST_DIGITS,
 };
 
-const UNMERGEABLE: &str = "corr covar_pop covar_samp regr_slope regr_intercept regr_r2 regr_count \
-    regr_avgx regr_avgy regr_sxx regr_sxy regr_syy mode bit_and bit_or bit_xor json_agg jsonb_agg \
-    any_value first last";
+const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value first last";
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {

@@ -32,7 +32,10 @@ use datafusion::{
 pub(crate) use expr::{Typer, compile, fold};
 pub(crate) use time::{are_wall_clock, reads_clock};
 
-use crate::error::{bad_sql, unsupported};
+use crate::{
+    error::{bad_sql, unsupported},
+    lists,
+};
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
@@ -159,7 +162,9 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             LogicalPlan::Distinct(Distinct::On(distinct)).recompute_schema()
         }
         LogicalPlan::Distinct(Distinct::All(rows)) => typed_distinct(rows),
-        LogicalPlan::Aggregate(aggregate) => typer.grouped_by_length(aggregate),
+        LogicalPlan::Aggregate(aggregate) => {
+            typer.grouped_by_length(lists::with_total_orders(aggregate, &typer)?)
+        }
         LogicalPlan::Window(window) => window::by_order(window),
         LogicalPlan::Union(union) => typed_union(union),
         LogicalPlan::Values(values) => typed_values(values, &typer),

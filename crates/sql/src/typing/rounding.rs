@@ -155,7 +155,9 @@ impl Inputs {
             | ("coalesce" | "nullif" | "greatest" | "least", _)
             | ("sum" | "min" | "max" | "lag" | "lead", _)
             | ("first_value" | "last_value" | "nth_value", _) => self.greatest(arguments),
-            ("percentile_disc", _) => first(),
+            ("percentile_disc" | "mode", _) | ("arg_min" | "arg_max" | "min_by" | "max_by", _) => {
+                first()
+            }
             _ => return None,
         })
     }

@@ -40,7 +40,7 @@ impl Doubles {
 
     /// Adds ±`magnitude` · 2^`exponent`.
     #[inline(always)]
-    fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
+    pub(super) fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
         if magnitude != 0 {
             let amount = i128::from(magnitude) << exponent.rem_euclid(BIN_BITS);
             self.add_to_bin(exponent.div_euclid(BIN_BITS), if negative { -amount } else { amount });
@@ -77,7 +77,7 @@ impl Doubles {
 }
 
 /// The integer and the power of two whose product is the magnitude of a finite double.
-fn split(double: f64) -> (u64, i32) {
+pub(super) fn split(double: f64) -> (u64, i32) {
     let (biased, fraction) = (double.abs().to_bits() >> 52, double.to_bits() & ((1 << 52) - 1));
     (fraction | u64::from(biased > 0) << 52, biased.max(1) as i32 - 1075)
 }

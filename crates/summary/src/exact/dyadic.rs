@@ -1,6 +1,6 @@
 //! An integer of any size times a power of two: its algebra, its one rounding, and its wire form.
 
-use std::ops::{Add, Sub};
+use std::ops::{Add, Mul, Sub};
 
 use num_bigint::{BigInt, BigUint, Sign};
 use num_traits::ToPrimitive;
@@ -46,9 +46,38 @@ impl Dyadic {
         self.mantissa.sign() == Sign::Minus
     }
 
+    /// Whether it is zero.
+    pub fn is_zero(&self) -> bool {
+        self.mantissa.sign() == Sign::NoSign
+    }
+
+    /// The double nearest to the true quotient by a positive number.
+    pub fn divided_by(&self, divisor: &Self) -> Result<f64> {
+        let dividend = Self::new(self.mantissa.clone(), self.exponent - divisor.exponent);
+        dividend.rounded_over(divisor.mantissa.magnitude())
+    }
+
+    /// The double nearest to the true quotient by the square root of a positive number.
+    pub fn divided_by_root_of(&self, radicand: &Self) -> Result<f64> {
+        let square = self.square();
+        let dividend = square.mantissa.magnitude();
+        let divisor = radicand.mantissa.magnitude();
+        // The shift gives the root of the quotient at least 64 bits, and makes the exponent even.
+        let shift = (130 + divisor.bits()).saturating_sub(dividend.bits()) as i64;
+        let shift = shift + (square.exponent - radicand.exponent - shift).rem_euclid(2);
+        let dividend = dividend << shift;
+        let root = (&dividend / divisor).sqrt();
+        // As in `rounded_over`, one more bit stands for any remainder.
+        let is_inexact = &root * &root * divisor != dividend;
+        let magnitude = (root << 1u8) + u8::from(is_inexact);
+        let exponent = (square.exponent - radicand.exponent - shift) / 2 - 1;
+        Self::new(BigInt::from_biguint(self.mantissa.sign(), magnitude), exponent)
+            .rounded_over(&1u8.into())
+    }
+
     /// Its square.
     pub fn square(&self) -> Self {
-        Self::new(&self.mantissa * &self.mantissa, 2 * self.exponent)
+        self * self
     }
 
     /// The double nearest to the true quotient, with ties to even.
@@ -139,5 +168,13 @@ impl Sub for Dyadic {
 
     fn sub(self, other: Self) -> Self {
         self.add(Self::new(-other.mantissa, other.exponent))
+    }
+}
+
+impl Mul for &Dyadic {
+    type Output = Dyadic;
+
+    fn mul(self, other: Self) -> Dyadic {
+        Dyadic::new(&self.mantissa * &other.mantissa, self.exponent + other.exponent)
     }
 }

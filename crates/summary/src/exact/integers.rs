@@ -39,7 +39,7 @@ impl<const LIMBS: usize> Integer<LIMBS> {
     }
 
     #[inline(always)]
-    fn add_product(&mut self, at: usize, a: u64, b: u64) {
+    fn add_digit_product(&mut self, at: usize, a: u64, b: u64) {
         let (low, high) = a.carrying_mul(b, 0);
         self.add_limbs(at, &[low, high], 0);
     }
@@ -137,11 +137,11 @@ impl Width for WideIntegers {
     fn add_each_squared(&mut self, values: &[i128]) {
         for value in values {
             let (low, high) = (value.unsigned_abs() as u64, (value.unsigned_abs() >> 64) as u64);
-            self.add_product(0, low, low);
+            self.add_digit_product(0, low, low);
             if high != 0 {
-                self.add_product(1, low, high);
-                self.add_product(1, low, high);
-                self.add_product(2, high, high);
+                self.add_digit_product(1, low, high);
+                self.add_digit_product(1, low, high);
+                self.add_digit_product(2, high, high);
             }
         }
     }

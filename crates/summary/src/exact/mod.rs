@@ -8,11 +8,13 @@ mod doubles;
 mod dyadic;
 mod fixed_point;
 mod integers;
+mod products;
 
 pub use doubles::Doubles;
 pub use dyadic::Dyadic;
 pub use fixed_point::FixedPointSums;
 pub use integers::{NarrowIntegers, WideIntegers};
+pub use products::Products;
 
 use num_traits::ToPrimitive;
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, BooleanArray, Date32Array, Decimal128Array, Float64Array, Int32Array},
-    array::{Int64Array, StringArray, TimestampMicrosecondArray},
-    datatypes::DataType,
+    array::{Int64Array, StringArray, StructArray, TimestampMicrosecondArray},
+    datatypes::{DataType, Field, Fields},
 };
 use rand::{RngExt, seq::IndexedRandom};
 use tallyfold_model::ColumnType;
-use tallyfold_summary::{Kind, States, Statistic};
+use tallyfold_summary::{Kind, Regression, States, Statistic};
 
 use crate::{Random, share};
 
@@ -17,17 +17,40 @@ use crate::{Random, share};
 pub fn types(kind: Kind) -> impl Iterator<Item = DataType> {
     use ColumnType::*;
     let decimal = |precision, scale| Decimal { precision, scale };
-    [Boolean, Int, BigInt, decimal(12, 3), decimal(38, 10), Double, Text, Date, Timestamp]
-        .map(ColumnType::arrow)
-        .into_iter()
-        .filter(move |input| States::new(kind, input).is_ok())
+    let singles =
+        [Boolean, Int, BigInt, decimal(12, 3), decimal(38, 10), Double, Text, Date, Timestamp];
+    // One type for each form in which states keep values.
+    let sides = [BigInt, decimal(38, 10), Double, Text];
+    let pairs = sides.into_iter().flat_map(move |first| sides.map(|second| [first, second]));
+    let pairs = pairs.map(|sides| DataType::Struct(pair_fields(sides.map(ColumnType::arrow))));
+    let all =
+        singles.map(ColumnType::arrow).into_iter().chain(pairs.filter(move |_| kind.takes_pairs()));
+    all.filter(move |input| States::new(kind, input).is_ok())
 }
+
+fn pair_fields(types: [DataType; 2]) -> Fields {
+    ["c0", "c1"].into_iter().zip(types).map(|(name, side)| Field::new(name, side, true)).collect()
+}
+
+/// Two columns as the input of a statistic that takes pairs.
+pub fn pairs(first: ArrayRef, second: ArrayRef) -> StructArray {
+    let fields = pair_fields([first.data_type().clone(), second.data_type().clone()]);
+    StructArray::new(fields, vec![first, second], None)
+}
+
+pub const REGRESSIONS: [Regression; 11] = {
+    use Regression::*;
+    [Corr, CovarPop, CovarSamp, AvgX, AvgY, Sxx, Syy, Sxy, Slope, Intercept, R2]
+};
 
 /// Every statistic that a kind can finish.
 pub fn statistics(kind: Kind) -> Vec<Statistic> {
     use Statistic::*;
     let mut all = vec![Count, Sum, Avg, VarSamp, VarPop, StddevSamp, StddevPop, Min, Max];
     all.extend([CountDistinct, ApproxCountDistinct, ApproxTopK(1), ApproxTopK(1000)]);
+    all.extend([ArgMin, ArgMax, RegrCount, ArrayAgg, ArrayAggDistinct]);
+    all.extend([false, true].map(|descending| Mode { descending }));
+    all.extend(REGRESSIONS.map(Regression));
     for q in [0.0, 0.3, 0.5, 0.99, 1.0].map(share) {
         all.extend([
             PercentileDisc(q),
@@ -42,6 +65,11 @@ pub fn statistics(kind: Kind) -> Vec<Statistic> {
 
 /// A column whose spread is itself drawn at random, from a few values to the type's whole range.
 pub fn column(input: &DataType, rows: usize, random: &mut Random) -> ArrayRef {
+    if let DataType::Struct(fields) = input {
+        let sides = fields.iter().map(|side| column(side.data_type(), rows, random)).collect();
+        let nulls = (0..rows).map(|_| random.random_ratio(19, 20)).collect();
+        return Arc::new(StructArray::new(fields.clone(), sides, Some(nulls)));
+    }
     let null_chance = *[0.0, 0.0, 0.02, 0.6].choose(random).unwrap();
     let awkward_chance = *[0.0, 0.0, 0.01].choose(random).unwrap();
     let bits = *[1, 6, 11, 15, 30, 126].choose(random).unwrap();

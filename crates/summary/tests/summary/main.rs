@@ -4,6 +4,7 @@ mod bounds;
 mod data;
 mod exact;
 mod laws;
+mod pairs;
 mod wire;
 
 use arrow::{

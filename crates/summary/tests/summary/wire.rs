@@ -8,6 +8,8 @@ use tallyfold_summary::{Kind, States};
 
 use crate::{Random, data, empty, encode, finish, merge, random};
 
+const KINDS_OF_PAIRS: [Kind; 5] =
+    [Kind::ArgMin, Kind::ArgMax, Kind::Comoments, Kind::List, Kind::DistinctList];
 const KINDS: [Kind; 10] = {
     use Kind::*;
     [Count, Sum, Moments, Min, Max, DistinctValues, DistinctSketch, Histogram, Quantiles, Frequent]
@@ -111,7 +113,7 @@ fn decode_and_use(honest: &States, input: &DataType, bytes: &[u8]) {
 #[test]
 fn damaged_bytes_never_cause_a_panic() {
     tallyfold_mutate::for_cases(1500, 128 << 20, |mut mutator| {
-        let kind = *mutator.pick(&KINDS);
+        let kind = *mutator.pick(&[&KINDS[..], &KINDS_OF_PAIRS].concat());
         let input = mutator.pick(&data::types(kind).collect::<Vec<_>>()).clone();
         let rows = *mutator.pick(&[1, 2, 3, 9, 9, 40, 40, 600, 9000]);
         let values = data::column(&input, rows, &mut random(mutator.below(1 << 30) as u64));

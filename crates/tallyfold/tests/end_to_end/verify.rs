@@ -4,7 +4,9 @@ use std::process::Command;
 
 use crate::harness::{BINARY, Cluster, text};
 
-const QUERIES: [&str; 7] = [
+const QUERIES: [&str; 9] = [
+    "SELECT k, corr(x, d), covar_samp(n, d), regr_intercept(x, n), arg_max(x, ts), mode() WITHIN GROUP (ORDER BY n % 7) FROM t GROUP BY k",
+    "SELECT n % 50, array_agg(d ORDER BY ts DESC), string_agg(k, ',' ORDER BY x), string_agg(DISTINCT k, ''), array_agg(n) FROM t GROUP BY 1",
     "SELECT k, count(*), sum(x), avg(d), stddev(x), min(ts), count(DISTINCT d), median(n) FROM t GROUP BY k",
     "SELECT k, approx_count_distinct(n), approx_quantile(x, 0.9), approx_top_k(n % 7, 2) FROM t GROUP BY k",
     "SELECT k, ts::date, grouping(k), sum(DISTINCT d) FROM t WHERE ts < now() GROUP BY CUBE (k, ts::date)",

@@ -83,6 +83,20 @@ const FAMILIES: &[(&[&str], bool)] = &[
     (&["approx_count_distinct(@)"], false),
     (&["approx_quantile(@, #)"], true),
     (&["approx_top_k(@, 1)", "approx_top_k(@, 5)"], true),
+    (&["corr(@, n)", "covar_samp(@, n)", "regr_slope(@, n)", "regr_count(@, n)"], true),
+    (&["covar_pop(x, @)", "regr_intercept(x, @)", "regr_r2(x, @)", "corr(x, @)"], true),
+    (&["regr_avgx(amount, @)", "regr_avgy(amount, @)", "regr_sxx(amount, @)"], true),
+    (&["regr_syy(@, id)", "regr_sxy(@, id)"], true),
+    (&["arg_max(@, ts)", "arg_min(@, ts)", "arg_max(@, x)", "arg_min(zone, @)"], false),
+    (&["mode() WITHIN GROUP (ORDER BY @)", "mode() WITHIN GROUP (ORDER BY @ DESC)"], false),
+];
+
+/// Aggregates that a view cannot hold.
+const LISTS: &[&str] = &[
+    "string_agg(zone, '/' ORDER BY @ DESC, zone)",
+    "string_agg(DISTINCT zone, '') FILTER (WHERE flag)",
+    "array_agg(n ORDER BY flag NULLS FIRST, @, n)::text",
+    "array_agg(DISTINCT id ORDER BY id DESC)::text",
 ];
 
 #[derive(Clone)]
@@ -155,6 +169,9 @@ impl Shape {
         }
         child.tests.shuffle(chance);
         child.aggregates = child.measures.iter().map(|measure| measure.spell(chance)).collect();
+        if chance.random_ratio(1, 8) {
+            child.aggregates.push(pick(chance, LISTS).replace('@', child.measures[0].argument));
+        }
         child
     }
 
