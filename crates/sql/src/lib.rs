@@ -40,6 +40,7 @@ mod lists;
 mod names;
 mod parameters;
 mod pipeline;
+mod plain_view;
 mod planner;
 mod program;
 mod query;
