@@ -100,6 +100,10 @@ fn main() {
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
     }
+    for seed in seeds(0..4).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::aggregates::run(seed, Postgres::start()?).await;
+        trials.push(trial(format!("postgres::aggregates_{seed}"), test));
+    }
     for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));

@@ -10,7 +10,7 @@ use rand::{RngExt, seq::SliceRandom};
 use super::{Chance, Table, pick};
 
 /// Each key, with tests that look at nothing else.
-const KEYS: &[(&str, &[&str])] = &[
+pub(super) const KEYS: &[(&str, &[&str])] = &[
     ("zone", &["zone = 'a'", "zone IN ('b', '', 'é')", "zone NOT IN ('a', 'B')", "zone IS NULL"]),
     ("zone", &["zone > 'a'", "zone LIKE 'a%'", "(zone = 'b' OR zone IS NULL)", "zone <> ''"]),
     ("n", &["n = -3", "n IN (-2, 0, NULL)", "n BETWEEN -2 AND 4", "n < 0.5", "n = -3.0"]),
@@ -28,7 +28,7 @@ const KEYS: &[(&str, &[&str])] = &[
 ];
 
 /// Roughly from fine to coarse.
-const BUCKETS: &[&str] = &[
+pub(super) const BUCKETS: &[&str] = &[
     "@",
     "date_trunc('minute', @)",
     "date_bin('15 minutes', @, TIMESTAMP '2001-01-01')",
@@ -53,7 +53,7 @@ const BUCKETS: &[&str] = &[
     "extract(year FROM @)",
 ];
 
-const NUMBERS: &[&str] = &[
+pub(super) const NUMBERS: &[&str] = &[
     "n",
     "id",
     "amount",
@@ -69,7 +69,7 @@ const NUMBERS: &[&str] = &[
     "nullif(n, 0)",
     "CASE WHEN flag THEN x ELSE n END",
 ];
-const OTHERS: &[&str] = &["zone", "day", "ts", "zone || id"];
+pub(super) const OTHERS: &[&str] = &["zone", "day", "ts", "zone || id"];
 
 /// Aggregates of `@`, by the state that they share, and whether they take numbers only.
 const FAMILIES: &[(&[&str], bool)] = &[
@@ -83,20 +83,6 @@ const FAMILIES: &[(&[&str], bool)] = &[
     (&["approx_count_distinct(@)"], false),
     (&["approx_quantile(@, #)"], true),
     (&["approx_top_k(@, 1)", "approx_top_k(@, 5)"], true),
-    (&["corr(@, n)", "covar_samp(@, n)", "regr_slope(@, n)", "regr_count(@, n)"], true),
-    (&["covar_pop(x, @)", "regr_intercept(x, @)", "regr_r2(x, @)", "corr(x, @)"], true),
-    (&["regr_avgx(amount, @)", "regr_avgy(amount, @)", "regr_sxx(amount, @)"], true),
-    (&["regr_syy(@, id)", "regr_sxy(@, id)"], true),
-    (&["arg_max(@, ts)", "arg_min(@, ts)", "arg_max(@, x)", "arg_min(zone, @)"], false),
-    (&["mode() WITHIN GROUP (ORDER BY @)", "mode() WITHIN GROUP (ORDER BY @ DESC)"], false),
-];
-
-/// Aggregates that a view cannot hold.
-const LISTS: &[&str] = &[
-    "string_agg(zone, '/' ORDER BY @ DESC, zone)",
-    "string_agg(DISTINCT zone, '') FILTER (WHERE flag)",
-    "array_agg(n ORDER BY flag NULLS FIRST, @, n)::text",
-    "array_agg(DISTINCT id ORDER BY id DESC)::text",
 ];
 
 #[derive(Clone)]
@@ -169,9 +155,6 @@ impl Shape {
         }
         child.tests.shuffle(chance);
         child.aggregates = child.measures.iter().map(|measure| measure.spell(chance)).collect();
-        if chance.random_ratio(1, 8) {
-            child.aggregates.push(pick(chance, LISTS).replace('@', child.measures[0].argument));
-        }
         child
     }
 
@@ -235,7 +218,7 @@ pub fn draw(chance: &mut Chance, table: &Table, views: &[Shape]) -> String {
     }
 }
 
-fn any_test(chance: &mut Chance, table: &Table) -> String {
+pub(super) fn any_test(chance: &mut Chance, table: &Table) -> String {
     match chance.random_range(0..10) {
         0 => format!("({} OR {})", any_test(chance, table), any_test(chance, table)),
         1 => format!("NOT ({})", any_test(chance, table)),
