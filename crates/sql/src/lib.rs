@@ -6,8 +6,8 @@
 //! 1. `syntax` parses it and spells PostgreSQL's habits out.
 //! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
-//! 4. `ties` makes each order under a `LIMIT` total, and `expand` turns grouping sets and
-//!    `sum(DISTINCT x)` into plain aggregates.
+//! 4. `ties` makes each order under a `LIMIT` total. `lists` and `expand` turn `string_agg`, grouping
+//!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
@@ -39,6 +39,7 @@ mod error;
 mod expand;
 mod fragment;
 mod insert;
+mod lists;
 mod names;
 mod parameters;
 mod pipeline;
@@ -82,7 +83,7 @@ pub use size::batch_bytes;
 pub use steps::run_whole;
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
-pub use tallyfold_summary::Statistic;
+pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
     words,
