@@ -20,7 +20,7 @@ use tallyfold_sql::Planner;
 
 use crate::{
     error::OrModelError,
-    fold::{Selected, Selection, batch_of},
+    fold::{GroupingSets, Selected, Selection, batch_of},
     grain::Grain,
     region::{times_passing, window, within},
 };
@@ -51,6 +51,8 @@ pub struct Fit {
     selection: Selection,
     /// Times that the question wants and that no chosen cell covers.
     pub edges: Vec<TimeSpan>,
+    /// The question's grouping sets. Each chosen cell counts in all of them.
+    pub sets: GroupingSets,
 }
 
 impl Fit {
@@ -120,7 +122,7 @@ impl CellShape {
         let outputs = keys.iter().map(over_cells).chain([Some(ident(CELL))]);
         let outputs = outputs.collect::<Option<Vec<_>>>()?;
         let selection = Selection::compile(planner, &self.page_schema, &tests, &outputs).ok()?;
-        Some(Fit { selection, edges })
+        Some(Fit { selection, edges, sets: GroupingSets::default() })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Int64Array, RecordBatch, UInt32Array},
+    array::{ArrayRef, Int32Array, Int64Array, RecordBatch, UInt32Array, new_null_array},
     compute::{
         SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
     },
@@ -17,7 +17,10 @@ use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
-    fold::{CellTypes, Cells, Grouping, RowLimit, Selection, batch_of, condition, expression},
+    fold::{
+        CellTypes, Cells, Grouping, GroupingSets, Pass, RowLimit, Selection, batch_of, condition,
+        expression,
+    },
     region::{Region, window},
     rounds::Method,
     sieve::Sieve,
@@ -55,6 +58,9 @@ pub struct GroupPlan {
     pub selection: Arc<Selection>,
     /// The same keys and arguments one by one, for tiles.
     pub inputs: Vec<Expression>,
+    pub sets: GroupingSets,
+    /// If there are grouping sets, the folds of a tile that make them.
+    pub passes: Vec<Pass>,
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
@@ -68,6 +74,17 @@ impl GroupPlan {
     pub fn sifted(&self, groups: &[RecordBatch]) -> Result<RecordBatch> {
         let all = concat_batches(&self.finished, groups).or_model()?;
         self.sieve.as_ref().map_or_else(|| Ok(all.clone()), |sieve| sieve.apply(&all))
+    }
+
+    /// The statistics of so many groups that have no rows.
+    fn of_nothing(&self, count: usize) -> Result<Vec<ArrayRef>> {
+        let finished = self.grouping.statistics.iter().map(|(statistic, state)| {
+            let (kind, input) = &self.types.states[*state];
+            let mut nothing = States::new(*kind, input)?;
+            nothing.resize(1);
+            nothing.finish(statistic, &vec![0; count])
+        });
+        finished.collect()
     }
 
     /// The groups of `whole` that must be looked at again when `more` rows join them. Under a sieve
@@ -93,8 +110,10 @@ impl Plan {
                 let selection = select(&grouping.inputs())?;
                 let inputs =
                     grouping.inputs().into_iter().map(|it| expression(planner, &schema, &it));
-                let inputs = inputs.collect::<Result<_>>()?;
+                let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
                 let types = grouping.cell_types(&selection.types);
+                let sets = GroupingSets::new(&fragment.grouping_sets);
+                let passes = sets.passes(&inputs[..types.keys.len()], &types);
                 let constant =
                     keys.is_empty().then(|| Field::new("", DataType::Boolean, true).into());
                 let fields: Vec<_> =
@@ -109,6 +128,8 @@ impl Plan {
                     types,
                     selection: selection.clone(),
                     inputs,
+                    sets,
+                    passes,
                     finished,
                 };
                 groups.rounds = Method::of(&fragment, &groups);
@@ -192,13 +213,23 @@ impl Plan {
             return batch_of(&self.output, rows.columns()[1..].to_vec(), rows.num_rows());
         }
         // Without `GROUP BY` there is one group, even of no rows.
-        let of_nothing = groups.grouping.statistics.iter().map(|(statistic, state)| {
-            let (kind, input) = &groups.types.states[*state];
-            let mut nothing = States::new(*kind, input)?;
-            nothing.resize(1);
-            nothing.finish(statistic, &[0])
-        });
-        batch_of(&self.output, of_nothing.collect::<Result<_>>()?, 1)
+        batch_of(&self.output, groups.of_nothing(1)?, 1)
+    }
+
+    /// The groups that its grouping sets have if no row passes the filter, unless there are none.
+    pub fn grand_totals_of_nothing(&self) -> Result<Option<RecordBatch>> {
+        let Some(groups) = self.groups() else { return Ok(None) };
+        let key_types = &groups.types.keys;
+        let sets = groups.sets.grand_totals(key_types.len());
+        let sets = Int32Array::from_iter_values(sets.map(|set| set as i32));
+        let count = sets.len();
+        if count == 0 {
+            return Ok(None);
+        }
+        let mut columns: Vec<ArrayRef> = vec![Arc::new(sets)];
+        columns.extend(key_types[1..].iter().map(|key| new_null_array(key, count)));
+        columns.extend(groups.of_nothing(count)?);
+        batch_of(&self.output, columns, count).map(Some)
     }
 
     fn count_runs(&self, sorted: &RecordBatch) -> Result<RecordBatch> {

@@ -30,7 +30,8 @@ use crate::{
     error::{carry, unsupported},
     expand::call_of,
     session,
-    sieve::{Sieve, Trail},
+    shared_scans::share_scans,
+    sieve::Trail,
     statistic_of, table_of,
     typing::{Typer, fold, renamed},
     weight::Weight,
@@ -132,7 +133,7 @@ impl Cutter {
     fn stage(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let outer = std::mem::take(&mut self.fragments);
         let plan = self.results(plan, "a query without LIMIT")?;
-        Ok(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
+        share_scans(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
     }
 
     fn results(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
@@ -355,8 +356,7 @@ impl Cutter {
                 "a query may pass over tables {MOST_FRAGMENTS} times at most"
             )));
         }
-        let fragment =
-            Fragment { table: rows.table.id, filter: rows.filter, shape, sieve: Sieve::default() };
+        let fragment = Fragment::new(rows.table.id, rows.filter, shape);
         let slot = session::slot(
             self.fragments.len(),
             fragment.output_schema(&rows.table).map_err(carry)?,

@@ -1,6 +1,6 @@
 //! Rewrites the aggregates that one pass over groups cannot answer into several that it can.
 //!
-//! Grouping sets become a union, with one aggregate for each set. `sum(DISTINCT x)` groups by `x`
+//! Grouping sets become a union, with one aggregate for each set, which `shared_scans` folds in one pass. `sum(DISTINCT x)` groups by `x`
 //! as well and sums those groups, and is joined to the query's other aggregates by their keys.
 
 use std::sync::Arc;
@@ -59,7 +59,7 @@ pub(crate) fn call_of(measure: &Expr) -> Option<&AggregateFunction> {
     }
 }
 
-fn is_grouping(call: &AggregateFunction) -> bool {
+pub(crate) fn is_grouping(call: &AggregateFunction) -> bool {
     call.func.name() == "grouping"
 }
 

@@ -1,6 +1,6 @@
 //! The part of a query that runs where the rows are.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::{
     compute::SortOptions,
@@ -30,6 +30,15 @@ pub struct Fragment {
     pub shape: Shape,
     /// Which groups are needed. More may be given. It is open unless there are keys.
     pub sieve: Sieve,
+    /// If there are any, each row counts in one group of each, and the first key is the set's position here.
+    pub grouping_sets: Vec<GroupingSet>,
+}
+
+/// One of several ways in which a fragment groups its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GroupingSet {
+    /// The positions of the keys that it does not group by. They are NULL in its groups.
+    pub left_out: BTreeSet<usize>,
 }
 
 /// What a fragment yields.
@@ -63,6 +72,16 @@ pub struct Measure {
 }
 
 impl Fragment {
+    /// A fragment that yields all its groups or rows, and has no grouping sets.
+    pub fn new(table: TableId, filter: Vec<Expr>, shape: Shape) -> Self {
+        Self { table, filter, shape, sieve: Sieve::default(), grouping_sets: Vec::new() }
+    }
+
+    /// The name of a column of the rows that it yields.
+    pub(crate) fn column_name(at: usize) -> String {
+        format!("c{at}")
+    }
+
     /// The shape of the rows that it yields.
     pub fn output_schema(&self, table: &Table) -> Result<SchemaRef> {
         let rows = DFSchema::try_from(table.spec.arrow_schema()).map_err(error_of)?;
@@ -74,7 +93,7 @@ impl Fragment {
             }
             Shape::Rows { columns, .. } => columns.iter().map(type_of).collect(),
         };
-        let field = |(at, data_type)| Field::new(format!("c{at}"), data_type, true);
+        let field = |(at, data_type)| Field::new(Self::column_name(at), data_type, true);
         Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
     }
 
@@ -116,7 +135,14 @@ impl fmt::Display for Fragment {
                 let measure =
                     |m: &Measure| format!("{:?} of {}", m.statistic, written(&m.argument));
                 write!(f, "[{}]", measures.iter().map(measure).collect::<Vec<_>>().join(", "))?;
-                if !keys.is_empty() {
+                let set = |set: &GroupingSet| {
+                    let kept = (1..keys.len()).filter(|at| !set.left_out.contains(at));
+                    format!("({})", list(&Vec::from_iter(kept.map(|at| keys[at].clone())), ", "))
+                };
+                if !self.grouping_sets.is_empty() {
+                    let sets = Vec::from_iter(self.grouping_sets.iter().map(set));
+                    write!(f, " by the sets {}", sets.join(", "))?;
+                } else if !keys.is_empty() {
                     write!(f, " by {}", list(keys, ", "))?;
                 }
             }

@@ -10,7 +10,7 @@
 //!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
-//!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
+//!    of its groups are needed. `shared_scans` makes one fragment of all grouping sets. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
 //!    with a `seal` between each step and the next.
 //!
@@ -49,6 +49,7 @@ mod scalar;
 mod seal;
 mod series;
 mod session;
+mod shared_scans;
 mod sieve;
 mod size;
 mod steps;
@@ -66,7 +67,7 @@ mod wire;
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use error::error_of;
-pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;

@@ -119,13 +119,24 @@ impl OptimizerRule for KeyedJoins {
 
 /// A leaf of a plan that stands for the result of the fragment at this position.
 pub(crate) fn slot(fragment: usize, schema: SchemaRef) -> Result<LogicalPlan> {
-    let source = Arc::new(Slot { fragment, schema });
+    let source = slot_source(fragment, schema);
     LogicalPlanBuilder::scan(format!("fragment_{fragment}"), source, None)?.build()
+}
+
+/// What a [`slot`] scans.
+pub(crate) fn slot_source(fragment: usize, schema: SchemaRef) -> Arc<dyn TableSource> {
+    Arc::new(Slot { fragment, schema })
+}
+
+/// The position of the fragment that a step stands for, if it is a [`slot`].
+pub(crate) fn slot_of(step: &LogicalPlan) -> Option<usize> {
+    let LogicalPlan::TableScan(scan) = step else { return None };
+    Some(scan.source.downcast_ref::<Slot>()?.fragment)
 }
 
 /// Whether a step is one that [`slot`] made.
 pub(crate) fn is_slot(step: &LogicalPlan) -> bool {
-    matches!(step, LogicalPlan::TableScan(scan) if scan.source.downcast_ref::<Slot>().is_some())
+    slot_of(step).is_some()
 }
 
 struct Slot {

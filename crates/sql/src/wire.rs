@@ -17,7 +17,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
-    Fragment, Measure, Shape, Sieve, error_of,
+    Fragment, GroupingSet, Measure, Shape, Sieve, error_of,
     names::FUNCTIONS,
     scalar,
     types::{INTERVAL, TIMESTAMP},
@@ -31,6 +31,8 @@ const SHORT_BYTES: usize = 2 << 10;
 
 const GROUPS: u8 = 0;
 const ROWS: u8 = 1;
+/// The sets follow this byte, and then the shape.
+const GROUPING_SETS: u8 = 15;
 
 // The first byte of an expression. The last four have a position added to them.
 const NOT: u8 = 0;
@@ -87,6 +89,7 @@ impl Fragment {
         to.out.u8(VERSION);
         to.out.varint(self.table.0.into());
         to.list(&self.filter)?;
+        to.grouping_sets(&self.grouping_sets);
         match &self.shape {
             Shape::Groups { keys, measures } => {
                 to.out.u8(GROUPS);
@@ -144,6 +147,17 @@ struct Encoder<'a> {
 }
 
 impl Encoder<'_> {
+    fn grouping_sets(&mut self, sets: &[GroupingSet]) {
+        if !sets.is_empty() {
+            self.out.u8(GROUPING_SETS);
+            self.out.varint(sets.len() as u64);
+        }
+        for GroupingSet { left_out } in sets {
+            self.out.varint(left_out.len() as u64);
+            left_out.iter().for_each(|&at| self.out.varint(at as u64));
+        }
+    }
+
     fn sieve(&mut self, Sieve { having, order, limit }: &Sieve) -> Result<()> {
         self.list(having)?;
         self.list(order.iter().map(|(value, _)| value))?;
@@ -246,7 +260,11 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         table.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {id}")))?;
     let mut from = Decoder { input, schema: table.spec.arrow_schema() };
     let filter = from.list(0)?;
-    let shape = match (from.input.u8()?, from.list(0)?, from.input.count()?) {
+    let (grouping_sets, tag) = match from.input.u8()? {
+        GROUPING_SETS => (from.grouping_sets()?, from.input.u8()?),
+        tag => (Vec::new(), tag),
+    };
+    let shape = match (tag, from.list(0)?, from.input.count()?) {
         (GROUPS, keys, count) => {
             let measures = (0..count).map(|_| {
                 let statistic =
@@ -267,13 +285,22 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         }
         _ => return Err(malformed()),
     };
-    let mut fragment = Fragment { table: id, filter, shape, sieve: Sieve::default() };
+    if !grouping_sets.iter().all(|set| fits(set, &shape)) {
+        return Err(malformed());
+    }
+    let mut fragment = Fragment { grouping_sets, ..Fragment::new(id, filter, shape) };
     let has_keys = matches!(&fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty());
     if has_keys && from.input.remaining() > 0 {
         from.schema = fragment.output_schema(table)?;
         fragment.sieve = from.sieve()?;
     }
     from.input.finish().map(|()| fragment)
+}
+
+/// Whether the shape has a first key for the set's number, and the keys that the set leaves out.
+fn fits(set: &GroupingSet, shape: &Shape) -> bool {
+    matches!(shape, Shape::Groups { keys, .. }
+        if keys.first() == Some(&lit(0i32)) && set.left_out.iter().all(|at| (1..keys.len()).contains(at)))
 }
 
 fn malformed() -> Error {
@@ -286,6 +313,15 @@ struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
+    fn grouping_sets(&mut self) -> Result<Vec<GroupingSet>> {
+        let count = self.input.count()?;
+        let set = |_| {
+            let left_out = (0..self.input.count()?).map(|_| self.input.count());
+            Ok(GroupingSet { left_out: left_out.collect::<Result<_>>()? })
+        };
+        (0..count).map(set).collect()
+    }
+
     fn sieve(&mut self) -> Result<Sieve> {
         let (mut having, values) = (self.list(0)?, self.list(0)?);
         if !matches!(self.types(&having)?[..], [] | [DataType::Boolean]) {

@@ -30,6 +30,8 @@ pub struct Tile {
     /// The rows that are left, once any have been taken.
     runs: Option<Runs>,
     rows_covered: usize,
+    /// How many times it has been rewound.
+    pass: usize,
 }
 
 impl Tile {
@@ -98,7 +100,15 @@ impl Tile {
             }
         };
         let reader = Arc::new(reader);
-        Ok(Some(Self { reader, series: None, ticks, conditions: left, runs: None, rows_covered }))
+        Ok(Some(Self {
+            reader,
+            series: None,
+            ticks,
+            conditions: left,
+            runs: None,
+            rows_covered,
+            pass: 0,
+        }))
     }
 
     /// How many rows it stands for, with those that fail a condition on anything but their tick.
@@ -127,6 +137,18 @@ impl Tile {
     /// Drops the rows that are left.
     pub fn finish(&mut self) {
         self.runs = Some(Runs::default());
+    }
+
+    /// Offers all its rows again, for a fold that goes over them several times. What has been
+    /// read of it stays in memory.
+    pub fn rewind(&mut self) {
+        self.runs = None;
+        self.pass += 1;
+    }
+
+    /// How many times it has been rewound.
+    pub fn pass(&self) -> usize {
+        self.pass
     }
 
     /// What an expression's value depends on in this tile.

@@ -122,7 +122,7 @@ impl Trial {
 }
 
 async fn every_shape() -> Result<()> {
-    const SHAPES: [(&str, &str); 8] = [
+    const SHAPES: [(&str, &str); 9] = [
         ("count(*), sum(n), min(ts), max(ts), approx_count_distinct(device)", ""),
         ("site, count(DISTINCT device), count(DISTINCT n), median(n)", "GROUP BY 1 ORDER BY 1"),
         ("device, count(*), var_samp(n)", "AND n > 900 GROUP BY 1 ORDER BY 1"),
@@ -131,6 +131,7 @@ async fn every_shape() -> Result<()> {
         ("device, count(*)", "GROUP BY 1 HAVING count(*) < 2 ORDER BY 1"),
         ("date_trunc('minute', ts), count(DISTINCT device), sum(n)", "GROUP BY 1 ORDER BY 1"),
         ("count(*), count(DISTINCT device)", "AND site = 2"),
+        ("site, n / 500, count(*), count(DISTINCT device)", "GROUP BY CUBE (1, 2) ORDER BY 1, 2"),
     ];
     for setup in [&FLAT, &DEEP] {
         let mut trial = Trial::start(setup, 2000).await?;

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
 use tallyfold_sql::Fragment;
 use tokio::time::Instant;
@@ -78,6 +78,18 @@ struct Execution<'a, 'r, 'b> {
     actuals: Option<Vec<Actual<'a>>>,
 }
 
+/// The rows, or else `otherwise` if it turns out that there are none.
+fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
+    let next = async |(mut rows, mut otherwise): (Rows, Option<RecordBatch>)| {
+        let Some(batch) = rows.try_next().await? else {
+            return Ok(otherwise.map(|batch| (batch, (stream::empty().boxed(), None))));
+        };
+        otherwise.take_if(|_| batch.num_rows() > 0);
+        Ok(Some((batch, (rows, otherwise))))
+    };
+    stream::try_unfold((rows, Some(otherwise)), next).boxed()
+}
+
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
@@ -116,7 +128,10 @@ impl Run<'_> {
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
             self.note_covered(&planned.plan, &statistics.shards);
-            return Ok(rows);
+            return Ok(match planned.plan.grand_totals_of_nothing()? {
+                Some(totals) => or_if_empty(rows, totals),
+                None => rows,
+            });
         }
     }
 

@@ -45,9 +45,11 @@ impl Known {
     fn are_private(&self, keys: &[ArrayRef]) -> Vec<bool> {
         let mut is_private = vec![self.is_alone; keys[0].len()];
         for (key, strays) in &self.keys {
-            let fingerprints = is_private.iter_mut().zip(fingerprint::of_column(&keys[*key]));
-            fingerprints
-                .for_each(|(is_private, it)| *is_private |= !strays.fingerprints.contains(it));
+            let key = &keys[*key];
+            // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
+            for (row, fingerprint) in fingerprint::of_column(key).into_iter().enumerate() {
+                is_private[row] |= !strays.fingerprints.contains(fingerprint) && key.is_valid(row);
+            }
         }
         is_private
     }

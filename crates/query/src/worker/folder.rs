@@ -41,7 +41,10 @@ impl Folder {
 
     pub fn empty(&self) -> Result<Cells> {
         let cells = Cells::new(&self.plan.types, |state| self.dictionaries[state].is_some())?;
-        let has_tail = self.passing != Passing::Never && !self.plan.selection.reads.is_empty();
+        // A row that was sent in the place of one set's group would count in every set.
+        let has_tail = self.passing != Passing::Never
+            && !self.plan.selection.reads.is_empty()
+            && self.plan.sets.is_empty();
         let mut cells = if has_tail { cells.with_tail() } else { cells };
         if self.passing == Passing::Measured {
             let rows_of =
@@ -61,8 +64,32 @@ impl Folder {
 
     /// Folds some or all of a tile's rows, and grows by no more than `most_rows` rows could make it.
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
+        let GroupPlan { inputs, types, sets, passes, .. } = &*self.plan;
+        let Some(pass) = passes.get(tile.pass()) else {
+            return self.add_by(&inputs[..types.keys.len()], cells, tile, most_rows);
+        };
+        if let [_] = pass.sets[..] {
+            self.add_by(&pass.keys, cells, tile, most_rows)?;
+        } else {
+            let mut finest = self.empty()?;
+            self.add_by(&pass.keys, &mut finest, tile, most_rows.div_ceil(pass.sets.len()))?;
+            sets.merge(pass, &finest, cells)?;
+        }
+        if tile.is_finished() && tile.pass() + 1 < passes.len() {
+            tile.rewind();
+        }
+        Ok(())
+    }
+
+    fn add_by(
+        &self,
+        keys: &[Expression],
+        cells: &mut Cells,
+        tile: &mut Tile,
+        most_rows: usize,
+    ) -> Result<()> {
         let GroupPlan { inputs, types, selection, .. } = &*self.plan;
-        let (keys, arguments) = inputs.split_at(types.keys.len());
+        let arguments = &inputs[keys.len()..];
         let numberings = self.dictionaries.iter().map(|dictionary| {
             dictionary.as_ref().map(|dictionary| |values: &ArrayRef| dictionary.numbers(values))
         });

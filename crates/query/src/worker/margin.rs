@@ -62,7 +62,11 @@ impl Margin {
             let filter = FilterBuilder::new(&passes).optimize().build();
             if filter.count() > 0 {
                 let inputs = inputs.iter().map(|column| filter.filter(column).or_model());
-                cells.add(&inputs.collect::<Result<Vec<_>>>()?, &[])?;
+                let inputs = inputs.collect::<Result<Vec<_>>>()?;
+                let plan = &self.folder.plan;
+                let (keys, arguments) = inputs.split_at(plan.types.keys.len());
+                plan.sets
+                    .for_each(keys, |keys| cells.add(&[keys, arguments].concat(), &[]).map(drop))?;
             }
         }
         Ok(())

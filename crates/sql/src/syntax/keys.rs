@@ -22,7 +22,7 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
     });
     *keys = listed.collect();
     for key in keys {
-        if let Expr::GroupingSets(sets) | Expr::Rollup(sets) | Expr::Cube(sets) = key {
+        if let Expr::GroupingSets(sets) = key {
             sets.iter_mut().flatten().try_for_each(|key| by_position(key, items))?;
         }
     }

@@ -18,7 +18,7 @@ const MOST_BYTES: usize = 1 << 20;
 const DEEPEST_EXPRESSION: usize = 200;
 /// PostgreSQL's own limit.
 pub(super) const MOST_COLUMNS: usize = 1664;
-/// Each grouping set reads the table once.
+/// Each grouping set is planned as an aggregate of its own.
 const MOST_SETS: usize = 32;
 
 fn too_large(message: String) -> DataFusionError {
@@ -36,6 +36,21 @@ pub(crate) fn check_text(sql: &str) -> Result<()> {
     Ok(())
 }
 
+/// Holds a statement to its limit once its grouping sets are written out.
+pub(super) fn check_token_count(count: usize) -> Result<()> {
+    if count > MOST_BYTES {
+        return Err(too_large("the statement's grouping sets are too long".into()));
+    }
+    Ok(())
+}
+
+pub(super) fn check_set_count(count: usize) -> Result<()> {
+    if count > MOST_SETS {
+        return Err(unsupported(format!("there may be {MOST_SETS} grouping sets at most")));
+    }
+    Ok(())
+}
+
 pub(crate) fn check_tree(statement: &impl Visit) -> Result<()> {
     statement.visit(&mut Size::default()).break_value().map_or(Ok(()), Err)
 }
@@ -45,13 +60,9 @@ fn check_select(select: &Select) -> Result<()> {
         if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
     let sets = keys.iter().map(|key| match key {
         Expr::GroupingSets(sets) => sets.len(),
-        Expr::Rollup(keys) => keys.len() + 1,
-        Expr::Cube(keys) => 2usize.saturating_pow(keys.len() as u32),
         _ => 1,
     });
-    if sets.fold(1, usize::saturating_mul) > MOST_SETS {
-        return Err(unsupported(format!("there may be {MOST_SETS} grouping sets at most")));
-    }
+    check_set_count(sets.fold(1, usize::saturating_mul))?;
     if select.projection.len().max(keys.len()) > MOST_COLUMNS {
         return Err(too_large(format!("a SELECT may have {MOST_COLUMNS} columns or keys at most")));
     }

@@ -2,6 +2,7 @@
 
 mod columns;
 mod dialect;
+mod grouping_sets;
 mod intervals;
 mod joins;
 mod keys;
@@ -44,6 +45,7 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
 ) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

@@ -8,13 +8,17 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::{
     error::Result,
-    logical_expr::{Aggregate, Expr, LogicalPlan, ident, utils::grouping_set_to_exprlist},
+    logical_expr::{
+        Aggregate, Expr, GroupingSet, LogicalPlan, expr_rewriter::NamePreserver, ident,
+        utils::grouping_set_to_exprlist, when,
+    },
 };
 
 use super::{Typer, fold, renamed};
 use crate::{
     aggregate,
     error::unsupported,
+    expand::{call_of, is_grouping},
     scalar,
     types::{INTERVAL, holds},
 };
@@ -44,18 +48,38 @@ impl Typer<'_> {
         }
         let Aggregate { input, group_expr: mut keys, aggr_expr: mut measures, schema, .. } =
             aggregate;
-        if let [Expr::GroupingSet(_)] = keys[..] {
-            return Err(unsupported("an interval cannot be a key of grouping sets"));
-        }
         let mut columns: Vec<_> = schema.columns().into_iter().map(Expr::Column).collect();
-        for (at, key) in keys.iter_mut().enumerate().filter(|(_, key)| is_interval(key)) {
+        let listed = Vec::from_iter(grouping_set_to_exprlist(&keys)?.into_iter().cloned());
+        for (at, key) in listed.into_iter().enumerate().filter(|(_, key)| is_interval(key)) {
             let interval = key.clone().unalias();
+            let length = self.by_length(interval.clone())?;
             let shown = format!("interval {at}");
-            *key = self.by_length(interval.clone())?.alias(format!("length of {shown}"));
+            let hidden = format!("length of {shown}");
+            let all_keys = keys.iter_mut().flat_map(|key| match key {
+                Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => {
+                    sets.iter_mut().flatten().collect()
+                }
+                plain => vec![plain],
+            });
+            all_keys.filter(|it| **it == key).for_each(|it| *it = length.clone().alias(&hidden));
+            for measure in &mut measures {
+                *measure = with_grouping_of(measure.clone(), &interval, &length);
+            }
             measures.push(aggregate::min(self.convert(interval, &DataType::Utf8)?).alias(&shown));
-            columns[at] = scalar::cast(ident(shown), &INTERVAL)?;
+            // In a grouping set that leaves the key out, its length is NULL.
+            let is_kept = ident(hidden).is_not_null();
+            columns[at] = when(is_kept, scalar::cast(ident(shown), &INTERVAL)?).end()?;
         }
         let groups = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, measures)?);
         renamed(columns, Arc::new(groups), &schema)
     }
+}
+
+/// The measure under its old name, with `length` for `interval` if it is a call of `grouping`.
+fn with_grouping_of(measure: Expr, interval: &Expr, length: &Expr) -> Expr {
+    let Some(mut call) = call_of(&measure).filter(|call| is_grouping(call)).cloned() else {
+        return measure;
+    };
+    call.params.args.iter_mut().filter(|it| *it == interval).for_each(|it| *it = length.clone());
+    NamePreserver::new_for_projection().save(&measure).restore(Expr::AggregateFunction(call))
 }

@@ -22,8 +22,8 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, Distinct, Expr, GroupingSet, Join, JoinConstraint, Limit, LogicalPlan,
-        Projection, Union, Values,
+        Aggregate, Distinct, Expr, Join, JoinConstraint, Limit, LogicalPlan, Projection, Union,
+        Values,
         expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
@@ -207,23 +207,12 @@ fn widen_first_side(join: &mut Join, typer: &Typer) -> Result<()> {
     Ok(())
 }
 
-/// Each key once, as in the aggregate's schema, or else all the grouping sets written out.
+/// Each key once, as in the aggregate's schema, or else the grouping sets.
 fn listed_keys(keys: &[Expr]) -> Result<Vec<Expr>> {
-    let sets = match keys {
-        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.clone(),
-        [Expr::GroupingSet(GroupingSet::Rollup(keys))] => {
-            (0..=keys.len()).rev().map(|kept| keys[..kept].to_vec()).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::Cube(keys))] => {
-            let set = |left_out: usize| {
-                let kept = (0..keys.len()).filter(|at| left_out >> at & 1 == 0);
-                kept.map(|at| keys[at].clone()).collect()
-            };
-            (0..1 << keys.len()).map(set).collect()
-        }
-        _ => return Ok(grouping_set_to_exprlist(keys)?.into_iter().cloned().collect()),
-    };
-    Ok(vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))])
+    match keys {
+        [Expr::GroupingSet(_)] => Ok(keys.to_vec()),
+        _ => Ok(grouping_set_to_exprlist(keys)?.into_iter().cloned().collect()),
+    }
 }
 
 /// The same names with other types.

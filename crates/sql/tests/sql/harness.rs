@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array},
-    compute::{cast, filter_record_batch, take},
+    array::{
+        Array, ArrayRef, AsArray, Int32Array, RecordBatch, StringArray, UInt32Array, new_null_array,
+    },
+    compute::{cast, concat_batches, filter_record_batch, take},
     row::{RowConverter, SortField},
     util::display::{ArrayFormatter, FormatOptions},
 };
@@ -141,11 +143,35 @@ impl Database {
             .remove(0))
     }
 
+    /// Folds each set by its own keys, and puts its number and NULLs in the places of the others.
+    fn fold_each_set(&self, fragment: &Fragment) -> Result<RecordBatch> {
+        let Shape::Groups { keys, measures } = &fragment.shape else { panic!("{fragment}") };
+        let schema = fragment.output_schema(&self.table)?;
+        let mut batches = Vec::new();
+        for (number, set) in (0..).zip(&fragment.grouping_sets) {
+            let kept = (1..keys.len()).filter(|at| !set.left_out.contains(at));
+            let own_keys = kept.map(|at| keys[at].clone()).collect();
+            let shape = Shape::Groups { keys: own_keys, measures: measures.clone() };
+            let groups =
+                self.fold(&Fragment::new(fragment.table, fragment.filter.clone(), shape))?;
+            let mut columns = groups.columns().to_vec();
+            columns.insert(0, Arc::new(Int32Array::from_value(number, groups.num_rows())));
+            for &at in &set.left_out {
+                columns.insert(at, new_null_array(schema.field(at).data_type(), groups.num_rows()));
+            }
+            batches.push(RecordBatch::try_new(schema.clone(), columns).unwrap());
+        }
+        Ok(concat_batches(&schema, &batches).unwrap())
+    }
+
     fn fold(&self, fragment: &Fragment) -> Result<RecordBatch> {
         let mut rows = self.rows.clone();
         for condition in &fragment.filter {
             rows =
                 filter_record_batch(&rows, self.evaluate(condition, &rows)?.as_boolean()).unwrap();
+        }
+        if !fragment.grouping_sets.is_empty() {
+            return self.fold_each_set(fragment);
         }
         let each = |exprs: &[Expr]| {
             exprs.iter().map(|expr| self.evaluate(expr, &rows)).collect::<Result<Vec<_>>>()

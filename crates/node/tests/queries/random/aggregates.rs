@@ -1,4 +1,4 @@
-//! Random views and queries with aggregates of two columns, the mode, and ordered lists.
+//! Random views and queries with aggregates of two columns, the mode, ordered lists and grouping sets.
 
 use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
@@ -46,6 +46,16 @@ const LISTS: &[&str] = &[
     "array_agg(DISTINCT id ORDER BY id DESC)::text",
 ];
 
+/// Ways to group by three keys.
+const GROUPING_SETS: &[&str] = &[
+    "ROLLUP ($1, $2, $3)",
+    "CUBE ($1, $2, $3)",
+    "$1, ROLLUP ($2), ROLLUP ($3)",
+    "ROLLUP (($1, $2), $3)",
+    "GROUPING SETS ($1, $2, ($3), (), ())",
+    "GROUPING SETS (($1, $2), ROLLUP ($3, $2))",
+];
+
 /// `SELECT keys, aggregates FROM t GROUP BY keys`.
 struct Summary {
     keys: Vec<String>,
@@ -68,17 +78,31 @@ impl Summary {
     }
 
     /// A query that a view of this summary could answer, unless it has a list.
-    fn query(&self, chance: &mut Chance) -> String {
+    fn query(&self, chance: &mut Chance, table: &Table) -> String {
         let keys = Vec::from_iter(self.keys.iter().filter(|_| chance.random_bool(0.6)).cloned());
         let mut aggregates = Vec::from_iter((0..3).map(|_| pick(chance, &self.aggregates)));
         aggregates.extend(chance.random_ratio(1, 3).then(|| spell(pick(chance, LISTS), chance)));
-        Self { keys, aggregates }.sql()
+        if chance.random_bool(0.5) {
+            return Self { keys, aggregates }.sql();
+        }
+        let mut sets = pick(chance, GROUPING_SETS).to_owned();
+        let keys = Vec::from_iter(self.keys.iter().cycle().take(3).cloned());
+        for (name, key) in ["$1", "$2", "$3"].into_iter().zip(&keys) {
+            sets = sets.replace(name, key);
+        }
+        aggregates.push(format!("grouping({})", keys.join(", ")));
+        let test = if chance.random_bool(0.3) { any_test(chance, table) } else { "true".into() };
+        format!("{} WHERE {test} GROUP BY {sets}", Self { keys, aggregates }.select())
     }
 
     fn sql(&self) -> String {
+        format!("{} GROUP BY ({})", self.select(), self.keys.join(", "))
+    }
+
+    fn select(&self) -> String {
         let columns = self.keys.iter().chain(&self.aggregates).enumerate();
         let columns = Vec::from_iter(columns.map(|(at, column)| format!("{column} AS c{at}")));
-        format!("SELECT {} FROM t GROUP BY ({})", columns.join(", "), self.keys.join(", "))
+        format!("SELECT {} FROM t", columns.join(", "))
     }
 }
 
@@ -91,7 +115,8 @@ pub async fn run(seed: u64, postgres: Postgres) -> Result<()> {
     let table = Table::draw(chance);
     // The last has no view.
     let summaries = Vec::from_iter((0..=VIEWS).map(|_| Summary::draw(chance, &table)));
-    let queries = Vec::from_iter(summaries.iter().cycle().take(QUERIES).map(|it| it.query(chance)));
+    let queries =
+        Vec::from_iter(summaries.iter().cycle().take(QUERIES).map(|it| it.query(chance, &table)));
     let create_view =
         |nth| format!("CREATE MATERIALIZED VIEW v{nth} AS {}", Summary::sql(&summaries[nth]));
     let mut schema = vec![format!("CREATE TABLE t ({}) WITH ({})", table.columns(), table.options)];

@@ -68,6 +68,7 @@ impl Key {
         let spec = &self.table.spec;
         let column = self.timestamp_column()?;
         let mut fragment = self.family.fragment.clone();
+        fragment.grouping_sets.is_empty().then_some(())?;
         let Shape::Groups { keys, .. } = &mut fragment.shape else { return None };
         let (at, grain) =
             (0..).zip(&*keys).find_map(|(at, key)| Some((at, Grain::naming(key, column)?)))?;

@@ -102,6 +102,10 @@ impl Projection {
         if !family.sieve.is_open() || !family.filter.iter().all(is_required) {
             return None;
         }
+        // A row is in several groups of a fragment with grouping sets, so none maps to just one.
+        if !family.grouping_sets.is_empty() || !plan.fragment.grouping_sets.is_empty() {
+            return None;
+        }
         let first = source.groups.types.keys.len();
         let column =
             |measure| Some(first + measures(&source.plan).iter().position(|had| had == measure)?);

@@ -33,6 +33,7 @@ impl Varied {
         let own = by_bucket.as_ref().unwrap_or(key);
         let fragment = &own.family.fragment;
         let Shape::Groups { keys, measures } = &fragment.shape else { return None };
+        fragment.grouping_sets.is_empty().then_some(())?;
         let spec = &statistics.table.spec;
         fragment.filter.iter().enumerate().find_map(|(nth, test)| {
             let column = tested_column(test).filter(|_| fragment.sieve.is_open())?;

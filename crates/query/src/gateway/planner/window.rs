@@ -8,7 +8,7 @@ use arrow::{
 };
 use datafusion::logical_expr::{Expr, ident};
 use tallyfold_model::{Result, TimeSpan};
-use tallyfold_sql::{Fragment, Measure, Planner as Compiler, Shape, Sieve, Statistic};
+use tallyfold_sql::{Fragment, Measure, Planner as Compiler, Shape, Statistic};
 
 use super::Statistics;
 use crate::{
@@ -63,7 +63,7 @@ pub fn gap_probe(
             keys: vec![Grain::SECOND.start_of(column)],
             measures: vec![Measure { statistic: Statistic::Max, argument: ident(column) }],
         };
-        let probe = Fragment { shape, sieve: Sieve::default(), ..fragment.clone() };
+        let probe = Fragment::new(fragment.table, fragment.filter.clone(), shape);
         statistics.is_sliding(&key).then(|| statistics.key_of(&probe).during(minute))
     };
     probe().map(|key| statistics.definition(compiler, &key)).transpose()

@@ -66,7 +66,9 @@ impl PageCells {
             let keys = since.map_or_else(|| Ok(keys.clone()), |since| from(since, keys))?;
             let (chosen, groups) = fit.choose(&keys)?;
             let states = states.iter().map(|&state| &self.cells.states()[state]);
-            into.merge_under(&groups, states, &chosen)?;
+            fit.sets.for_each(&groups, |keys| {
+                into.merge_under(keys, states.clone(), &chosen).map(drop)
+            })?;
         }
         Ok(())
     }

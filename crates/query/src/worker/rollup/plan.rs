@@ -62,9 +62,9 @@ impl RollupPlan {
         let (kept, asked) = (&self.groups.grouping.needs, &question.groups()?.grouping);
         let serving = |need| kept.iter().enumerate().position(|had| serves(had, need));
         let states = asked.needs.iter().enumerate().map(serving).collect::<Option<_>>()?;
-        Some((
-            self.shape.fit(planner, &question.table, &question.fragment.filter, &asked.keys)?,
-            states,
-        ))
+        let mut fit =
+            self.shape.fit(planner, &question.table, &question.fragment.filter, &asked.keys)?;
+        fit.sets = question.groups()?.sets.clone();
+        Some((fit, states))
     }
 }
