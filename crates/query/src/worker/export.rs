@@ -47,7 +47,7 @@ impl Known {
         for (key, strays) in &self.keys {
             let key = &keys[*key];
             // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-            for (row, fingerprint) in fingerprint::of_column(key).into_iter().enumerate() {
+            for (row, fingerprint) in fingerprint::of_column(key).enumerate() {
                 is_private[row] |= !strays.fingerprints.contains(fingerprint) && key.is_valid(row);
             }
         }
