@@ -19,8 +19,10 @@ use datafusion::{
 use tallyfold_summary::{Fraction, Kind, Statistic};
 
 use crate::{
+    Measure,
     accumulator::Summarised,
     error::{bad_sql, carry, unsupported},
+    names::FUNCTIONS,
     scalar,
     types::{TIMESTAMP, canonical, is_wall_clock, type_name, with_timestamps},
     typing::Typer,
@@ -63,6 +65,17 @@ pub(crate) fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
 
 fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::from(Summarise { name, statistic }))
+}
+
+/// The function of a planned query that has this name and takes this statistic.
+pub(crate) fn named(name: &str, statistic: Statistic) -> Option<Arc<AggregateUDF>> {
+    let known = FUNCTIONS.aggregates.get(name)?.inner().downcast_ref::<Summarise>()?;
+    Some(function(known.name, statistic))
+}
+
+/// A measure as an aggregate that DataFusion runs.
+pub(crate) fn call(Measure { statistic, argument }: &Measure) -> Expr {
+    function("measure", statistic.clone()).call(vec![argument.clone()])
 }
 
 /// `min(argument)`, for a plan that is typed already.

@@ -2,8 +2,8 @@
 //!
 //! From each table we go up the plan, gathering filters and computed columns, until an aggregate,
 //! a `DISTINCT` or a `LIMIT` makes the rows few. All that becomes a [`Fragment`], and a slot for
-//! its result takes its place. Any other step on the way would need every row in one place, and
-//! is refused. Above an aggregate, a filter on its keys still moves into the fragment.
+//! its result takes its place. Window functions on the way are gathered too. Where nothing makes
+//! the rows few, they are [streamed](crate::stream). Above an aggregate, a filter on its keys still moves into the fragment.
 
 use std::sync::Arc;
 
@@ -17,26 +17,36 @@ use datafusion::{
     logical_expr::{
         Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder, SkipType,
         SortExpr, Subquery,
-        expr::{Placeholder, Unnest},
+        expr::{Placeholder, Unnest, WindowFunction},
+        expr_rewriter::normalize_cols,
         lit,
         utils::{conjunction, split_conjunction, split_conjunction_owned},
     },
     prelude::ident,
 };
-use tallyfold_model::Table;
+use tallyfold_model::{Error, Table};
 
 use crate::{
-    Fragment, Measure, Shape,
+    Fragment, Measure, RankFunction, Shape, Top,
     error::{carry, unsupported},
     expand::call_of,
     session,
     sieve::{Sieve, Trail},
-    statistic_of, table_of,
+    statistic_of,
+    stream::{
+        cut::{can_rank_at_gateway, stream_of},
+        windows::{Ranked, Windows},
+    },
+    table_of,
     typing::{Typer, fold, renamed},
     weight::Weight,
 };
 
 const MOST_FRAGMENTS: usize = 64;
+/// The rows of a larger `LIMIT` are streamed, and not gathered in memory.
+const MOST_GATHERED_ROWS: usize = 1 << 16;
+/// A `LIMIT` that no table reaches.
+const NO_LIMIT: usize = i64::MAX as usize;
 
 /// A plan whose leaves are slots, and the fragment that fills each.
 #[derive(Clone, Debug)]
@@ -69,12 +79,21 @@ enum Part {
     Results(LogicalPlan, Option<Groups>),
 }
 
-struct Rows {
+pub(crate) struct Rows {
     table: Arc<Table>,
     filter: Vec<Expr>,
-    /// Each column of the step, in terms of the table's.
-    columns: Vec<Expr>,
-    order: Vec<SortExpr>,
+    /// What follows that filter.
+    pub(crate) windows: Windows,
+    /// Each column of the step, in terms of the table's and of the windows' results.
+    pub(crate) columns: Vec<Expr>,
+    pub(crate) order: Vec<SortExpr>,
+}
+
+impl Rows {
+    /// The columns that its expressions read.
+    pub(crate) fn schema(&self) -> Result<DFSchema> {
+        self.windows.schema(&self.table.spec.arrow_schema())
+    }
 }
 
 struct Groups {
@@ -131,13 +150,21 @@ impl Groups {
 impl Cutter {
     fn stage(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let outer = std::mem::take(&mut self.fragments);
-        let plan = self.results(plan, "a query without LIMIT")?;
+        let plan = self.results(plan)?;
         Ok(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
     }
 
-    fn results(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
+    fn results(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let names = plan.schema().clone();
         match self.part(plan)? {
-            Part::Rows(rows) => Err(must_move_rows(reader, &rows.table)),
+            Part::Rows(rows) => self.streamed(rows, &names, None, None),
+            Part::Results(plan, _) => Ok(plan),
+        }
+    }
+
+    fn side_of_join(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        match self.part(plan)? {
+            Part::Rows(rows) => Err(must_move_rows("a join", &rows.table)),
             Part::Results(plan, _) => Ok(plan),
         }
     }
@@ -151,13 +178,14 @@ impl Cutter {
             return Ok(Part::Rows(Rows {
                 table: table.clone(),
                 filter: Vec::new(),
+                windows: Windows::default(),
                 columns,
                 order: Vec::new(),
             }));
         }
         let [input] = step.inputs()[..] else {
-            let reader = if let LogicalPlan::Join(_) = step { "a join" } else { "a UNION" };
-            let step = step.map_children(|input| self.results(input, reader).map(Transformed::yes));
+            let cut = if let LogicalPlan::Join(_) = step { Self::side_of_join } else { Self::results };
+            let step = step.map_children(|input| cut(self, input).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
         let (input, mut groups) = match self.part(input.clone())? {
@@ -202,7 +230,7 @@ impl Cutter {
     fn at_gateway(&mut self, step: LogicalPlan) -> Result<LogicalPlan> {
         crate::subquery::check(&step)?;
         let step = step
-            .map_subqueries(|subquery| self.results(subquery, "a subquery").map(Transformed::yes));
+            .map_subqueries(|subquery| self.results(subquery).map(Transformed::yes));
         step.data()?.recompute_schema()
     }
 
@@ -214,15 +242,32 @@ impl Cutter {
                 rows.columns = projection.expr.iter().map(on_rows).collect::<Result<_>>()?;
             }
             LogicalPlan::Filter(filter) => {
-                let conditions = split_conjunction_owned(on_rows(&filter.predicate)?);
-                rows.filter
-                    .extend(conditions.into_iter().filter(|condition| *condition != lit(true)));
+                let earlier_stages = self.earlier.len();
+                let predicate = self.on_rows(&filter.predicate, schema, &rows)?;
+                let mut conditions = split_conjunction_owned(predicate);
+                conditions.retain(|condition| *condition != lit(true));
+                let has_subquery = self.earlier.len() > earlier_stages;
+                let ranked = rows.windows.ranked(&conditions).filter(|ranked| {
+                    !has_subquery && rows.order.is_empty() && can_rank_at_gateway(&rows, &ranked.rank)
+                });
+                if let Some(ranked) = ranked {
+                    return self.first_of_each_key(step, ranked, rows);
+                }
+                for condition in conditions {
+                    rows.filter.extend(rows.windows.add_filter(condition));
+                }
+            }
+            LogicalPlan::Window(window) => {
+                let calls = window.window_expr.iter().map(|call| call_on_rows(call, &mut on_rows));
+                let calls = calls.collect::<Result<_>>()?;
+                let table = rows.table.spec.arrow_schema();
+                rows.columns.extend(rows.windows.add_calls(calls, &rows.order, &table)?);
             }
             LogicalPlan::Sort(sort) => {
                 let order = sort.expr.iter().map(|key| Ok(key.with_expr(on_rows(&key.expr)?)));
                 rows.order = order.collect::<Result<_>>()?;
             }
-            LogicalPlan::Limit(limit) => return self.first_rows(limit, rows),
+            LogicalPlan::Limit(limit) => return self.first_rows(step, limit, rows),
             LogicalPlan::Distinct(Distinct::All(_)) => {
                 return self.groups(rows.columns.clone(), Vec::new(), rows, step.schema());
             }
@@ -240,11 +285,56 @@ impl Cutter {
                 let measures = measures.collect::<Result<_>>()?;
                 return self.groups(keys, measures, rows, step.schema());
             }
-            LogicalPlan::Window(_) => return Err(must_move_rows("a window function", &rows.table)),
-            LogicalPlan::Distinct(_) => return Err(must_move_rows("DISTINCT ON", &rows.table)),
-            _ => return Err(must_move_rows("this query", &rows.table)),
+            LogicalPlan::Distinct(Distinct::On(on)) => {
+                let by_keys = || on.on_expr.iter().map(|key| key.clone().sort(true, false)).collect();
+                let order = on.sort_expr.clone().unwrap_or_else(by_keys);
+                let order = order.iter().map(|key| Ok(key.with_expr(on_rows(&key.expr)?)));
+                let order = order.collect::<Result<_>>()?;
+                rows.columns = on.select_expr.iter().map(on_rows).collect::<Result<_>>()?;
+                rows.order = order;
+                let top = Top { keys: on.on_expr.len(), limit: 1, ranking: RankFunction::RowNumber };
+                return Ok(Part::Results(self.streamed(rows, step.schema(), Some(top), None)?, None));
+            }
+            _ => return self.over_stream(step, rows, None, None),
         }
         Ok(Part::Rows(rows))
+    }
+
+    /// A slot for all the rows, or for those that `top` keeps. See [`stream_of`] for `rank`.
+    fn streamed(
+        &mut self,
+        mut rows: Rows,
+        names: &DFSchema,
+        top: Option<Top>,
+        rank: Option<&Expr>,
+    ) -> Result<LogicalPlan> {
+        let (stream, columns) = stream_of(&mut rows, top, rank)?;
+        let slot = self.slot(Shape::Stream(stream.into()), rows)?;
+        let columns = normalize_cols(columns, &slot)?;
+        renamed(columns, Arc::new(slot), names)
+    }
+
+    /// Has the gateway run a step on the streamed rows of its input.
+    fn over_stream(
+        &mut self,
+        step: &LogicalPlan,
+        rows: Rows,
+        top: Option<Top>,
+        rank: Option<&Expr>,
+    ) -> Result<Part> {
+        let input = self.streamed(rows, step.inputs()[0].schema(), top, rank)?;
+        let step = step.clone().map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
+        Ok(Part::Results(self.at_gateway(step)?, None))
+    }
+
+    /// A filter that bounds a rank, as in `WHERE row_number <= 3`.
+    fn first_of_each_key(&mut self, filter: &LogicalPlan, ranked: Ranked, rows: Rows) -> Result<Part> {
+        let Ranked { earlier, order, top, rank, is_whole_filter } = ranked;
+        let rows = Rows { windows: earlier, order, ..rows };
+        if !is_whole_filter {
+            return self.over_stream(filter, rows, Some(top), Some(&rank));
+        }
+        Ok(Part::Results(self.streamed(rows, filter.schema(), Some(top), Some(&rank))?, None))
     }
 
     /// An expression of a step, in terms of the table's columns and of earlier stages' results.
@@ -294,7 +384,7 @@ impl Cutter {
         rows: Rows,
         names: &DFSchema,
     ) -> Result<Part> {
-        let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
+        let stored = rows.schema()?;
         let (mut own_keys, mut own_measures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
         let keys = keys.into_iter().map(|key| Typer::of(&stored).comparable(key));
         let keys = keys.collect::<Result<Vec<_>>>()?;
@@ -303,6 +393,10 @@ impl Cutter {
         }
         for measure in measures {
             positions.push(own_keys.len() + position(&mut own_measures, measure));
+        }
+        if !rows.windows.is_empty() {
+            let groups = self.groups_of_windows(own_keys, own_measures, rows)?;
+            return Ok(Part::Results(picked(groups, &positions, names)?, None));
         }
         let fragment = self.fragments.len();
         let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
@@ -316,12 +410,37 @@ impl Cutter {
         Ok(Part::Results(picked(slot, &positions, names)?, groups))
     }
 
-    fn first_rows(&mut self, limit: &Limit, mut rows: Rows) -> Result<Part> {
+    /// The keys and measures of each group. A group that lies within one partition of the windows is
+    /// finished there. Of any other, each node sends states, which the gateway merges.
+    fn groups_of_windows(
+        &mut self,
+        keys: Vec<Expr>,
+        measures: Vec<Measure>,
+        mut rows: Rows,
+    ) -> Result<LogicalPlan> {
+        let schema = rows.schema()?;
+        let windows = std::mem::take(&mut rows.windows);
+        if windows.keeps_together(&keys) {
+            let stream = windows.into_stream(keys, Some(measures))?;
+            return self.slot(Shape::Stream(stream.into()), rows);
+        }
+        todo!("{schema}")
+    }
+
+    fn first_rows(&mut self, step: &LogicalPlan, limit: &Limit, mut rows: Rows) -> Result<Part> {
         let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
             (limit.get_skip_type()?, limit.get_fetch_type()?)
         else {
-            return Err(must_move_rows("a query without a constant LIMIT", &rows.table));
+            return self.over_stream(step, rows, None, None);
         };
+        let needed = skip.saturating_add(fetch);
+        if skip == 0 && fetch >= NO_LIMIT {
+            return Ok(Part::Results(self.streamed(rows, step.schema(), None, None)?, None));
+        } else if needed > MOST_GATHERED_ROWS || !rows.windows.is_empty() {
+            let top = Top { keys: 0, limit: needed, ranking: RankFunction::RowNumber };
+            let top = (!rows.order.is_empty() || !rows.windows.is_empty()).then_some(top);
+            return self.over_stream(step, rows, top, None);
+        }
         let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
         let mut columns = Vec::new();
         let positions: Vec<_> =
@@ -335,7 +454,7 @@ impl Cutter {
             columns.push(lit(true));
         }
         let shape =
-            Shape::Rows { columns, order: order.clone(), limit: skip.saturating_add(fetch) };
+            Shape::Rows { columns, order: order.clone(), limit: needed };
         let mut first = LogicalPlanBuilder::from(self.slot(shape, rows)?);
         if !order.is_empty() {
             let slot = first.schema().columns();
@@ -366,8 +485,20 @@ impl Cutter {
     }
 }
 
+/// A window function with each of its operands rewritten.
+fn call_on_rows(
+    call: &Expr,
+    on_rows: &mut impl FnMut(&Expr) -> Result<Expr>,
+) -> Result<WindowFunction> {
+    let call = call.clone().unalias_nested().data;
+    match call.map_children(|operand| on_rows(&operand).map(Transformed::yes)).data()? {
+        Expr::WindowFunction(call) => Ok(*call),
+        _ => Err(carry(Error::met_a_bug())),
+    }
+}
+
 /// Where `item` is in `list`, to which it is added if it is new.
-fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub(crate) fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|listed| *listed == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1

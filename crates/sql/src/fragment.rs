@@ -16,7 +16,7 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{Sieve, error_of, type_name, typing::Typer};
+use crate::{RowStream, Sieve, error_of, type_name, typing::Typer};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -51,6 +51,8 @@ pub enum Shape {
         /// How many are needed, counting those that `OFFSET` skips.
         limit: usize,
     },
+    /// Any number of rows, which are streamed.
+    Stream(Box<RowStream>),
 }
 
 /// A statistic of an expression.
@@ -73,6 +75,7 @@ impl Fragment {
                 keys.iter().map(type_of).chain(measures.iter().map(finished)).collect()
             }
             Shape::Rows { columns, .. } => columns.iter().map(type_of).collect(),
+            Shape::Stream(stream) => stream.output_types(rows.as_arrow()),
         };
         let field = |(at, data_type)| Field::new(format!("c{at}"), data_type, true);
         Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
@@ -80,13 +83,15 @@ impl Fragment {
 
     /// All of its expressions, with those of its sieve.
     pub(crate) fn expressions(&self) -> impl Iterator<Item = &Expr> {
-        let (plain, measures) = match &self.shape {
-            Shape::Groups { keys, measures } => (keys, &measures[..]),
-            Shape::Rows { columns, .. } => (columns, &[][..]),
+        let shaped: Vec<_> = match &self.shape {
+            Shape::Groups { keys, measures } => {
+                keys.iter().chain(measures.iter().map(|measure| &measure.argument)).collect()
+            }
+            Shape::Rows { columns, .. } => columns.iter().collect(),
+            Shape::Stream(stream) => stream.expressions().collect(),
         };
-        let arguments = measures.iter().map(|measure| &measure.argument);
         let order = self.sieve.order.iter().map(|(value, _)| value);
-        self.filter.iter().chain(plain).chain(arguments).chain(&self.sieve.having).chain(order)
+        self.filter.iter().chain(shaped).chain(&self.sieve.having).chain(order)
     }
 
     pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
@@ -95,6 +100,7 @@ impl Fragment {
                 keys.iter_mut().chain(measures.iter_mut().map(|m| &mut m.argument)).collect()
             }
             Shape::Rows { columns, .. } => columns.iter_mut().collect(),
+            Shape::Stream(stream) => stream.expressions_mut().collect(),
         };
         self.filter.iter_mut().chain(shaped).collect()
     }
@@ -127,6 +133,7 @@ impl fmt::Display for Fragment {
                     write!(f, "{lead} {} {options}", written(&columns[at]))?;
                 }
             }
+            Shape::Stream(stream) => write!(f, "{stream}")?,
         }
         if !self.filter.is_empty() {
             write!(f, " where {}", list(&self.filter, " AND "))?;
@@ -145,7 +152,7 @@ impl fmt::Display for Fragment {
 }
 
 /// Replaces constants and operators by columns named as SQL would write them, and prints that.
-fn written(expr: &Expr) -> String {
+pub(crate) fn written(expr: &Expr) -> String {
     let named = expr.clone().transform_up(|node| {
         let text = match &node {
             Expr::Literal(value, _) if value.is_null() => type_name(&value.data_type()),

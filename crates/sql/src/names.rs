@@ -66,8 +66,8 @@ const SYNONYMS: [(&str, &str); 9] = [
 /// Every function, by each of its names.
 pub(crate) struct Functions {
     pub(crate) scalars: BTreeMap<String, Arc<ScalarUDF>>,
-    aggregates: BTreeMap<String, Arc<AggregateUDF>>,
-    windows: BTreeMap<String, Arc<WindowUDF>>,
+    pub(crate) aggregates: BTreeMap<String, Arc<AggregateUDF>>,
+    pub(crate) windows: BTreeMap<String, Arc<WindowUDF>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
     options: ConfigOptions,
 }

@@ -30,6 +30,7 @@ use crate::{
     program::{Compiled, text_bytes},
     session::{BATCH_ROWS, is_slot},
     size::total_bytes,
+    types::canonical,
     wire,
 };
 
@@ -43,6 +44,9 @@ const MOST_WORK_BYTES: usize = 512 << 10;
 pub(crate) struct Pipeline {
     /// Each with its expressions, which name the columns of its input by position.
     steps: Vec<(Operator, Bytes)>,
+    /// The answer's columns as positions in the fragment's, if the steps do no more than pick them.
+    /// A stream of any length then needs no sandbox.
+    pub(crate) picks: Option<Vec<usize>>,
     /// Made from the first rows that it is given. `None` if some expression has no bound.
     #[serde(skip)]
     compiled: OnceLock<Option<Vec<Step>>>,
@@ -71,6 +75,8 @@ struct Step {
 impl Pipeline {
     /// `None` unless the plan is a short line of simple steps above a fragment's result.
     pub(crate) fn of(mut plan: &LogicalPlan) -> Option<Self> {
+        let picks = picks_of(plan).into_iter().collect::<Option<Vec<_>>>();
+        let picks = picks.filter(|picks| !picks.is_empty());
         let mut steps = Vec::new();
         let mut all_exprs = Vec::new();
         while !is_slot(plan) {
@@ -88,7 +94,7 @@ impl Pipeline {
         }
         steps.reverse();
         let is_small = steps.len() <= MOST_STEPS && !Weight::of_expressions(&all_exprs).is_heavy();
-        is_small.then(|| Self { steps, compiled: OnceLock::new() })
+        is_small.then(|| Self { steps, picks, compiled: OnceLock::new() })
     }
 
     /// The answer's rows, from the fragment's. `None` if they would cost too much, or a step fails.
@@ -157,6 +163,29 @@ fn sorted(
     };
     let keys = Vec::from_iter(keys.into_iter().zip(directions).map(column));
     take_record_batch(rows, &lexsort_to_indices(&keys, None).ok()?).ok()
+}
+
+/// For each column of a step, the column of a fragment's result that it passes on whole, if any.
+#[recursive::recursive]
+fn picks_of(step: &LogicalPlan) -> Vec<Option<usize>> {
+    let fields = step.schema().fields();
+    match step {
+        LogicalPlan::SubqueryAlias(alias) => picks_of(&alias.input),
+        LogicalPlan::Projection(projection) => {
+            let input = picks_of(&projection.input);
+            let pick = |expr: &Expr| {
+                let expr = expr.clone().unalias_nested().data;
+                input[projection.input.schema().maybe_index_of_column(expr.try_as_col()?)?]
+            };
+            projection.expr.iter().map(pick).collect()
+        }
+        _ if is_slot(step) => {
+            // A column of any other type is converted on its way into an answer.
+            let is_final = |own: &DataType| !own.is_null() && canonical(own) == *own;
+            (0..fields.len()).map(|at| is_final(fields[at].data_type()).then_some(at)).collect()
+        }
+        _ => vec![None; fields.len()],
+    }
 }
 
 fn operator_of(step: &LogicalPlan) -> Option<(Operator, Vec<&Expr>)> {

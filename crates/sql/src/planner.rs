@@ -209,13 +209,16 @@ impl Planner {
         let plan = names.plan(select)?;
         let readings = Readings::of(&plan, &names.evaluated.take())?;
         let typed = typing::typed(plan, names.now_micros)?;
+        Query::new(typed, readings, self.session().map_err(crate::error::carry)?)
+    }
+
+    pub(crate) fn session(&self) -> Result<Arc<Session>> {
         let start = || {
             session::start(self.memory_bytes, self.spill_dir.clone())
                 .map(Arc::new)
                 .map_err(error_of)
         };
-        let session = self.session.get_or_init(start).clone().map_err(crate::error::carry)?;
-        Query::new(typed, readings, session)
+        self.session.get_or_init(start).clone()
     }
 
     fn statement(

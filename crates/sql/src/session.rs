@@ -151,13 +151,21 @@ pub(crate) async fn run(
         if let Some(Slot { fragment, schema }) = scan.source.downcast_ref() {
             let rows = inputs.get_mut(*fragment).and_then(Option::take);
             let rows = rows.ok_or_else(|| bad_sql(format!("fragment {fragment} has no input")))?;
-            let input = Arc::new(Input { schema: schema.clone(), rows: Mutex::new(Some(rows)) });
+            let input = read_once(schema.clone(), rows);
             scan.source =
                 provider_as_source(Arc::new(StreamingTable::try_new(schema.clone(), vec![input])?));
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     });
     steps::run(&session.state, &filled.data()?).await
+}
+
+/// Makes a stream the leaf of a plan.
+pub(crate) fn read_once(
+    schema: SchemaRef,
+    rows: SendableRecordBatchStream,
+) -> Arc<dyn PartitionStream> {
+    Arc::new(Input { schema, rows: Mutex::new(Some(rows)) })
 }
 
 /// A fragment's result, which can be read once.

@@ -19,7 +19,7 @@ use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 use crate::{
     Fragment, Measure, Shape, Sieve, error_of,
     names::FUNCTIONS,
-    scalar,
+    scalar, stream,
     types::{INTERVAL, TIMESTAMP},
 };
 
@@ -31,6 +31,7 @@ const SHORT_BYTES: usize = 2 << 10;
 
 const GROUPS: u8 = 0;
 const ROWS: u8 = 1;
+const STREAM: u8 = 2;
 
 // The first byte of an expression. The last four have a position added to them.
 const NOT: u8 = 0;
@@ -108,6 +109,10 @@ impl Fragment {
                     );
                 }
                 to.out.varint(*limit as u64);
+            }
+            Shape::Stream(stream) => {
+                to.out.u8(STREAM);
+                stream::wire::encode(stream, &rows, &mut to.out)?;
             }
         }
         if !self.sieve.is_open() {
@@ -246,17 +251,19 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         table.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {id}")))?;
     let mut from = Decoder { input, schema: table.spec.arrow_schema() };
     let filter = from.list(0)?;
-    let shape = match (from.input.u8()?, from.list(0)?, from.input.count()?) {
-        (GROUPS, keys, count) => {
-            let measures = (0..count).map(|_| {
+    let shape = match from.input.u8()? {
+        GROUPS => {
+            let keys = from.list(0)?;
+            let measures = (0..from.input.count()?).map(|_| {
                 let statistic =
                     postcard::from_bytes(from.input.bytes()?).map_err(|_| malformed())?;
                 Ok(Measure { statistic, argument: from.expr(0)? })
             });
             Shape::Groups { keys, measures: measures.collect::<Result<_>>()? }
         }
-        (ROWS, columns, count) => {
-            let order = (0..count).map(|_| match from.input.varint()? {
+        ROWS => {
+            let columns = from.list(0)?;
+            let order = (0..from.input.count()?).map(|_| match from.input.varint()? {
                 key if key >> 2 < columns.len() as u64 => {
                     Ok((key as usize >> 2, SortOptions::new(key & 2 != 0, key & 1 != 0)))
                 }
@@ -265,6 +272,7 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
             let order = order.collect::<Result<_>>()?;
             Shape::Rows { columns, order, limit: from.input.varint()? as usize }
         }
+        STREAM => Shape::Stream(stream::wire::decode(&mut from.input, &from.schema)?.into()),
         _ => return Err(malformed()),
     };
     let mut fragment = Fragment { table: id, filter, shape, sieve: Sieve::default() };
@@ -276,7 +284,7 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
     from.input.finish().map(|()| fragment)
 }
 
-fn malformed() -> Error {
+pub(crate) fn malformed() -> Error {
     Error::corrupt("a fragment is malformed")
 }
 

@@ -13,7 +13,6 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::messages::{Next, PIECE_BYTES, Piece, read_batch};
 use crate::{
-    Query,
     error::carry,
     error_of,
     session::BATCH_ROWS,
@@ -36,12 +35,15 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    /// `inputs` has the schema and the first piece of each fragment's result.
-    pub(super) async fn open(query: &Query, inputs: Vec<(SchemaRef, Piece)>) -> Result<Self> {
+    /// `inputs` has the schema and the first piece of each input, and `run` makes the rows of them.
+    pub(super) async fn open<Running: Future<Output = Result<SendableRecordBatchStream>>>(
+        inputs: Vec<(SchemaRef, Piece)>,
+        run: impl FnOnce(Vec<SendableRecordBatchStream>) -> Running,
+    ) -> Result<Self> {
         let (post, needs) = mpsc::unbounded_channel();
         let inputs = inputs.into_iter().enumerate();
         let inputs = inputs.map(|(at, (schema, first))| input(at, schema, first, post.clone()));
-        let rows = query.finish(inputs.collect()).await?;
+        let rows = run(inputs.collect()).await?;
         Ok(Self { rows, left_over: None, needs, waiting: None })
     }
 

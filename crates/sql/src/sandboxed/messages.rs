@@ -71,7 +71,12 @@ pub(super) enum Request {
         stage: usize,
         inputs: Vec<Piece>,
     },
-    /// Goes on with that, with the piece that it last asked for, if it did.
+    /// Begins to run an encoded window pass over rows of this schema.
+    Window {
+        pass: Bytes,
+        input: Bytes,
+    },
+    /// Goes on with either, with the piece that it last asked for, if it did.
     Resume(Option<Piece>),
     Evaluate {
         exprs: Bytes,

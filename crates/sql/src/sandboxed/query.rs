@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Fragment, OutputColumn,
     clock::{Readings, Validity},
+    error_of,
     pipeline::Pipeline,
     query::check_listed,
     session::BATCH_ROWS,
@@ -32,7 +33,7 @@ use crate::{
     weight, wire,
 };
 
-type Rows = BoxStream<'static, Result<RecordBatch>>;
+pub(super) type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 /// A query, at one of its stages. The stages are its prerequisites, as in
 /// `WHERE ts = (SELECT max(ts) FROM t)`, and last the query itself.
@@ -136,7 +137,19 @@ impl PlannedQuery {
 
     /// The rows of this stage, from the result of each of its fragments.
     pub async fn finish(&self, mut inputs: Vec<Rows>) -> Result<Rows> {
-        if let Some(pipeline) = self.pipeline.as_ref().filter(|_| self.is_at_last_stage())
+        let pipeline = self.pipeline.as_ref().filter(|_| self.is_at_last_stage());
+        if let Some(picks) = pipeline.and_then(|it| it.picks.clone())
+            && let [input] = &inputs[..]
+            && !is_in_memory(input)
+        {
+            let schema = self.schema.clone();
+            let pick = move |rows: RecordBatch| {
+                let columns = picks.iter().map(|&at| rows.column(at).clone()).collect();
+                RecordBatch::try_new(schema.clone(), columns).map_err(|it| error_of(it.into()))
+            };
+            return Ok(inputs.remove(0).map(move |rows| pick(rows?)).boxed());
+        }
+        if let Some(pipeline) = pipeline
             && let [input] = &mut inputs[..]
             && is_in_memory(input)
         {
@@ -150,8 +163,7 @@ impl PlannedQuery {
     }
 
     async fn finish_in_sandbox(&self, inputs: Vec<Rows>) -> Result<Rows> {
-        let mut inputs =
-            Vec::from_iter(inputs.into_iter().map(|rows| Input { rows, left_over: None }));
+        let mut inputs = Vec::from_iter(inputs.into_iter().map(Input::new));
         let mut at_hand = Vec::new();
         for input in &mut inputs {
             // Reading from a shuffle sets work going, which must wait until its rows are wanted.
@@ -165,20 +177,25 @@ impl PlannedQuery {
         let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
         let mut sandbox = self.lease().await?;
         let reply = call_with(&mut sandbox, &request, &self.catalog).await?;
-        let (rows, rest) = Finishing { sandbox, inputs, wanted: None }.receive(reply)?;
-        let later = stream::try_unfold(rest, |rest| async move {
-            match rest {
-                Some(rest) => rest?.resume().await.map(Some),
-                None => Ok(None),
-            }
-        });
-        let batches = stream::iter([Ok(rows)]).chain(later);
-        Ok(batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+        rows_of(sandbox, inputs, reply)
     }
 
     async fn lease(&self) -> Result<Sandbox> {
         self.sandboxed.pool.lease(Some(self.slot)).await
     }
+}
+
+/// The rows of a sandbox's first reply and of all later ones, for which it is fed from `inputs`.
+pub(super) fn rows_of(sandbox: Sandbox, inputs: Vec<Input>, reply: (Reply, Bytes)) -> Result<Rows> {
+    let (rows, rest) = Finishing { sandbox, inputs, wanted: None }.receive(reply)?;
+    let later = stream::try_unfold(rest, |rest| async move {
+        match rest {
+            Some(rest) => rest?.resume().await.map(Some),
+            None => Ok(None),
+        }
+    });
+    let batches = stream::iter([Ok(rows)]).chain(later);
+    Ok(batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
 }
 
 fn is_in_memory(rows: &Rows) -> bool {
@@ -228,13 +245,17 @@ impl Finishing {
 }
 
 /// A fragment's result, on its way to the sandbox.
-struct Input {
+pub(super) struct Input {
     rows: Rows,
     /// Rows that did not fit the last piece.
     left_over: Option<RecordBatch>,
 }
 
 impl Input {
+    pub(super) fn new(rows: Rows) -> Self {
+        Self { rows, left_over: None }
+    }
+
     async fn next(&mut self) -> Result<Piece> {
         let mut batch = match self.left_over.take() {
             Some(batch) => batch,

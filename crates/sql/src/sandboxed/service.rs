@@ -15,7 +15,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use datafusion::common::DFSchema;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sandbox::Service;
 
@@ -27,7 +27,7 @@ use super::{
     },
 };
 use crate::{
-    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, template::Templates,
+    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, stream, template::Templates,
     wire,
 };
 
@@ -106,6 +106,7 @@ impl SqlService {
                 Some(plan) => return self.finish(&plan, stage, inputs).await,
                 None => Reply::NeedsCatalog,
             },
+            Request::Window { pass, input } => return self.run_pass(&pass, input).await,
             Request::Resume(piece) => {
                 return self.advance(cursor.ok_or_else(Error::met_a_bug)?, piece).await;
             }
@@ -195,7 +196,17 @@ impl SqlService {
         let inputs = query.fragments.iter().zip(inputs).map(|(fragment, first)| {
             Ok((fragment.output_schema(&plan.catalog.tables[&fragment.table])?, first))
         });
-        let cursor = Cursor::open(query, inputs.collect::<Result<_>>()?).await?;
+        let cursor = Cursor::open(inputs.collect::<Result<_>>()?, |it| query.finish(it)).await?;
+        self.advance(cursor, None).await
+    }
+
+    async fn run_pass(&mut self, pass: &[u8], input: Bytes) -> Result<Answer> {
+        let (input, _) = read_rows(input)?;
+        let pass = stream::wire::decode_pass(pass, &input)?;
+        let session = self.planner.session()?;
+        let run = |mut inputs: Vec<_>| stream::evaluate::run(&session, &pass, inputs.remove(0));
+        let inputs = vec![(input, Piece::default())];
+        let cursor = Cursor::open(inputs, |inputs| run(inputs).map_err(error_of)).await?;
         self.advance(cursor, None).await
     }
 

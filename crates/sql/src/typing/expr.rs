@@ -48,12 +48,13 @@ pub(crate) struct Typer<'a> {
     pub(crate) now_micros: Option<i64>,
 }
 
-pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
-    static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
+pub(crate) static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
         let mut properties = ExecutionProps::new();
         properties.config_options = Some(Arc::default());
         properties
     });
+
+pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
     create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
 }
 

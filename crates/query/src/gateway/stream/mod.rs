@@ -1,0 +1,156 @@
+//! The way of a fragment whose rows are streamed.
+//!
+//! Each partition is a [`Source`], which pulls pages from a cursor on one replica, one page ahead of
+//! its reader. So a slow client slows the workers, and the gateway holds a few pages of each partition.
+//!
+//! - Rows in no order are passed on as they come.
+//! - Rows in an order, and the first rows of each key, are merged from the sorted sources.
+//! - Window functions run on each worker for the keys that only its partition has. A second source
+//!   sends the rows of its strays, and the gateway merges those and runs the same functions on them.
+//!
+//! The terms are fixed before the first row: the snapshot, the partitions that are left out, and the
+//! version of each list of strays.
+
+mod merge;
+mod prefetch;
+mod source;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use tallyfold_model::{Code, Result};
+use tokio::time::Instant;
+
+use self::{
+    merge::{merged, ranked_rows},
+    prefetch::prefetched,
+    source::{Source, Terms},
+};
+use super::{gathering::Scope, run::Run};
+use crate::{
+    messages::{Piece, Privacy, Share, Task, Wording},
+    plan::Plan,
+    stream::{Pages, Rows, StreamPlan},
+    tree::{Tree, is_out_of_reach},
+    tuning::stream::PAGE_BYTES,
+};
+
+/// The fragment's rows. It returns once each partition has sent its first page or is left out.
+pub async fn open(run: &mut Run<'_>, plan: &Arc<Plan>, stream: &Arc<StreamPlan>) -> Result<Rows> {
+    let sources = loop {
+        let scope = Scope::of(run.gateway, plan, run.snapshot, &run.left_out)?;
+        match open_sources(run, plan, stream, &scope).await {
+            Ok(Some(sources)) => break sources,
+            Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
+                return Err(error);
+            }
+            // Some partition's values could not be counted, or a directory has been given up.
+            _ => {}
+        }
+    };
+    run.counted.extend(sources.iter().map(Source::partition));
+    Ok(combined(&run.gateway.tree, plan, stream, sources, run.deadline))
+}
+
+/// `None` if it must be tried again on other terms.
+async fn open_sources(
+    run: &mut Run<'_>,
+    plan: &Arc<Plan>,
+    stream: &Arc<StreamPlan>,
+    scope: &Scope,
+) -> Result<Option<Vec<Source>>> {
+    let gateway = run.gateway;
+    let unreached = scope.take_census(gateway, |_, _| true, &run.stats).await?;
+    if !unreached.is_empty() {
+        return run.react(unreached).await.map(|()| None);
+    }
+    let privacy = scope.privacy();
+    let pieces = scope.pieces(&BTreeMap::new());
+    let shares = Vec::from_iter(pieces.iter().flat_map(|piece| {
+        shares_of(piece, &privacy, stream).iter().map(move |&share| (piece, share))
+    }));
+    let terms = Arc::new(Terms {
+        gateway: gateway.clone(),
+        plan: plan.clone(),
+        stream: stream.clone(),
+        task: Task {
+            origin: gateway.origin,
+            serial: run.stats.query().serial,
+            table: plan.table.id,
+            fragment: Wording::Spelled(plan.encoded.clone()),
+            privacy,
+            extensions: Vec::new(),
+        },
+        page_bytes: (gateway.tree.config.slice_bytes / shares.len().max(1)).min(PAGE_BYTES),
+        on_unreachable: run.on_unreachable,
+        deadline: run.deadline,
+        stats: run.stats.clone(),
+    });
+    gateway.check_floor(&plan.table)?;
+    let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
+    let mut sources = sources.collect::<Result<Vec<_>>>()?;
+    loop {
+        let outcomes = join_all(sources.iter_mut().map(Source::fetch_first_page)).await;
+        let mut unreached = Vec::new();
+        for (source, outcome) in sources.iter().zip(outcomes) {
+            match outcome.inspect_err(|error| scope.heed(gateway, plan, error)) {
+                Err(error) if is_out_of_reach(&error) => unreached.push((source.partition(), error)),
+                outcome => outcome?,
+            }
+        }
+        if unreached.is_empty() {
+            return Ok(Some(sources));
+        }
+        run.react(unreached).await?;
+        sources.retain(|source| !run.left_out.contains(&source.partition()));
+    }
+}
+
+/// The shares of a partition that may have rows.
+fn shares_of(piece: &Piece, privacy: &Privacy, stream: &StreamPlan) -> &'static [Share] {
+    if !stream.has_windows() || *privacy == Privacy::Alone {
+        &[Share::Private]
+    } else if piece.listings.is_empty() {
+        &[Share::Strays]
+    } else if piece.listings.iter().any(|listing| listing.strays == 0) {
+        &[Share::Private]
+    } else {
+        &[Share::Private, Share::Strays]
+    }
+}
+
+fn combined(
+    tree: &Tree,
+    plan: &Plan,
+    stream: &Arc<StreamPlan>,
+    sources: Vec<Source>,
+    deadline: Instant,
+) -> Rows {
+    let host = &tree.host;
+    let (strays, private): (Vec<_>, Vec<_>) =
+        sources.into_iter().partition(|source| source.share() == Share::Strays);
+    let of_strays = (!strays.is_empty()).then(|| {
+        let strays = strays.into_iter().map(Source::into_pages).collect();
+        prefetched(host, deadline, windows_of(tree.clone(), stream.clone(), strays))
+    });
+    let format = stream.output().clone();
+    if stream.is_ordered {
+        let sorted = private.into_iter().map(Source::into_pages).chain(of_strays).collect();
+        let rows = ranked_rows(host, merged(host, sorted), format, plan.output.clone());
+        return prefetched(host, deadline, rows);
+    }
+    let of_strays = of_strays.map(|pages| ranked_rows(host, pages, format, plan.output.clone()));
+    stream::select_all(private.into_iter().map(Source::into_rows).chain(of_strays)).boxed()
+}
+
+/// The output of the window passes for the strays of all partitions.
+fn windows_of(tree: Tree, stream: Arc<StreamPlan>, strays: Vec<Pages>) -> Pages {
+    let output = async move {
+        let input = stream.input().clone();
+        let host = &tree.host;
+        let sorted = ranked_rows(host, merged(host, strays), input.clone(), input.schema.clone());
+        let sorted = stream.run_windows(&tree, sorted, || ()).await;
+        sorted.map(|rows| rows.into_pages(host))
+    };
+    stream::once(output).try_flatten().boxed()
+}

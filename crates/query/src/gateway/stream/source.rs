@@ -1,0 +1,248 @@
+//! One partition's rows, pulled a page at a time from whichever replica can serve them.
+//!
+//! A replica sorts the rows of a range of snapshots and keeps a cursor on them. If it fails, the same
+//! range is opened on another, at the number of rows that have arrived. Rows that need an order or a
+//! window are one range. Others are cut into ranges that are quick to sort and fit in memory.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tallyfold_codec::Reader;
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
+use tallyfold_sql::batch_bytes;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::prefetch::prefetched;
+use crate::{
+    gateway::{OnUnreachable, Shared, Stats, shuffle::Lease},
+    memory::Grant,
+    messages::{NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
+    plan::Plan,
+    sort::RowFormat,
+    stream::{Pages, Rows, StreamPlan},
+    tuning::{
+        gateway::RETRY,
+        stream::{FIRST_RANGE_ROW_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH, PAGE_BYTES, ROW_COPIES},
+    },
+};
+
+/// What all sources of a fragment share.
+pub struct Terms {
+    pub gateway: Arc<Shared>,
+    pub plan: Arc<Plan>,
+    pub stream: Arc<StreamPlan>,
+    pub task: Task,
+    pub page_bytes: usize,
+    pub on_unreachable: OnUnreachable,
+    pub deadline: Instant,
+    pub stats: Stats,
+}
+
+pub struct Source {
+    terms: Arc<Terms>,
+    piece: Piece,
+    share: Share,
+    /// `None` once all rows have arrived.
+    range: Option<SnapshotRange>,
+    cursor: Option<RemoteCursor>,
+    first_page: Option<RecordBatch>,
+    /// For a page with a huge row, until the next is fetched.
+    grant: Grant,
+}
+
+struct SnapshotRange {
+    span: Span,
+    /// About how many of the table's rows it was cut to hold.
+    table_rows: u64,
+    received_rows: u64,
+    received_bytes: usize,
+}
+
+struct RemoteCursor {
+    holder: NodeId,
+    lease: Lease,
+}
+
+impl Source {
+    pub fn new(terms: &Arc<Terms>, piece: &Piece, share: Share) -> Result<Self> {
+        let mut source = Self {
+            terms: terms.clone(),
+            piece: piece.clone(),
+            share,
+            range: None,
+            cursor: None,
+            first_page: None,
+            grant: terms.gateway.tree.memory.grant(),
+        };
+        let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
+        source.range = Some(source.range_after(Snapshot::EMPTY, table_rows as u64)?);
+        Ok(source)
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.piece.partition
+    }
+
+    pub fn share(&self) -> Share {
+        self.share
+    }
+
+    /// Makes one attempt, unless it has that page already.
+    pub async fn fetch_first_page(&mut self) -> Result<()> {
+        if self.first_page.is_none() {
+            self.first_page = self.fetch().await?;
+        }
+        Ok(())
+    }
+
+    pub fn into_rows(self) -> Rows {
+        self.into_stream(|rows| rows)
+    }
+
+    pub fn into_pages(self) -> Pages {
+        let host = self.terms.gateway.tree.host.clone();
+        let format = self.format().clone();
+        let encode = move |rows: RecordBatch| {
+            let host = host.clone();
+            let format = format.clone();
+            async move { host.compute(move || format.encode(&rows)).await }
+        };
+        self.into_stream(|rows| rows.and_then(encode).boxed())
+    }
+
+    fn into_stream<T: Send + 'static>(
+        self,
+        convert: impl FnOnce(Rows) -> BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let terms = self.terms.clone();
+        let rows = stream::try_unfold(self, async |mut source| {
+            Ok(source.next().await?.map(|rows| (rows, source)))
+        });
+        let rows = rows.try_filter(|rows| std::future::ready(rows.num_rows() > 0));
+        prefetched(&terms.gateway.tree.host, terms.deadline, convert(rows.boxed()))
+    }
+
+    fn format(&self) -> &Arc<RowFormat> {
+        match self.share {
+            Share::Private => self.terms.stream.output(),
+            Share::Strays => self.terms.stream.input(),
+        }
+    }
+
+    fn shard(&self) -> Shard {
+        Shard { table: self.terms.task.table, partition: self.piece.partition }
+    }
+
+    /// Rows have gone out by now, so it is too late to do without the partition or to change the terms.
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        if let Some(rows) = self.first_page.take() {
+            return Ok(Some(rows));
+        }
+        loop {
+            let error = match self.fetch().await {
+                Err(error) if error.code.is_retryable() => error,
+                Err(error) if error.code == Code::Conflict => {
+                    return Err(Error::unavailable(error.message));
+                }
+                outcome => return outcome,
+            };
+            let Terms { gateway, plan, on_unreachable, .. } = &*self.terms;
+            if gateway.check_floor(&plan.table).is_err() {
+                return Err(Error::unavailable("batches were removed while the rows were being sent"));
+            } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
+                let partition = self.partition();
+                return Err(Error::unavailable(format!("partition {partition} is out of reach ({error})")));
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// One attempt at the next page, which may be empty. After a failure it may be called again.
+    async fn fetch(&mut self) -> Result<Option<RecordBatch>> {
+        let Some(SnapshotRange { span, received_rows, .. }) = self.range else { return Ok(None) };
+        let RowPage { rows, is_last, .. } = match self.read_cursor(received_rows).await? {
+            Some(page) => page,
+            None => self.open_cursor(span, received_rows).await?,
+        };
+        let tree = &self.terms.gateway.tree;
+        let schema = self.format().schema.clone();
+        let limit_bytes = tree.config.groups_budget_bytes;
+        let decode = move || Reader::with_limit(&rows, limit_bytes).rows(&schema, None);
+        let rows = tree.host.compute(decode).await?;
+        let bytes = batch_bytes(&rows);
+        self.grant.resize(ROW_COPIES * bytes.saturating_sub(2 * PAGE_BYTES))?;
+
+        let mut range = self.range.take().expect("it had one above");
+        range.received_rows += rows.num_rows() as u64;
+        range.received_bytes += bytes;
+        if is_last {
+            // The worker has dropped the cursor, and need not be told to.
+            self.cursor.take().inspect(|cursor| cursor.lease.holders.lock().clear());
+        }
+        self.range = if is_last { self.range_following(&range)? } else { Some(range) };
+        Ok(Some(rows))
+    }
+
+    /// `None` if there is no cursor, or its holder does not serve it any more.
+    async fn read_cursor(&mut self, offset: u64) -> Result<Option<RowPage>> {
+        let Some(RemoteCursor { holder, lease }) = &self.cursor else { return Ok(None) };
+        let holder = [*holder];
+        let request = NextRows { ticket: lease.ticket, offset };
+        let call = self.terms.gateway.tree.call(&holder, &request, Probe(None));
+        let page = match timeout(LONGEST_FETCH, call).await {
+            Ok(Ok((page, edge))) => {
+                self.terms.stats.costs().edges.push(edge);
+                page
+            }
+            Ok(Err(error)) if !error.code.is_retryable() => return Err(error),
+            _ => None,
+        };
+        self.cursor.take_if(|_| page.is_none());
+        Ok(page)
+    }
+
+    async fn open_cursor(&mut self, span: Span, offset: u64) -> Result<RowPage> {
+        let Terms { gateway, task, page_bytes, deadline, stats, .. } = &*self.terms;
+        let lease = Lease::take(&gateway.tree, *deadline);
+        let request = OpenRows {
+            ticket: lease.ticket,
+            task: task.clone(),
+            piece: self.piece.clone(),
+            span,
+            share: self.share,
+            offset,
+            page_bytes: *page_bytes as u32,
+        };
+        let layout = gateway.ledger.layout();
+        let through = self.piece.span.through;
+        let (page, edge) = gateway.tree.ask_holder(&layout, self.shard(), through, &request).await?;
+        stats.costs().note_round(vec![edge], page.rows_scanned, 0);
+        lease.holders.lock().insert(self.piece.partition, edge.child);
+        self.cursor = Some(RemoteCursor { holder: edge.child, lease });
+        Ok(page)
+    }
+
+    /// The next range is cut to give about a slice of rows, if it is like the last.
+    fn range_following(&self, last: &SnapshotRange) -> Result<Option<SnapshotRange>> {
+        if last.span.through >= self.piece.span.through {
+            return Ok(None);
+        }
+        let wanted_bytes = self.terms.gateway.tree.config.slice_bytes as f64;
+        let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
+        self.range_after(last.span.through, (last.table_rows as f64 * growth) as u64).map(Some)
+    }
+
+    fn range_after(&self, after: Snapshot, table_rows: u64) -> Result<SnapshotRange> {
+        let Terms { gateway, stream, .. } = &*self.terms;
+        let table_rows = table_rows.max(1);
+        let mut span = Span { after, through: self.piece.span.through };
+        if !stream.is_ordered && !stream.has_windows() {
+            span.through = gateway.ledger.end_of_first_rows(self.shard(), span, table_rows)?;
+        }
+        Ok(SnapshotRange { span, table_rows, received_rows: 0, received_bytes: 0 })
+    }
+}

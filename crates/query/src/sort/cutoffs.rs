@@ -1,0 +1,93 @@
+//! Keeps out of a sort most of the rows that cannot be among the first of their key.
+//!
+//! For each key it has the smallest few *prefixes* so far: the first 16 bytes of what ranks a row.
+//! A row whose prefix is larger than all of those has enough rows ahead of it, and is dropped. Any
+//! other is a candidate. So this may forget all that it knows at any time, and no answer changes.
+
+use arrow::{
+    array::{BooleanArray, RecordBatch},
+    buffer::BooleanBuffer,
+    compute::filter_record_batch,
+    row::RowConverter,
+};
+use tallyfold_model::Result;
+use tallyfold_sql::{RankFunction, SortKey, Top};
+
+use super::{RowFormat, columns_of, converter_of};
+use crate::{error::OrModelError, fold::Keys, tuning::sort::MOST_CUTOFF_RANKS};
+
+pub struct Cutoffs {
+    top: Top,
+    key_columns: Vec<SortKey>,
+    /// `None` if all rows have the same key.
+    keys: Option<Keys>,
+    rank_columns: Vec<SortKey>,
+    converter: RowConverter,
+    /// `top.limit` prefixes for each key, in ascending order. Those not yet seen are `u128::MAX`.
+    smallest: Vec<u128>,
+}
+
+impl Cutoffs {
+    /// `None` unless a few rows of each key are wanted, and something ranks them.
+    pub fn new(format: &RowFormat) -> Result<Option<Self>> {
+        let Some(top) = format.top.filter(|top| (1..=MOST_CUTOFF_RANKS).contains(&top.limit)) else {
+            return Ok(None);
+        };
+        let (key_columns, rest) = format.layout.split_at(top.keys);
+        let ranking = match format.sort_keys - top.keys {
+            // Without an order, rows are numbered as their other columns sort.
+            0 if top.ranking == RankFunction::RowNumber => rest.len().min(2),
+            count => count,
+        };
+        if ranking == 0 {
+            return Ok(None);
+        }
+        let key_type = |&(at, _): &SortKey| format.schema.field(at).data_type().clone();
+        let key_types = Vec::from_iter(key_columns.iter().map(key_type));
+        Ok(Some(Self {
+            top,
+            key_columns: key_columns.to_vec(),
+            keys: (top.keys > 0).then(|| Keys::new(&key_types)).transpose()?,
+            rank_columns: rest[..ranking].to_vec(),
+            converter: converter_of(&format.schema, &rest[..ranking])?,
+            smallest: Vec::new(),
+        }))
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.smallest.capacity() * size_of::<u128>() + self.keys.as_ref().map_or(0, Keys::heap_bytes)
+    }
+
+    /// Takes note of all the rows first, so that a key whose rows get ever better keeps only its last.
+    pub fn candidates(&mut self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let limit = self.top.limit;
+        let groups = match &mut self.keys {
+            Some(keys) => keys.number(&columns_of(rows, &self.key_columns))?,
+            None => vec![0; rows.num_rows()],
+        };
+        self.smallest.resize(self.keys.as_ref().map_or(1, Keys::len) * limit, u128::MAX);
+        let ranks = self.converter.convert_columns(&columns_of(rows, &self.rank_columns));
+        let prefixes = Vec::from_iter(ranks.or_model()?.iter().map(|row| prefix(row.data())));
+        let are_ties_one = self.top.ranking == RankFunction::DenseRank;
+        for (&group, &prefix) in groups.iter().zip(&prefixes) {
+            let smallest = &mut self.smallest[group * limit..][..limit];
+            if prefix < smallest[limit - 1] {
+                let place = smallest.partition_point(|&other| other < prefix);
+                if !(are_ties_one && smallest[place] == prefix) {
+                    smallest[place..].rotate_right(1);
+                    smallest[place] = prefix;
+                }
+            }
+        }
+        let is_candidate = |row: usize| prefixes[row] <= self.smallest[(groups[row] + 1) * limit - 1];
+        let passing = BooleanArray::from(BooleanBuffer::collect_bool(groups.len(), is_candidate));
+        filter_record_batch(rows, &passing).or_model()
+    }
+}
+
+fn prefix(row: &[u8]) -> u128 {
+    let mut first = [0; size_of::<u128>()];
+    let length = row.len().min(first.len());
+    first[..length].copy_from_slice(&row[..length]);
+    u128::from_be_bytes(first)
+}

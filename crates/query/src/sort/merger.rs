@@ -1,0 +1,84 @@
+//! Merges sorted sources, a page of each at a time. It does no I/O: its owner feeds it.
+
+use super::Page;
+
+pub struct Merger {
+    heads: Vec<Head>,
+    /// The sources that have a row in hand, the one with the smallest last.
+    ready: Vec<usize>,
+    /// The sources whose next page is needed before any row can be given out.
+    dry: Vec<usize>,
+}
+
+#[derive(Default)]
+struct Head {
+    page: Page,
+    taken: usize,
+}
+
+impl Head {
+    fn row(&self) -> &[u8] {
+        self.page.row(self.taken)
+    }
+}
+
+impl Merger {
+    pub fn new(sources: usize) -> Self {
+        let heads = (0..sources).map(|_| Head::default()).collect();
+        Self { heads, ready: Vec::new(), dry: (0..sources).rev().collect() }
+    }
+
+    /// The source whose next page it must be fed.
+    pub fn wanted(&self) -> Option<usize> {
+        self.dry.last().copied()
+    }
+
+    /// Takes the next page of the [`Self::wanted`] source, or `None` if that has ended.
+    pub fn feed(&mut self, page: Option<Page>) {
+        if page.as_ref().is_some_and(Page::is_empty) {
+            return;
+        }
+        let source = self.dry.pop().expect("a source is wanted");
+        if let Some(page) = page {
+            self.heads[source] = Head { page, taken: 0 };
+            self.make_ready(source);
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.dry.is_empty() && self.ready.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.heads.iter().map(|head| head.page.size_bytes()).sum()
+    }
+
+    /// Moves the smallest rows to `out`, until that has so many bytes or a source is wanted.
+    pub fn drain(&mut self, out: &mut Page, most_bytes: usize) {
+        while self.dry.is_empty()
+            && out.size_bytes() < most_bytes
+            && let Some(source) = self.ready.pop()
+        {
+            let head = &mut self.heads[source];
+            out.push(head.row());
+            head.taken += 1;
+            if head.taken < head.page.len() {
+                self.make_ready(source);
+            } else {
+                *head = Head::default();
+                self.dry.push(source);
+            }
+        }
+    }
+
+    fn make_ready(&mut self, source: usize) {
+        let row = self.heads[source].row();
+        let comes_later = |other: &usize| self.heads[*other].row() >= row;
+        // A source often has several of the smallest rows one after the other.
+        if self.ready.last().is_none_or(comes_later) {
+            self.ready.push(source);
+        } else {
+            self.ready.insert(self.ready.partition_point(comes_later), source);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Collects rows in a buffer, and spills that as a sorted run when it is full or memory is scarce.
+
+use std::{mem, sync::Arc};
+
+use arrow::array::RecordBatch;
+use tallyfold_host::Host;
+use tallyfold_model::Result;
+
+use super::{
+    Page, RowFormat, SortedRows,
+    cutoffs::Cutoffs,
+    run::{RunWriter, SortedRun},
+};
+use crate::{
+    memory::{Grant, Memory},
+    tree::Tree,
+    tuning::sort::{MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
+};
+
+pub struct Sorter {
+    format: Arc<RowFormat>,
+    cutoffs: Option<Cutoffs>,
+    buffer: Page,
+    /// The buffer is spilled at this size.
+    run_bytes: usize,
+    writer: RunWriter,
+    runs: Vec<SortedRun>,
+    grant: Grant,
+    memory: Arc<Memory>,
+    host: Host,
+}
+
+impl Sorter {
+    pub fn new(tree: &Tree, format: Arc<RowFormat>) -> Result<Self> {
+        let run_bytes = tree.config.slice_bytes * SLICES_PER_RUN;
+        Self::with_run_bytes(&tree.host, &tree.memory, format, run_bytes)
+    }
+
+    pub(super) fn with_run_bytes(
+        host: &Host,
+        memory: &Arc<Memory>,
+        format: Arc<RowFormat>,
+        run_bytes: usize,
+    ) -> Result<Self> {
+        Ok(Self {
+            cutoffs: Cutoffs::new(&format)?,
+            format,
+            buffer: Page::default(),
+            run_bytes,
+            writer: RunWriter::new(host.clone()),
+            runs: Vec::new(),
+            grant: memory.grant(),
+            memory: memory.clone(),
+            host: host.clone(),
+        })
+    }
+
+    /// It may block, to sort the buffer and write it.
+    pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
+        let rows = match &mut self.cutoffs {
+            Some(cutoffs) => &cutoffs.candidates(rows)?,
+            None => rows,
+        };
+        self.buffer.extend(&self.format.convert(rows)?);
+        let is_granted = self.grant.resize(self.heap_bytes()).is_ok();
+        if !is_granted || self.cutoffs.as_ref().is_some_and(|it| it.heap_bytes() > self.run_bytes) {
+            self.cutoffs = Cutoffs::new(&self.format)?;
+        }
+        if !is_granted || self.buffer.size_bytes() >= self.run_bytes {
+            self.spill()?;
+        }
+        Ok(())
+    }
+
+    /// Sorting the buffer takes as much memory again, as does the spare capacity of a growing one.
+    pub fn heap_bytes(&self) -> usize {
+        2 * self.buffer.size_bytes() + self.cutoffs.as_ref().map_or(0, Cutoffs::heap_bytes)
+    }
+
+    /// Sorts what is left. `note_progress` is called after each step of that.
+    pub async fn finish(mut self, note_progress: impl Fn()) -> Result<SortedRows> {
+        let host = self.host.clone();
+        self = host.compute(move || self.end_last_run().map(|()| self)).await?;
+        note_progress();
+        while self.runs.len() > MERGE_FAN_IN {
+            let some = Vec::from_iter(self.runs.drain(..MERGE_FAN_IN));
+            let mut merged = SortedRows::new(some, &self.memory, self.memory.grant());
+            while !merged.is_finished() {
+                let step = move || self.rewrite_some(&mut merged).map(|()| (self, merged));
+                (self, merged) = host.background(step).await?;
+                note_progress();
+            }
+            self.runs.push(self.writer.end_run()?);
+        }
+        Ok(SortedRows::new(self.runs, &self.memory, self.grant))
+    }
+
+    fn end_last_run(&mut self) -> Result<()> {
+        self.cutoffs = None;
+        if self.runs.is_empty() && self.grant.resize(self.buffer.size_bytes()).is_ok() {
+            self.runs.push(SortedRun::InMemory(sorted_pages(mem::take(&mut self.buffer)).collect()));
+            return Ok(());
+        }
+        self.spill()
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        sorted_pages(mem::take(&mut self.buffer)).try_for_each(|page| self.writer.write(&page))?;
+        self.runs.push(self.writer.end_run()?);
+        // If even the cutoffs are too much, the next rows will find that out.
+        self.grant.resize(self.heap_bytes()).ok();
+        Ok(())
+    }
+
+    /// One step of merging several runs into one.
+    fn rewrite_some(&mut self, merged: &mut SortedRows) -> Result<()> {
+        for _ in 0..MERGE_FAN_IN {
+            self.writer.write(&merged.next_page(RUN_PAGE_BYTES)?)?;
+            if merged.is_finished() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sorted_pages(buffer: Page) -> impl Iterator<Item = Page> {
+    let mut positions = buffer.sorted_positions();
+    std::iter::from_fn(move || {
+        let mut page = Page::default();
+        while page.size_bytes() < RUN_PAGE_BYTES
+            && let Some(at) = positions.next()
+        {
+            page.push(buffer.row(at));
+        }
+        (!page.is_empty()).then_some(page)
+    })
+}

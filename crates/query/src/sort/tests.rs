@@ -1,0 +1,84 @@
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, Int64Array, RecordBatch, StringArray},
+    compute::SortOptions,
+    datatypes::Int64Type,
+};
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_sql::{RankFunction, Top};
+
+use super::{Ranker, RowFormat, Sorter};
+use crate::{Memory, QueryConfig};
+
+/// A key, a value that ranks the rows of a key, and a text whose beginning is the same in all rows.
+type Row = (i64, i64, String);
+
+fn rows() -> Vec<Row> {
+    let row = |n: i64| (n * 7919 % 37, n * 104_729 % 11 - 5, format!("{:>120}", n * 31 % 50));
+    (0..3000).map(row).collect()
+}
+
+/// The rows that come out, each with its rank or else 0.
+async fn sorted(top: Option<Top>, run_bytes: usize) -> Vec<(Row, u64)> {
+    let all = rows();
+    let batch = RecordBatch::try_from_iter([
+        ("key", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.0))) as _),
+        ("value", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.1))) as _),
+        ("text", Arc::new(StringArray::from_iter_values(all.iter().map(|it| &it.2))) as _),
+    ]);
+    let batch = batch.unwrap();
+    let order = [0, 1].map(|at| (at, SortOptions::default()));
+    let format = Arc::new(RowFormat::new(batch.schema(), &order, top).unwrap());
+    let host = Host::new(MemoryMachine::new(0));
+    let memory = Memory::new(&QueryConfig::default());
+    let mut sorter = Sorter::with_run_bytes(&host, &memory, format.clone(), run_bytes).unwrap();
+    (0..all.len()).step_by(20).for_each(|at| sorter.add(&batch.slice(at, 20)).unwrap());
+    let mut sorted = sorter.finish(|| ()).await.unwrap();
+
+    let mut ranker = Ranker::new(&format);
+    let mut out = Vec::new();
+    while !sorted.is_finished() {
+        let page = format.decode(&sorted.next_page(1000).unwrap()).unwrap();
+        let (page, ranks) = match &mut ranker {
+            Some(ranker) => ranker.keep_first(&page).unwrap(),
+            None => (page.clone(), vec![0; page.num_rows()].into()),
+        };
+        let number = |column: usize, row| page.column(column).as_primitive::<Int64Type>().value(row);
+        let text = |row| page.column(2).as_string::<i32>().value(row).to_owned();
+        let row = |row| ((number(0, row), number(1, row), text(row)), ranks.value(row));
+        out.extend((0..page.num_rows()).map(row));
+    }
+    out
+}
+
+fn expected(top: Option<Top>) -> Vec<(Row, u64)> {
+    let mut all = rows();
+    all.sort();
+    let rank = |at: usize, ranking| {
+        let ahead = all[..at].iter().filter(|other| other.0 == all[at].0);
+        let mut ahead = Vec::from_iter(ahead.map(|other| other.1));
+        if ranking != RankFunction::RowNumber {
+            ahead.retain(|&value| value < all[at].1);
+        }
+        if ranking == RankFunction::DenseRank {
+            ahead.dedup();
+        }
+        ahead.len() as u64 + 1
+    };
+    let ranked = (0..all.len()).map(|at| (all[at].clone(), top.map_or(0, |it| rank(at, it.ranking))));
+    ranked.filter(|(_, rank)| top.is_none_or(|top| *rank <= top.limit as u64)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_come_out_the_same_in_memory_spilled_and_merged_twice() {
+    let rankings = [RankFunction::RowNumber, RankFunction::Rank, RankFunction::DenseRank];
+    let tops = rankings.into_iter().flat_map(|ranking| {
+        [1, 3, 70].map(|limit| Some(Top { keys: 1, limit, ranking }))
+    });
+    for top in tops.chain([None]) {
+        for run_bytes in [usize::MAX, 50_000, 1] {
+            assert!(sorted(top, run_bytes).await == expected(top), "{top:?}, {run_bytes}");
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! A worker's side of a stream: sort a shard's rows once, and hand them out a page at a time.
+//!
+//! A cursor is only a shortcut. Any replica can open the same one at any offset, since all sort alike.
+//! It is kept under a lease, in case its gateway dies without a word.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{
+    array::{BooleanArray, RecordBatch},
+    compute::{concat_batches, filter_record_batch},
+};
+use parking_lot::Mutex;
+use tallyfold_codec::{Tile, Writer};
+use tallyfold_model::{Code, Error, Result, Shard, Span};
+use tallyfold_sql::batch_bytes;
+use tokio::time::Instant;
+
+use super::{
+    Worker,
+    folder::rows_for,
+    scan::{Appetite, Fold},
+    strays::StraySet,
+};
+use crate::{
+    error::OrModelError,
+    fingerprint,
+    fold::batch_of,
+    messages::{Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
+    plan::Plan,
+    sort::{Ranker, RowFormat, SortedRows, Sorter},
+    stream::StreamPlan,
+    tuning::{stream::PAGE_BYTES, worker::ROWS_AT_ONCE},
+};
+
+/// All of one worker's open cursors, each with the time at which its lease was last renewed.
+#[derive(Default)]
+pub struct Cursors(Mutex<BTreeMap<Ticket, (Cursor, Instant)>>);
+
+struct Cursor {
+    rows: SortedRows,
+    format: Arc<RowFormat>,
+    ranker: Option<Ranker>,
+    /// How many rows it has handed out or skipped.
+    position: u64,
+    page_bytes: usize,
+}
+
+/// Sorts the rows of a scan that belong to one share.
+struct SortFold {
+    plan: Arc<Plan>,
+    input: Arc<RowFormat>,
+    sorter: Sorter,
+    share: Share,
+    /// Columns of the input, each with its strays. A row is private if one of its values is not listed.
+    /// `None` if all rows are private.
+    strays: Option<Vec<(usize, Arc<StraySet>)>>,
+}
+
+impl Cursors {
+    pub fn forget_idle(&self) {
+        self.0.lock().retain(|_, (_, renewed)| renewed.elapsed() < LEASE);
+    }
+
+    pub fn keep(&self, Keep { ticket, is_wanted }: Keep) {
+        let mut cursors = self.0.lock();
+        if !is_wanted {
+            cursors.remove(&ticket);
+        } else if let Some((_, renewed)) = cursors.get_mut(&ticket) {
+            *renewed = Instant::now();
+        }
+    }
+}
+
+impl Worker {
+    pub(super) async fn open_rows(self: Arc<Self>, request: OpenRows) -> Result<RowPage> {
+        let _running = self.admit()?;
+        if self.cursors.0.lock().len() >= self.tree.config.most_running {
+            let message = format!("{} keeps too many large results", self.net.me());
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        let plan = self.plan(&request.task).await?;
+        let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
+        let (mut rows, rows_scanned) = self.sort_input(&plan, stream, &request).await?;
+        let mut format = stream.input();
+        if stream.has_windows() && request.share == Share::Private {
+            let scanner = self.scanner.clone();
+            let sorted = rows.into_rows(&self.tree.host, format.clone());
+            rows = stream.run_windows(&self.tree, sorted, move || scanner.note_progress()).await?;
+            format = stream.output();
+        }
+        let cursor = Cursor {
+            rows,
+            format: format.clone(),
+            ranker: Ranker::new(format),
+            position: 0,
+            page_bytes: (request.page_bytes as usize).clamp(1, PAGE_BYTES),
+        };
+        let page = self.read_page(request.ticket, cursor, request.offset).await?;
+        Ok(RowPage { rows_scanned, ..page })
+    }
+
+    /// Gives nothing if the cursor is gone, or stands elsewhere since a reply was lost.
+    pub(super) async fn next_rows(self: Arc<Self>, request: NextRows) -> Result<Option<RowPage>> {
+        let NextRows { ticket, offset } = request;
+        let cursor = self.cursors.0.lock().remove(&ticket);
+        match cursor.filter(|(cursor, _)| cursor.position == offset) {
+            Some((cursor, _)) => self.read_page(ticket, cursor, offset).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// The rows of the request's share, and how many were read to find them.
+    async fn sort_input(
+        &self,
+        plan: &Arc<Plan>,
+        stream: &StreamPlan,
+        OpenRows { task, piece, span, share, .. }: &OpenRows,
+    ) -> Result<(SortedRows, u64)> {
+        let shard = Shard { table: task.table, partition: piece.partition };
+        let reader = self.reader(shard, piece.span.through, piece.batches).await?;
+        if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
+            return Err(Error::corrupt("a stream began before its census had ended"));
+        }
+        let strays = match &task.privacy {
+            Privacy::Proven(proofs) if stream.has_windows() => {
+                let listed = proofs.iter().zip(self.strays.of(task, piece).await?);
+                let placed = listed.map(|(proof, strays)| {
+                    let known = stream.partition_columns.iter().find(|it| it.0 == proof.column);
+                    known.map(|&(_, at)| (at, strays))
+                });
+                let placed = placed.collect::<Option<_>>();
+                Some(placed.ok_or_else(|| Error::corrupt("a proof is of no partition key"))?)
+            }
+            _ => None,
+        };
+        let _admitted = self.admit_scan(false)?;
+        let input = stream.input().clone();
+        let sorter = Sorter::new(&self.tree, input.clone())?;
+        let fold = SortFold { plan: plan.clone(), input, sorter, share: *share, strays };
+        let morsels = rows_for(plan, &reader, *span, None);
+        let scheduled_as = Span::through(span.through);
+        let (sorter, rows_scanned) =
+            self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sorter)).await?;
+        Ok((sorter.finish(|| self.scanner.note_progress()).await?, rows_scanned))
+    }
+
+    /// The rows from an offset on. The cursor is kept if more follow.
+    async fn read_page(&self, ticket: Ticket, mut cursor: Cursor, offset: u64) -> Result<RowPage> {
+        let mut batches = Vec::new();
+        loop {
+            let step = move || -> Result<_> {
+                let page = cursor.advance(offset, &mut batches)?;
+                Ok((page, cursor, batches))
+            };
+            let page;
+            (page, cursor, batches) = self.tree.host.compute(step).await?;
+            self.scanner.note_progress();
+            if let Some(page) = page {
+                if !page.is_last {
+                    self.cursors.0.lock().insert(ticket, (cursor, Instant::now()));
+                }
+                return Ok(page);
+            }
+        }
+    }
+}
+
+impl Cursor {
+    /// Adds some rows to `batches`, unless they lie before the offset. Gives them all once they are enough.
+    fn advance(&mut self, offset: u64, batches: &mut Vec<RecordBatch>) -> Result<Option<RowPage>> {
+        let mut rows = self.format.decode(&self.rows.next_page(self.page_bytes)?)?;
+        if let Some(ranker) = &mut self.ranker {
+            (rows, _) = ranker.keep_first(&rows)?;
+        }
+        let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
+        self.position += rows.num_rows() as u64;
+        if skipped < rows.num_rows() {
+            batches.push(rows.slice(skipped, rows.num_rows() - skipped));
+        }
+
+        let is_last = self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished);
+        // Rows take less as columns, and a full page should need no second step.
+        let is_enough = 4 * batches.iter().map(batch_bytes).sum::<usize>() >= self.page_bytes;
+        if !is_last && !is_enough {
+            return Ok(None);
+        } else if self.position < offset {
+            return Err(Error::corrupt("a replica has fewer rows than another has sent"));
+        }
+        let mut out = Writer::new();
+        out.rows(&concat_batches(&self.format.schema, &*batches).or_model()?)?;
+        Ok(Some(RowPage { rows: out.into_bytes().into(), is_last, rows_scanned: 0 }))
+    }
+}
+
+impl SortFold {
+    fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let Some(strays) = &self.strays else { return Ok(rows) };
+        let mut is_stray = vec![true; rows.num_rows()];
+        for (at, listed) in strays {
+            if listed.fingerprints.is_empty() {
+                is_stray.fill(false);
+                continue;
+            }
+            let fingerprints = fingerprint::of_column(rows.column(*at));
+            for (is_stray, fingerprint) in is_stray.iter_mut().zip(fingerprints) {
+                *is_stray &= listed.fingerprints.contains(fingerprint);
+            }
+        }
+        let wants_strays = self.share == Share::Strays;
+        let is_own = Vec::from_iter(is_stray.into_iter().map(|it| it == wants_strays));
+        filter_record_batch(&rows, &BooleanArray::from(is_own)).or_model()
+    }
+}
+
+impl Fold for SortFold {
+    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        let selected = self.plan.selection.take_from(tile, most_rows.min(ROWS_AT_ONCE))?;
+        let rows = batch_of(&self.input.schema, selected.columns, selected.rows)?;
+        self.sorter.add(&self.own_share(rows)?).map(|()| Appetite::More)
+    }
+
+    /// A sort is as large as its rows, so it would never be worth a fork.
+    fn fork(&self) -> Result<Option<Self>> {
+        Ok(None)
+    }
+
+    fn absorb(&mut self, _: Self) -> Result<()> {
+        unreachable!("it has no forks")
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.sorter.heap_bytes()
+    }
+}
