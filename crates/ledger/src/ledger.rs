@@ -233,6 +233,12 @@ impl Ledger {
         })
     }
 
+    /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.
+    pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
+        let at = span.through.max(self.catalog().version);
+        self.0.read_view(at, |view| view.end_of_first_rows(shard, span, rows))
+    }
+
     /// The batch with this identity, and its partition. If that may be sealed its partition is asked,
     /// and it is `Unavailable` if the partition is out of reach.
     pub async fn find(

@@ -5,7 +5,8 @@
 //! from a rollup if one fits and from rows if not. The partials merge on their way up a tree, each
 //! carrying its coverage, and the gateway finishes the result only if the coverage is whole.
 //! Groups that are too many for that are shuffled instead: spilled, and merged a slice at a time.
-//! Where few of them matter, as to a `LIMIT` or a median, rounds find out which. The gateway's
+//! Plain rows and window functions are sorted on the workers, and streamed a page at a time.
+//! Where few groups matter, as to a `LIMIT` or a median, rounds find out which. The gateway's
 //! planner chooses among these steps, and among the partials in its cache.
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
@@ -29,6 +30,9 @@ mod region;
 mod rounds;
 mod sieve;
 mod slice;
+mod sort;
+mod spill;
+mod stream;
 mod tree;
 mod tuning;
 mod worker;

@@ -53,6 +53,11 @@ impl Memory {
         if heap_bytes <= self.pool_bytes { Ok(()) } else { Err(self.too_large("one group needs")) }
     }
 
+    /// The rows that a merge has in hand are far smaller than this, unless single ones are huge.
+    pub(crate) fn check_rows(&self, heap_bytes: usize) -> Result<()> {
+        if heap_bytes <= self.pool_bytes { Ok(()) } else { Err(self.too_large("a few rows need")) }
+    }
+
     fn too_large(&self, who_needs: &str) -> Error {
         let pool = self.pool_bytes >> 20;
         Error::new(Code::TooLarge, format!("{who_needs} more than the {pool} MiB of one node"))

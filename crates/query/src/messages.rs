@@ -199,7 +199,7 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 
-/// Names one shuffle.
+/// Names one shuffle, or one cursor.
 pub type Ticket = [u8; 8];
 
 /// How long a worker keeps what it has parked, if it hears nothing of it.
@@ -259,6 +259,44 @@ pub enum Merged {
     Lost(Vec<PartitionId>),
 }
 
+/// Sort your copy of some rows, keep a cursor on them, and send the page that begins at an offset.
+#[derive(Serialize, Deserialize)]
+pub struct OpenRows {
+    pub ticket: Ticket,
+    pub task: Task,
+    pub piece: Piece,
+    /// The part of the piece whose batches are read.
+    pub span: Span,
+    pub share: Share,
+    /// How many of these rows the asker has had already, perhaps from another replica.
+    pub offset: u64,
+    pub page_bytes: u32,
+}
+
+/// Which of a partition's rows a cursor has.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Share {
+    /// Those that need no other partition's, after any window functions.
+    Private,
+    /// Those whose window partition may have rows elsewhere, before the window functions.
+    Strays,
+}
+
+/// Send a cursor's next page, which must begin at this offset.
+#[derive(Serialize, Deserialize)]
+pub struct NextRows {
+    pub ticket: Ticket,
+    pub offset: u64,
+}
+
+/// Some rows of a cursor. After the last, the cursor is gone.
+#[derive(Serialize, Deserialize)]
+pub struct RowPage {
+    pub rows: Bytes,
+    pub is_last: bool,
+    pub rows_scanned: u64,
+}
+
 macro_rules! requests {
     ($($id:literal: $request:ty => $reply:ty,)*) => {$(
         impl Request for $request {
@@ -275,6 +313,8 @@ requests! {
     67: Census => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
+    84: OpenRows => RowPage,
+    85: NextRows => Option<RowPage>,
     90: Park => Outline,
     91: Keep => (),
     92: Pull => Pulled,

@@ -21,6 +21,7 @@ use crate::{
     region::{Region, window},
     rounds::Method,
     sieve::Sieve,
+    stream::StreamPlan,
 };
 
 /// The part of a question that runs where the rows are.
@@ -46,6 +47,7 @@ pub struct Plan {
 pub enum Target {
     Groups(Arc<GroupPlan>),
     Rows(RowLimit),
+    Stream(Arc<StreamPlan>),
 }
 
 pub struct GroupPlan {
@@ -119,6 +121,10 @@ impl Plan {
                     RowLimit { schema: output.clone(), order: order.clone(), limit: *limit };
                 (select(columns)?, Target::Rows(wanted))
             }
+            Shape::Stream(stream) => {
+                let compiled = StreamPlan::compile(planner, &table.spec, &schema, stream)?;
+                (select(&stream.columns)?, Target::Stream(Arc::new(compiled)))
+            }
         };
         let (_, tests) =
             window(&fragment.filter, table.spec.time_column_name().unwrap_or_default());
@@ -159,7 +165,14 @@ impl Plan {
     pub fn groups(&self) -> Option<&Arc<GroupPlan>> {
         match &self.target {
             Target::Groups(groups) => Some(groups),
-            Target::Rows(_) => None,
+            Target::Rows(_) | Target::Stream(_) => None,
+        }
+    }
+
+    pub fn stream(&self) -> Option<&Arc<StreamPlan>> {
+        match &self.target {
+            Target::Stream(stream) => Some(stream),
+            Target::Groups(_) | Target::Rows(_) => None,
         }
     }
 

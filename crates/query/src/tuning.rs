@@ -193,6 +193,32 @@ pub mod shuffle {
     pub const LONGEST_CUT_BYTES: usize = 1024;
 }
 
+pub mod sort {
+    /// A sort's buffer is spilled at so many times `slice_bytes`. Sorting it is one step of a scan.
+    pub const SLICES_PER_RUN: usize = 2;
+    /// A merge has one page of each run in memory.
+    pub const RUN_PAGE_BYTES: usize = 32 << 10;
+    /// More runs than this are first merged into longer ones.
+    pub const MERGE_FAN_IN: usize = 128;
+    /// For more rows of each key than this, cutoffs cost more than the sorting that they spare.
+    pub const MOST_CUTOFF_RANKS: usize = 64;
+}
+
+pub mod stream {
+    use super::*;
+
+    /// The largest page. It is large enough that round trips take a small part of the time.
+    pub const PAGE_BYTES: usize = 512 << 10;
+    /// What a row is taken to weigh before any has been seen. It is high, so that the first come soon.
+    pub const FIRST_RANGE_ROW_BYTES: usize = 128;
+    /// After a range that gave few rows, the next covers at most so many times more of the table.
+    pub const MOST_RANGE_GROWTH: f64 = 16.0;
+    /// A page that takes this long lies on a disk that has hung, or its request was lost.
+    pub const LONGEST_FETCH: Duration = Duration::from_secs(10);
+    /// A row may take so many times its size while it is written for a client.
+    pub const ROW_COPIES: usize = 13;
+}
+
 pub mod tree {
     /// How many of a share's workers are tried as its merger.
     pub const MERGERS_TRIED: usize = 3;

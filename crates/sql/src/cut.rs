@@ -15,8 +15,8 @@ use datafusion::{
     },
     error::{DataFusionError, Result},
     logical_expr::{
-        Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder, SkipType,
-        SortExpr, Subquery,
+        Aggregate, Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder,
+        SkipType, SortExpr, Subquery,
         expr::{Placeholder, Unnest, WindowFunction},
         expr_rewriter::normalize_cols,
         lit,
@@ -27,7 +27,7 @@ use datafusion::{
 use tallyfold_model::{Error, Table};
 
 use crate::{
-    Fragment, Measure, RankFunction, Shape, Top,
+    Fragment, Measure, RankFunction, Shape, Top, aggregate,
     error::{carry, unsupported},
     expand::call_of,
     session,
@@ -184,7 +184,8 @@ impl Cutter {
             }));
         }
         let [input] = step.inputs()[..] else {
-            let cut = if let LogicalPlan::Join(_) = step { Self::side_of_join } else { Self::results };
+            let cut =
+                if let LogicalPlan::Join(_) = step { Self::side_of_join } else { Self::results };
             let step = step.map_children(|input| cut(self, input).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
@@ -229,8 +230,7 @@ impl Cutter {
     /// A step whose inputs are cut, with its subqueries cut too.
     fn at_gateway(&mut self, step: LogicalPlan) -> Result<LogicalPlan> {
         crate::subquery::check(&step)?;
-        let step = step
-            .map_subqueries(|subquery| self.results(subquery).map(Transformed::yes));
+        let step = step.map_subqueries(|subquery| self.results(subquery).map(Transformed::yes));
         step.data()?.recompute_schema()
     }
 
@@ -248,7 +248,9 @@ impl Cutter {
                 conditions.retain(|condition| *condition != lit(true));
                 let has_subquery = self.earlier.len() > earlier_stages;
                 let ranked = rows.windows.ranked(&conditions).filter(|ranked| {
-                    !has_subquery && rows.order.is_empty() && can_rank_at_gateway(&rows, &ranked.rank)
+                    !has_subquery
+                        && rows.order.is_empty()
+                        && can_rank_at_gateway(&rows, &ranked.rank)
                 });
                 if let Some(ranked) = ranked {
                     return self.first_of_each_key(step, ranked, rows);
@@ -286,14 +288,19 @@ impl Cutter {
                 return self.groups(keys, measures, rows, step.schema());
             }
             LogicalPlan::Distinct(Distinct::On(on)) => {
-                let by_keys = || on.on_expr.iter().map(|key| key.clone().sort(true, false)).collect();
+                let by_keys =
+                    || on.on_expr.iter().map(|key| key.clone().sort(true, false)).collect();
                 let order = on.sort_expr.clone().unwrap_or_else(by_keys);
                 let order = order.iter().map(|key| Ok(key.with_expr(on_rows(&key.expr)?)));
                 let order = order.collect::<Result<_>>()?;
                 rows.columns = on.select_expr.iter().map(on_rows).collect::<Result<_>>()?;
                 rows.order = order;
-                let top = Top { keys: on.on_expr.len(), limit: 1, ranking: RankFunction::RowNumber };
-                return Ok(Part::Results(self.streamed(rows, step.schema(), Some(top), None)?, None));
+                let top =
+                    Top { keys: on.on_expr.len(), limit: 1, ranking: RankFunction::RowNumber };
+                return Ok(Part::Results(
+                    self.streamed(rows, step.schema(), Some(top), None)?,
+                    None,
+                ));
             }
             _ => return self.over_stream(step, rows, None, None),
         }
@@ -328,7 +335,12 @@ impl Cutter {
     }
 
     /// A filter that bounds a rank, as in `WHERE row_number <= 3`.
-    fn first_of_each_key(&mut self, filter: &LogicalPlan, ranked: Ranked, rows: Rows) -> Result<Part> {
+    fn first_of_each_key(
+        &mut self,
+        filter: &LogicalPlan,
+        ranked: Ranked,
+        rows: Rows,
+    ) -> Result<Part> {
         let Ranked { earlier, order, top, rank, is_whole_filter } = ranked;
         let rows = Rows { windows: earlier, order, ..rows };
         if !is_whole_filter {
@@ -418,13 +430,21 @@ impl Cutter {
         measures: Vec<Measure>,
         mut rows: Rows,
     ) -> Result<LogicalPlan> {
-        let schema = rows.schema()?;
         let windows = std::mem::take(&mut rows.windows);
         if windows.keeps_together(&keys) {
             let stream = windows.into_stream(keys, Some(measures))?;
             return self.slot(Shape::Stream(stream.into()), rows);
         }
-        todo!("{schema}")
+        let arguments = measures.iter().map(|measure| measure.argument.clone());
+        let columns = Vec::from_iter(keys.iter().cloned().chain(arguments).chain([lit(true)]));
+        let slot = self.slot(Shape::Stream(windows.into_stream(columns, None)?.into()), rows)?;
+        let mut columns = slot.schema().columns().into_iter().map(Expr::Column);
+        let keys = Vec::from_iter(columns.by_ref().take(keys.len()));
+        let measures = measures
+            .into_iter()
+            .zip(columns)
+            .map(|(measure, argument)| aggregate::call(&Measure { argument, ..measure }));
+        Aggregate::try_new(Arc::new(slot), keys, measures.collect()).map(LogicalPlan::Aggregate)
     }
 
     fn first_rows(&mut self, step: &LogicalPlan, limit: &Limit, mut rows: Rows) -> Result<Part> {
@@ -453,8 +473,7 @@ impl Cutter {
         if columns.is_empty() {
             columns.push(lit(true));
         }
-        let shape =
-            Shape::Rows { columns, order: order.clone(), limit: needed };
+        let shape = Shape::Rows { columns, order: order.clone(), limit: needed };
         let mut first = LogicalPlanBuilder::from(self.slot(shape, rows)?);
         if !order.is_empty() {
             let slot = first.schema().columns();

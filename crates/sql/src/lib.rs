@@ -71,7 +71,7 @@ pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
 pub use query::{OutputColumn, Query};
-pub use sandboxed::{Explanation, Planned, PlannedQuery, SandboxedPass, Sandboxed, SqlService};
+pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SandboxedPass, SqlService};
 pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
 pub use size::batch_bytes;

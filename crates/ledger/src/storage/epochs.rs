@@ -110,6 +110,21 @@ impl View {
         Ok(shards)
     }
 
+    /// See [`crate::Ledger::end_of_first_rows`].
+    pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
+        let total_rows = |at| self.last_totals(shard, at).map(|last| last.map_or(0, |it| it.rows));
+        let wanted = total_rows(span.after)?.saturating_add(rows);
+        if total_rows(span.through)? <= wanted {
+            return Ok(span.through);
+        }
+        let Span { mut after, mut through } = span;
+        while after.0 + 1 < through.0 {
+            let middle = Snapshot(after.0.midpoint(through.0));
+            if total_rows(middle)? < wanted { after = middle } else { through = middle }
+        }
+        Ok(through)
+    }
+
     /// A shard as of an earlier snapshot, without the batches that have expired by now.
     fn look_back(&self, shard: Shard, now: &ShardStatus, at: Snapshot) -> Result<ShardStatus> {
         let expired = now.ages.expired;

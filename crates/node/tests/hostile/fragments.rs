@@ -20,6 +20,7 @@ fn run(planner: &Planner, catalog: &Catalog, bytes: &[u8], rows: &RecordBatch) -
             keys.iter().chain(measures.iter().map(|measure| &measure.argument)).collect()
         }
         Shape::Rows { columns, .. } => columns.iter().collect(),
+        Shape::Stream(stream) => stream.columns.iter().collect(),
     };
     for expr in fragment.filter.iter().chain(outputs) {
         planner.compile(std::slice::from_ref(expr), &rows.schema())?.evaluate(rows).ok();

@@ -14,7 +14,7 @@ mod text;
 const MOST_BYTES: usize = 2 * tallyfold_codec::LARGEST_COLUMN_BYTES;
 
 /// Between them, they use every shape of fragment, kind of state and kind of expression.
-const QUERIES: [&str; 14] = [
+const QUERIES: [&str; 17] = [
     "SELECT count(*), sum(n), avg(x), stddev(money), min(word), max(ts) FROM t",
     "SELECT word, count(*), sum(x) FROM t GROUP BY word ORDER BY 2 DESC LIMIT 3",
     "SELECT date_trunc('day', ts), word, sum(n) FROM t WHERE ts >= '2027-01-02' GROUP BY 1, 2",
@@ -29,6 +29,9 @@ const QUERIES: [&str; 14] = [
     "SELECT count(*) FROM t WHERE make_array(n, 1) <> ARRAY[1, 2] OR md5(word)::bytea = 'ab'::bytea",
     "SELECT max(coalesce(n, 0)) FROM t WHERE word ~ 'w[12]' AND x < (SELECT avg(x) FROM t)",
     "SELECT word, rank() OVER (ORDER BY sum(n)), lag(word, 1) OVER (ORDER BY word) FROM t GROUP BY 1",
+    "SELECT DISTINCT ON (word) word, x FROM t ORDER BY word, ts DESC",
+    "SELECT id, lag(x, 2) OVER w, sum(n) OVER (w ROWS 1 PRECEDING) FROM t WINDOW w AS (PARTITION BY id ORDER BY ts)",
+    "SELECT ok, max(r) FROM (SELECT ok, rank() OVER (PARTITION BY word ORDER BY x) AS r FROM t) w WHERE r > 1 GROUP BY 1",
 ];
 
 /// Raft cannot work among liars, and in a debug build its library asserts that none is near.

@@ -10,6 +10,7 @@
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
+//! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -39,6 +40,7 @@ mod rounds;
 mod script;
 mod shortcuts;
 mod shuffles;
+mod streams;
 mod summaries;
 mod tiles;
 mod windows;
@@ -69,6 +71,7 @@ fn main() {
         ("windows", windows::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
+        ("streams", streams::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("darkness", darkness::STORIES),
@@ -99,12 +102,18 @@ fn main() {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
+        let test = async move || random::run_streams(seed, None).await;
+        trials.push(trial(format!("same_bits::streams_{seed}"), test));
     }
     for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));
         let test = async move || random::nested::run(seed, Postgres::start()?).await;
         trials.push(trial(format!("postgres::nested_{seed}"), test));
+    }
+    for seed in seeds(4..10).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::run_streams(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::streams_{seed}"), test));
     }
     run(&Arguments::from_args(), trials).exit();
 }

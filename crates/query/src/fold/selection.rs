@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::{Expr, utils::conjunction};
-use tallyfold_codec::{Reader, Writer};
+use tallyfold_codec::{Reader, Tile, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, Program};
 
@@ -61,6 +61,13 @@ impl Selection {
             None => batch,
         };
         Ok(Selected { columns: self.outputs.evaluate(passed)?, rows: passed.num_rows() })
+    }
+
+    /// Applies it to at most so many of a tile's rows, which are taken from the tile.
+    pub fn take_from(&self, tile: &mut Tile, most_rows: usize) -> Result<Selected> {
+        let slice = tile.next_slice(most_rows)?;
+        let columns = self.reads.iter().map(|&column| slice.column(column, None));
+        self.apply(&self.input(columns.collect::<Result<_>>()?, slice.rows())?)
     }
 
     /// Its input, from the columns that it reads.

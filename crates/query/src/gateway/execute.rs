@@ -18,10 +18,9 @@ use super::{
     planner::{self, FragmentPlan, Reason, Statistics, Step},
     rounds,
     run::Run,
-    shuffle::Rows,
     validity::{Footprint, ReadPoint},
 };
-use crate::{plan::Plan, tree::cut_off};
+use crate::{plan::Plan, stream::Rows, tree::cut_off};
 
 /// Why a step has no rows to give.
 #[derive(Clone, Debug)]
@@ -250,6 +249,9 @@ impl<'a> Execution<'a, '_, '_> {
             }
             Step::CountByValue => self.run.count_by_value(plan).await?,
             Step::Shuffle => return Ok(Output::Streamed(self.run.shuffled(plan).await?)),
+            Step::Stream(stream) => {
+                return Ok(Output::Streamed(super::stream::open(self.run, plan, stream).await?));
+            }
             Step::Fallback(first, others) => {
                 let mut outcome = self.step(first).await;
                 for (reason, step) in others {

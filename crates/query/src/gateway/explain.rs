@@ -11,6 +11,7 @@ use tokio::time::timeout_at;
 
 use super::{
     Answer, Question, Shared, Stats,
+    directory::Directory,
     execute::{Actual, Stop},
     gathering::Scope,
     planner::{self, FragmentPlan, Step},
@@ -108,13 +109,21 @@ impl Run<'_> {
         let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
         let asked = scope.asked.len();
         let depth = levels(asked, self.gateway.tree.config.fan_in);
-        let mut lines = vec![
-            format!("pruned: {} of {} partitions", scope.all.len() - asked, scope.all.len()),
-            format!("rollup: {}", rollup(self.gateway, &self.catalog, plan)),
-            format!("finished locally: {}", locality(plan, &scope)),
-            format!("dropped early: {}", dropped(plan)),
-            format!("merged: {asked} partials, through a tree of depth {depth}"),
-        ];
+        let pruned =
+            format!("pruned: {} of {} partitions", scope.all.len() - asked, scope.all.len());
+        let mut lines = match plan.stream() {
+            Some(stream) if stream.has_windows() => {
+                vec![pruned, format!("windows: {}", window_places(plan, &scope))]
+            }
+            Some(_) => vec![pruned],
+            None => vec![
+                pruned,
+                format!("rollup: {}", rollup(self.gateway, &self.catalog, plan)),
+                format!("finished locally: {}", locality(plan, &scope)),
+                format!("dropped early: {}", dropped(plan)),
+                format!("merged: {asked} partials, through a tree of depth {depth}"),
+            ],
+        };
         lines.extend(planned.describe(suffix));
         Ok(lines.into_iter().map(|line| format!("  {line}")).collect())
     }
@@ -167,6 +176,28 @@ fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
     }
 }
 
+fn window_places(plan: &Plan, scope: &Scope) -> String {
+    let proofs = scope.directories.iter().map(|directory| {
+        let name = &plan.table.spec.columns[directory.column].name;
+        format!("where each {name} lives, {}", exceptions(directory))
+    });
+    match scope.directories.len() {
+        _ if scope.asked.len() <= 1 => "on the one partition that has all the rows".into(),
+        0 => "at the gateway, since no key is known to lie in one partition".into(),
+        _ => Vec::from_iter(proofs).join("; "),
+    }
+}
+
+/// What a directory does not prove.
+fn exceptions(directory: &Directory) -> String {
+    match directory.register.lock().counts() {
+        (0, _) => "after a census".into(),
+        (values, strays) => {
+            format!("but for {strays} of {values} values that are in several partitions")
+        }
+    }
+}
+
 fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
     let (spec, Some(groups)) = (&plan.table.spec, plan.groups()) else { return "the LIMIT".into() };
     if scope.asked.len() == 1 {
@@ -180,12 +211,7 @@ fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
             .iter()
             .any(|key| identifying_column(key, spec) == Some(directory.column));
         let what = if is_key { format!("groups by {name}") } else { format!("counts of {name}") };
-        match directory.register.lock().counts() {
-            (0, _) => format!("{what}, after a census"),
-            (values, strays) => format!(
-                "{what}, but for {strays} of {values} values that are in several partitions"
-            ),
-        }
+        format!("{what}, {}", exceptions(directory))
     });
     Some(proofs.collect::<Vec<_>>().join("; "))
         .filter(|it| !it.is_empty())

@@ -12,8 +12,8 @@ use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
-use super::{Missing, Shared, run::Run, session::Session, shuffle::Rows};
-use crate::region::Region;
+use super::{Missing, Shared, run::Run, session::Session};
+use crate::{region::Region, stream::Rows};
 
 impl Run<'_> {
     /// Partitions may seem out of reach only because their workers heard of an expiry sooner.

@@ -17,6 +17,7 @@ mod run;
 mod session;
 mod shuffle;
 mod statement;
+mod stream;
 mod validity;
 
 use std::sync::{Arc, atomic::AtomicU32};

@@ -8,11 +8,10 @@ use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot
 use tallyfold_sql::{PlannedQuery, Weight};
 use tokio::time::{Instant, timeout_at};
 
-use super::{
-    Answer, Missing, OnUnreachable, Question, Shared, Stats, session::Session, shuffle::Rows,
-};
+use super::{Answer, Missing, OnUnreachable, Question, Shared, Stats, session::Session};
 use crate::{
     plan::Plan,
+    stream::Rows,
     tuning::gateway::{RETRY, TEXT_BYTES},
 };
 

@@ -83,6 +83,7 @@ impl Partial {
                 finished: Vec::new(),
             },
             Target::Rows(wanted) => Body::Rows(FirstRows::new(wanted)),
+            Target::Stream(_) => return Err(Error::corrupt("a stream has no partials")),
         };
         Ok(Self { coverage: Coverage::default(), body, limit_bytes })
     }

@@ -30,7 +30,8 @@ pub struct Cutoffs {
 impl Cutoffs {
     /// `None` unless a few rows of each key are wanted, and something ranks them.
     pub fn new(format: &RowFormat) -> Result<Option<Self>> {
-        let Some(top) = format.top.filter(|top| (1..=MOST_CUTOFF_RANKS).contains(&top.limit)) else {
+        let Some(top) = format.top.filter(|top| (1..=MOST_CUTOFF_RANKS).contains(&top.limit))
+        else {
             return Ok(None);
         };
         let (key_columns, rest) = format.layout.split_at(top.keys);
@@ -55,7 +56,8 @@ impl Cutoffs {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.smallest.capacity() * size_of::<u128>() + self.keys.as_ref().map_or(0, Keys::heap_bytes)
+        self.smallest.capacity() * size_of::<u128>()
+            + self.keys.as_ref().map_or(0, Keys::heap_bytes)
     }
 
     /// Takes note of all the rows first, so that a key whose rows get ever better keeps only its last.
@@ -79,7 +81,8 @@ impl Cutoffs {
                 }
             }
         }
-        let is_candidate = |row: usize| prefixes[row] <= self.smallest[(groups[row] + 1) * limit - 1];
+        let is_candidate =
+            |row: usize| prefixes[row] <= self.smallest[(groups[row] + 1) * limit - 1];
         let passing = BooleanArray::from(BooleanBuffer::collect_bool(groups.len(), is_candidate));
         filter_record_batch(rows, &passing).or_model()
     }

@@ -42,7 +42,11 @@ impl RunWriter {
         let offset = self.file_bytes;
         self.file()?.write_at(offset, &stored)?;
         self.file_bytes += stored.len() as u64;
-        self.pages.push_back(StoredPage { offset, bytes: stored.len(), checksum: xxh3_64(&stored) });
+        self.pages.push_back(StoredPage {
+            offset,
+            bytes: stored.len(),
+            checksum: xxh3_64(&stored),
+        });
         Ok(())
     }
 

@@ -98,7 +98,8 @@ impl Sorter {
     fn end_last_run(&mut self) -> Result<()> {
         self.cutoffs = None;
         if self.runs.is_empty() && self.grant.resize(self.buffer.size_bytes()).is_ok() {
-            self.runs.push(SortedRun::InMemory(sorted_pages(mem::take(&mut self.buffer)).collect()));
+            self.runs
+                .push(SortedRun::InMemory(sorted_pages(mem::take(&mut self.buffer)).collect()));
             return Ok(());
         }
         self.spill()

@@ -44,7 +44,8 @@ async fn sorted(top: Option<Top>, run_bytes: usize) -> Vec<(Row, u64)> {
             Some(ranker) => ranker.keep_first(&page).unwrap(),
             None => (page.clone(), vec![0; page.num_rows()].into()),
         };
-        let number = |column: usize, row| page.column(column).as_primitive::<Int64Type>().value(row);
+        let number =
+            |column: usize, row| page.column(column).as_primitive::<Int64Type>().value(row);
         let text = |row| page.column(2).as_string::<i32>().value(row).to_owned();
         let row = |row| ((number(0, row), number(1, row), text(row)), ranks.value(row));
         out.extend((0..page.num_rows()).map(row));
@@ -66,16 +67,17 @@ fn expected(top: Option<Top>) -> Vec<(Row, u64)> {
         }
         ahead.len() as u64 + 1
     };
-    let ranked = (0..all.len()).map(|at| (all[at].clone(), top.map_or(0, |it| rank(at, it.ranking))));
+    let ranked =
+        (0..all.len()).map(|at| (all[at].clone(), top.map_or(0, |it| rank(at, it.ranking))));
     ranked.filter(|(_, rank)| top.is_none_or(|top| *rank <= top.limit as u64)).collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn rows_come_out_the_same_in_memory_spilled_and_merged_twice() {
     let rankings = [RankFunction::RowNumber, RankFunction::Rank, RankFunction::DenseRank];
-    let tops = rankings.into_iter().flat_map(|ranking| {
-        [1, 3, 70].map(|limit| Some(Top { keys: 1, limit, ranking }))
-    });
+    let tops = rankings
+        .into_iter()
+        .flat_map(|ranking| [1, 3, 70].map(|limit| Some(Top { keys: 1, limit, ranking })));
     for top in tops.chain([None]) {
         for run_bytes in [usize::MAX, 50_000, 1] {
             assert!(sorted(top, run_bytes).await == expected(top), "{top:?}, {run_bytes}");

@@ -178,7 +178,8 @@ impl Cursor {
             batches.push(rows.slice(skipped, rows.num_rows() - skipped));
         }
 
-        let is_last = self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished);
+        let is_last =
+            self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished);
         // Rows take less as columns, and a full page should need no second step.
         let is_enough = 4 * batches.iter().map(batch_bytes).sum::<usize>() >= self.page_bytes;
         if !is_last && !is_enough {

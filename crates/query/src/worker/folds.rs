@@ -74,11 +74,7 @@ impl RowsFold {
 
 impl Fold for RowsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        let slice = tile.next_slice(most_rows.min(ROWS_AT_ONCE))?;
-        let selection = &self.plan.selection;
-        let read = |&column: &usize| slice.column(column, None);
-        let columns = selection.reads.iter().map(read).collect::<Result<_>>()?;
-        self.keep(selection.apply(&selection.input(columns, slice.rows())?)?)?;
+        self.keep(self.plan.selection.take_from(tile, most_rows.min(ROWS_AT_ONCE))?)?;
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
     }
 

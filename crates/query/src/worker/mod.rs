@@ -4,6 +4,7 @@
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! cached partial at any point.
 
+mod cursors;
 mod dictionary;
 mod export;
 mod focus;
@@ -34,6 +35,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
 use self::{
+    cursors::Cursors,
     memo::Memo,
     parked::{Lot, Room},
     piece::Folding,
@@ -47,8 +49,8 @@ use crate::{
     Memory, QueryConfig,
     log::Log,
     messages::{
-        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse,
-        Recall, Task, Values, Wording,
+        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Park, Piece,
+        Probe, Pulse, Recall, Task, Values, Wording,
     },
     plan::Plan,
     recent::Recent,
@@ -69,6 +71,7 @@ pub struct Worker {
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
     lot: Lot,
+    cursors: Cursors,
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
@@ -100,6 +103,7 @@ impl Worker {
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
             lot: Lot::default(),
+            cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
@@ -128,10 +132,17 @@ impl Worker {
         });
         net.serve(move |_, request| {
             keeper.lot.keep(request);
+            keeper.cursors.keep(request);
             std::future::ready(Ok(()))
         });
         net.serve(move |_, request| server.clone().pull(request));
         net.serve(move |_, request| slicer.clone().merge_slice(request));
+        let [opener, reader] = [(); 2].map(|()| worker.clone());
+        net.serve(move |_, request: OpenRows| {
+            let mut line = opener.log.begin(request.task.query(), "sort", None);
+            opener.clone().open_rows(request).map(move |page| line.note(page))
+        });
+        net.serve(move |_, request| reader.clone().next_rows(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }
 
@@ -143,6 +154,7 @@ impl Worker {
             self.plans.forget_idle();
             self.strays.forget_idle();
             self.lot.forget_idle();
+            self.cursors.forget_idle();
         }
     }
 

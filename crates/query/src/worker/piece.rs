@@ -47,6 +47,7 @@ impl Folding<'_> {
         let states = match &self.plan.clone().target {
             Target::Groups(groups) => self.groups(task, groups).await?,
             Target::Rows(wanted) => self.rows(wanted).await?,
+            Target::Stream(_) => return Err(Error::corrupt("a stream cannot be folded")),
         };
         let notes = (!self.notes.is_empty()).then_some((self.shard.partition, self.notes));
         Ok(Folded {

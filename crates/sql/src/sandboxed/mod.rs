@@ -33,7 +33,9 @@ use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
 use self::messages::{Reply, Request, Source, SystemRows};
-pub use self::{messages::Explanation, pass::SandboxedPass, query::PlannedQuery, service::SqlService};
+pub use self::{
+    messages::Explanation, pass::SandboxedPass, query::PlannedQuery, service::SqlService,
+};
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 
 /// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.

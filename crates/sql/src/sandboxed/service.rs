@@ -28,8 +28,8 @@ use super::{
     },
 };
 use crate::{
-    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, stream, template::Templates,
-    wire,
+    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, stream,
+    template::Templates, wire,
 };
 
 /// So many plans wait for their fragments, or for their next run. Older ones are forgotten, and made again if need be.

@@ -143,7 +143,11 @@ impl Functions {
     }
 
     /// The last row of a batch at which one partition ends and another begins.
-    fn last_start(&self, before: Option<&RecordBatch>, rows: &RecordBatch) -> Result<Option<usize>> {
+    fn last_start(
+        &self,
+        before: Option<&RecordBatch>,
+        rows: &RecordBatch,
+    ) -> Result<Option<usize>> {
         let keys = self.partition_keys(rows);
         if keys.is_empty() || rows.num_rows() == 0 {
             return Ok(None);
@@ -185,8 +189,12 @@ impl Functions {
         let sorted = Box::pin(RecordBatchStreamAdapter::new(self.input.clone(), sorted));
         let source = vec![session::read_once(self.input.clone(), sorted)];
         let source = StreamingTableExec::try_new(self.input, source, None, order, false, None)?;
-        let operator =
-            BoundedWindowAggExec::try_new(self.calls, Arc::new(source), InputOrderMode::Sorted, false)?;
+        let operator = BoundedWindowAggExec::try_new(
+            self.calls,
+            Arc::new(source),
+            InputOrderMode::Sorted,
+            false,
+        )?;
         let rows = operator.execute(0, Arc::new(TaskContext::default()))?;
         let renamed = move |rows: Result<RecordBatch>| {
             Ok(RecordBatch::try_new(self.windowed.clone(), rows?.columns().to_vec())?)

@@ -124,7 +124,8 @@ impl Windows {
     /// The last pass, if it only ranks rows and one of these conditions bounds the rank.
     pub(crate) fn ranked(&self, conditions: &[Expr]) -> Option<Ranked> {
         let (last, earlier) = self.passes.split_last()?;
-        let ([(call, result)], [], []) = (&last.calls[..], &last.filter[..], &last.earlier_order[..])
+        let ([(call, result)], [], []) =
+            (&last.calls[..], &last.filter[..], &last.earlier_order[..])
         else {
             return None;
         };
@@ -181,9 +182,9 @@ impl OpenPass {
         });
         let order: Vec<_> = order.collect();
 
-        let operands = calls.iter().flat_map(|call| {
-            call.params.args.iter().chain(call.params.filter.as_deref())
-        });
+        let operands = calls
+            .iter()
+            .flat_map(|call| call.params.args.iter().chain(call.params.filter.as_deref()));
         let arguments = measures.iter().flatten().map(|measure| &measure.argument);
         for expr in operands.chain(&filter).chain(&outputs).chain(arguments) {
             expr.apply(|node| {
@@ -211,7 +212,8 @@ impl OpenPass {
         let all = |exprs: Vec<Expr>| exprs.into_iter().map(by_position).collect::<Result<Vec<_>>>();
         for WindowFunction { params, .. } in &mut calls {
             params.args = all(std::mem::take(&mut params.args))?;
-            params.filter = params.filter.take().map(|it| by_position(*it)).transpose()?.map(Box::new);
+            params.filter =
+                params.filter.take().map(|it| by_position(*it)).transpose()?.map(Box::new);
             let ordered = params.order_by.iter_mut().map(|key| &mut key.expr);
             for (key, &(at, _)) in params.partition_by.iter_mut().chain(ordered).zip(&order) {
                 *key = column(at);
@@ -221,7 +223,8 @@ impl OpenPass {
             measure.argument = by_position(measure.argument.clone())?;
         }
         let calls = calls.into_iter().map(Expr::from).collect();
-        let pass = WindowPass { order, calls, filter: all(filter)?, outputs: all(outputs)?, measures };
+        let pass =
+            WindowPass { order, calls, filter: all(filter)?, outputs: all(outputs)?, measures };
         Ok((pass, inputs))
     }
 }

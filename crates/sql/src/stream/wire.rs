@@ -150,7 +150,10 @@ pub(crate) fn decode_pass(bytes: &[u8], input: &SchemaRef) -> Result<WindowPass>
     Ok(pass)
 }
 
-fn encode_call(WindowFunction { fun, params }: &WindowFunction, input: &Schema) -> Result<CallForm> {
+fn encode_call(
+    WindowFunction { fun, params }: &WindowFunction,
+    input: &Schema,
+) -> Result<CallForm> {
     let WindowFrame { units, start_bound, end_bound, .. } = &params.window_frame;
     let bound = |bound: &WindowFrameBound| -> Result<_> {
         let constant = |offset| encode_expressions(&[lit(Clone::clone(offset))], input);

@@ -49,10 +49,10 @@ pub(crate) struct Typer<'a> {
 }
 
 pub(crate) static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
-        let mut properties = ExecutionProps::new();
-        properties.config_options = Some(Arc::default());
-        properties
-    });
+    let mut properties = ExecutionProps::new();
+    properties.config_options = Some(Arc::default());
+    properties
+});
 
 pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
     create_physical_expr(expr, schema, &PROPERTIES, &Default::default())

@@ -152,6 +152,7 @@ impl Database {
         };
         let columns = match &fragment.shape {
             Shape::Rows { columns, .. } => each(columns)?,
+            Shape::Stream(_) => panic!("streams are tested on clusters"),
             Shape::Groups { keys, measures } => {
                 let keys = each(keys)?;
                 let (groups, firsts) = group(&keys, rows.num_rows());

@@ -6,6 +6,7 @@
 pub mod nested;
 mod postgres;
 mod query;
+mod rows;
 mod scalar;
 mod table;
 mod verdict;
@@ -22,6 +23,7 @@ const ROUNDS: usize = 3;
 const VIEWS: usize = 2;
 const QUERIES: usize = 24;
 const EXPRESSIONS: usize = 8;
+const STREAMS: usize = 12;
 
 fn pick<T: Clone>(chance: &mut Chance, among: &[T]) -> T {
     among[chance.random_range(0..among.len())].clone()
@@ -41,6 +43,16 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
 
     let outcome = play(chance, &table, &schema, &queries, postgres).await;
     outcome.with_context(|| format!("SEEDS={seed}..{}\n{};\n", seed + 1, schema.join(";\n")))
+}
+
+/// The same for queries whose rows are streamed.
+pub async fn run_streams(seed: u64, postgres: Option<Postgres>) -> Result<()> {
+    let chance = &mut Chance::seed_from_u64(seed);
+    let table = Table::draw(chance);
+    let queries: Vec<_> = (0..STREAMS).map(|_| rows::draw(chance, &table)).collect();
+    let create = format!("CREATE TABLE t ({}) WITH ({})", table.columns(), table.options);
+    let outcome = play(chance, &table, std::slice::from_ref(&create), &queries, postgres).await;
+    outcome.with_context(|| format!("SEEDS={seed}..{}\n{create};\n", seed + 1))
 }
 
 /// Each statement of `schema` comes before a round, so that later views meet old data.
@@ -112,7 +124,7 @@ async fn ask_all(
     let mut replies = Vec::new();
     for cluster in clusters {
         let name = cluster.setup.name;
-        let reply = cluster.ask(sql, None).await.context(name)?;
+        let reply = ask(cluster, sql, None).await.context(name)?;
         if let Some(truth) = truth {
             verdict::is_true(&reply, truth, is_ordered(sql)).context(name)?;
         }
@@ -124,11 +136,20 @@ async fn ask_all(
 
 /// Whether the query as a whole has an order: it names a column `c0`, `c1`, … among its keys.
 fn is_ordered(sql: &str) -> bool {
-    sql.contains(" ORDER BY c") || sql.ends_with(", c0")
+    !sql.ends_with(rows::ANY_ORDER) && (sql.contains(" ORDER BY c") || sql.ends_with(", c0"))
+}
+
+/// Rows that may come in any order are sorted, so that replies can be compared.
+async fn ask(cluster: &Cluster, sql: &str, as_of: Option<Snapshot>) -> Result<Reply> {
+    let mut reply = cluster.ask(sql, as_of).await?;
+    if sql.ends_with(rows::ANY_ORDER) {
+        reply.rows.sort_by_cached_key(|row| format!("{row:?}"));
+    }
+    Ok(reply)
 }
 
 async fn look_back(cluster: &Cluster, sql: &str, at: Snapshot) -> Result<Reply> {
-    let reply = cluster.ask(sql, Some(at)).await?;
+    let reply = ask(cluster, sql, Some(at)).await?;
     ensure!(reply.snapshot == at, "asked at snapshot {at}, and answered at {}", reply.snapshot);
     Ok(reply)
 }

@@ -218,7 +218,7 @@ pub fn draw(chance: &mut Chance, table: &Table, views: &[Shape]) -> String {
     }
 }
 
-fn any_test(chance: &mut Chance, table: &Table) -> String {
+pub fn any_test(chance: &mut Chance, table: &Table) -> String {
     match chance.random_range(0..10) {
         0 => format!("({} OR {})", any_test(chance, table), any_test(chance, table)),
         1 => format!("NOT ({})", any_test(chance, table)),
@@ -253,13 +253,13 @@ fn window(chance: &mut Chance, table: &Table, column: &str) -> String {
     }
 }
 
-fn order_by(chance: &mut Chance, columns: impl Iterator<Item = usize>) -> String {
+pub fn order_by(chance: &mut Chance, columns: impl Iterator<Item = usize>) -> String {
     let ways = ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
     let columns = list(columns.map(|at| format!("c{at}{}", pick(chance, &ways))));
     if columns.is_empty() { columns } else { format!(" ORDER BY {columns}") }
 }
 
-fn limit(chance: &mut Chance) -> &'static str {
+pub fn limit(chance: &mut Chance) -> &'static str {
     pick(chance, &[" LIMIT 1", " LIMIT 7", " LIMIT 5 OFFSET 2", " LIMIT 1000"])
 }
 

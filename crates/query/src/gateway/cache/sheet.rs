@@ -161,6 +161,6 @@ impl Projection {
 fn measures(plan: &Plan) -> &[Measure] {
     match &plan.fragment.shape {
         Shape::Groups { measures, .. } => measures,
-        Shape::Rows { .. } => &[],
+        Shape::Rows { .. } | Shape::Stream(_) => &[],
     }
 }

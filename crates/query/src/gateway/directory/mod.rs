@@ -213,14 +213,18 @@ impl Slot {
 impl Directories {
     /// The directories that could spare a question some bytes. `shards` are all of its table's.
     pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
-        let (table, Some(groups)) = (&plan.table, plan.groups()) else { return Vec::new() };
+        let table = &plan.table;
         let share = |shard: &ShardStatus| plan.region.rows_in(shard) / shard.rows as f64;
         let is_broad = shards.iter().any(|shard| share(shard) >= LEAST_SHARE_OF_ROWS);
-        let keys =
-            groups.grouping.keys.iter().filter_map(|key| identifying_column(key, &table.spec));
+        let grouping = plan.groups().map(|groups| &groups.grouping);
+        let keys = grouping.into_iter().flat_map(|grouping| &grouping.keys);
+        let partitioning = plan.stream().into_iter().flat_map(|stream| &stream.partition_columns);
+        let keys = keys
+            .filter_map(|key| identifying_column(key, &table.spec))
+            .chain(partitioning.map(|&(column, _)| column));
         let keys = keys.map(|column| (column, is_broad || Some(column) == table.spec.cluster_by));
         // A sketch is smaller than a census, so only a rollup's standing need pays for one.
-        let counts = groups.grouping.needs.iter().filter_map(|need| {
+        let counts = grouping.into_iter().flat_map(|grouping| &grouping.needs).filter_map(|need| {
             Some((need.counted_column(&table.spec)?, is_broad && need.kind == Kind::DistinctValues))
         });
         let wanted = keys

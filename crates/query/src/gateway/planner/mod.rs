@@ -106,7 +106,7 @@ pub fn plan(
             break;
         }
     }
-    steps.push(Step::Gather);
+    steps.push(plan.stream().cloned().map_or(Step::Gather, Step::Stream));
 
     let mut steps = Vec::from_iter(steps.into_iter().map(|step| (Reason::GaveUp, step)));
     if plan.has_sets() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use tallyfold_model::TimeSpan;
+use tallyfold_sql::{RankFunction, Top};
 
 use super::FragmentPlan;
 use crate::{
@@ -12,9 +13,10 @@ use crate::{
         rounds::History,
     },
     rounds::Method,
+    stream::StreamPlan,
 };
 
-/// A way to get a fragment's groups, or some of them.
+/// A way to get a fragment's result, or a part of it.
 pub enum Step {
     /// Merges the partials of all partitions, and keeps nothing.
     Gather,
@@ -40,6 +42,8 @@ pub enum Step {
     CountByValue,
     /// Spills the groups on the workers, and merges them a range of keys at a time.
     Shuffle,
+    /// Sorts rows on the workers, runs their windows, and pulls them a page at a time.
+    Stream(Arc<StreamPlan>),
     /// Runs the first step. Each later one runs only if the last that ran declined for its reason.
     Fallback(Box<Step>, Vec<(Reason, Step)>),
 }
@@ -125,8 +129,23 @@ impl FragmentPlan {
             Step::Union(_) => "Union".into(),
             Step::CountByValue => "CountByValue".into(),
             Step::Shuffle => "Shuffle".into(),
+            Step::Stream(stream) => format!("Stream {}", streamed(stream)),
             Step::Fallback(..) => "Fallback".into(),
         }
+    }
+}
+
+fn streamed(stream: &StreamPlan) -> String {
+    let rows = if stream.has_windows() { "the results of windows" } else { "rows" };
+    match stream.output().top {
+        Some(Top { keys: 0, limit, ranking: RankFunction::RowNumber }) => {
+            format!("{rows}, merged in order up to the first {limit}")
+        }
+        Some(Top { limit, ranking, .. }) => {
+            format!("{rows}, merged in order up to {} {limit} of each key", ranking.name())
+        }
+        None if stream.is_ordered => format!("{rows}, merged in order"),
+        None => format!("{rows}, as they come"),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Has workers keep what they parked for as long as a shuffle lives, and no longer.
+//! Has workers keep what they parked for as long as a shuffle or a cursor lives, and no longer.
 
 use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc};
 

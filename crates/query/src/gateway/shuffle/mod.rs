@@ -17,17 +17,16 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
 
-use self::lease::Lease;
+pub use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
 use crate::{
     messages::{Health, Outline, Park, Piece, Probe, Task, Wording},
     plan::Plan,
     slice::{Sample, Slice},
+    stream::Rows,
     tree::is_out_of_reach,
     tuning::shuffle::{FEWEST_SLICES, MOST_MERGERS},
 };
-
-pub use self::stream::Rows;
 
 struct Shuffle {
     gateway: Arc<Shared>,

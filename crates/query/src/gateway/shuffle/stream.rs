@@ -8,10 +8,7 @@ use std::{collections::VecDeque, panic::AssertUnwindSafe, sync::Arc};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, NodeId, Result};
 use tokio::{
@@ -25,13 +22,11 @@ use crate::{
     merger::read_rows,
     messages::{MergeSlice, Merged, Piece, Probe},
     slice::Slice,
+    stream::Rows,
     tree::Tree,
     tuning::gateway::RETRY,
     tuning::shuffle::{AHEAD_HERE, AHEAD_SPREAD, ROWS_PER_BATCH},
 };
-
-/// A fragment's result. Dropping it ends the shuffle on every node.
-pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 struct Outflow {
     shuffle: Arc<Shuffle>,

@@ -94,7 +94,9 @@ async fn open_sources(
         let mut unreached = Vec::new();
         for (source, outcome) in sources.iter().zip(outcomes) {
             match outcome.inspect_err(|error| scope.heed(gateway, plan, error)) {
-                Err(error) if is_out_of_reach(&error) => unreached.push((source.partition(), error)),
+                Err(error) if is_out_of_reach(&error) => {
+                    unreached.push((source.partition(), error))
+                }
                 outcome => outcome?,
             }
         }

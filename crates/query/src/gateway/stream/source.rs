@@ -152,10 +152,14 @@ impl Source {
             };
             let Terms { gateway, plan, on_unreachable, .. } = &*self.terms;
             if gateway.check_floor(&plan.table).is_err() {
-                return Err(Error::unavailable("batches were removed while the rows were being sent"));
+                return Err(Error::unavailable(
+                    "batches were removed while the rows were being sent",
+                ));
             } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
                 let partition = self.partition();
-                return Err(Error::unavailable(format!("partition {partition} is out of reach ({error})")));
+                return Err(Error::unavailable(format!(
+                    "partition {partition} is out of reach ({error})"
+                )));
             }
             sleep(RETRY).await;
         }
@@ -219,7 +223,8 @@ impl Source {
         };
         let layout = gateway.ledger.layout();
         let through = self.piece.span.through;
-        let (page, edge) = gateway.tree.ask_holder(&layout, self.shard(), through, &request).await?;
+        let (page, edge) =
+            gateway.tree.ask_holder(&layout, self.shard(), through, &request).await?;
         stats.costs().note_round(vec![edge], page.rows_scanned, 0);
         lease.holders.lock().insert(self.piece.partition, edge.child);
         self.cursor = Some(RemoteCursor { holder: edge.child, lease });

@@ -20,6 +20,7 @@ use crate::{
     memory::{Allowance, Grant},
     messages::{Keep, LEASE, Outline, Park, Pull, Pulled, Ticket},
     slice::{Sample, Slice},
+    spill,
 };
 
 /// Larger runs are fewer, and each slice must look into all of them.
@@ -73,8 +74,8 @@ impl Lot {
     pub async fn sweep(host: &Host) {
         let disk = host.clone();
         let sweep = move || {
-            let names = disk.list(runs::FOLDER)?;
-            names.iter().try_for_each(|name| disk.remove(&format!("{}/{name}", runs::FOLDER)))
+            let names = disk.list(spill::FOLDER)?;
+            names.iter().try_for_each(|name| disk.remove(&format!("{}/{name}", spill::FOLDER)))
         };
         if let Err(error) = host.io(sweep).await {
             tracing::warn!(%error, "cannot clear the folder for spills");

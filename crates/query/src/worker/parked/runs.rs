@@ -15,11 +15,10 @@ use crate::{
     fold::{Cells, Selection},
     memory::Memory,
     slice::{Sample, Slice, sort_keys},
+    spill,
     worker::folder::Folder,
 };
 
-/// Nothing in it outlives its process, so it has no format to keep.
-pub const FOLDER: &str = "spill";
 /// A slice reads a page too many from each run, so pages are small.
 const PAGE_GROUPS: usize = 256;
 const PAGE_BYTES: usize = 256 << 10;
@@ -42,11 +41,8 @@ struct Page {
 }
 
 impl Runs {
-    /// The file has no name, so its space comes back when it is closed, even by a crash.
     pub fn create(host: &Host) -> Result<Self> {
-        let path = format!("{FOLDER}/{:016x}", host.random());
-        let file = host.create(&path)?;
-        host.remove(&path)?;
+        let file = spill::create(host)?;
         Ok(Self { file, file_bytes: 0, runs: Vec::new(), samples: Vec::new() })
     }
 

@@ -1,0 +1,274 @@
+//! Streamed rows under stress: replicas that die in the middle, clients that dawdle or go away, and
+//! keys that roam.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use arrow::{array::AsArray, datatypes::Int64Type};
+use futures::{FutureExt, TryStreamExt};
+use tallyfold_model::NodeId;
+use tallyfold_net::Purpose;
+use tallyfold_query::{Answer, OnUnreachable, Question};
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, PLAIN, Setup, catch_up},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_replica_that_fails_in_the_middle_costs_no_row", || a_death().boxed_local()),
+    ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
+    ("one_that_is_dark_from_the_start_is_left_out", || dark_at_first().boxed_local()),
+    ("a_slow_or_absent_client_holds_the_workers_back", || abandoned().boxed_local()),
+    ("only_strays_move_for_a_window", || only_strays().boxed_local()),
+    ("only_each_partitions_first_rows_move", || only_first_rows().boxed_local()),
+    ("a_huge_window_partition_gives_the_same", || huge_partition().boxed_local()),
+];
+
+/// Sorts spill, and a partition's rows take many pages.
+const PAGED: Setup =
+    Setup { name: "paged_rows", nodes: 12, sites: 3, tune: |it| it.query.slice_bytes = 20_000 };
+
+const PRODUCERS: i64 = 12;
+const METERS: i64 = 600;
+const TICKS: i64 = 30;
+/// In the second half of the ticks, these meters report through the next producer.
+const ROAMING: i64 = 12;
+
+const ROWS: &str = "SELECT meter, tick, v FROM t";
+const IN_ORDER: &str = "SELECT meter, tick, v FROM t ORDER BY meter, tick";
+const STEPS: &str =
+    "SELECT meter, tick, v - lag(v, 1, 0) OVER (PARTITION BY meter ORDER BY tick) FROM t";
+const LAST: &str = "SELECT DISTINCT ON (meter) meter, tick, v FROM t ORDER BY meter, tick DESC";
+
+type Row = [i64; 3];
+
+fn value(meter: i64, tick: i64) -> i64 {
+    ((meter * TICKS + tick + 1).pow(2) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64 >> 44
+}
+
+/// In the order of meters and ticks.
+fn truth(sql: &str) -> Vec<Row> {
+    let row = |meter, tick| match sql {
+        STEPS if tick > 0 => [meter, tick, value(meter, tick) - value(meter, tick - 1)],
+        _ => [meter, tick, value(meter, tick)],
+    };
+    let first = if sql == LAST { TICKS - 1 } else { 0 };
+    (0..METERS).flat_map(|meter| (first..TICKS).map(move |tick| row(meter, tick))).collect()
+}
+
+async fn filled(placement: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&PAGED).await;
+    let columns = "meter BIGINT, tick BIGINT, v BIGINT";
+    cluster
+        .ask(&format!("CREATE TABLE t ({columns}) WITH (placement = '{placement}')"), None)
+        .await?;
+    for (seq, producer) in (0..3).flat_map(|seq| (0..PRODUCERS).map(move |it| (seq, it))) {
+        let mut csv = String::from("meter,tick,v\n");
+        for (meter, tick) in (0..METERS).flat_map(|it| (0..10).map(move |at| (it, seq * 10 + at))) {
+            let has_roamed = meter < ROAMING && tick >= TICKS / 2;
+            if (meter + i64::from(has_roamed)) % PRODUCERS == producer {
+                csv += &format!("{meter},{tick},{}\n", value(meter, tick));
+            }
+        }
+        cluster.save("t", &format!("p{producer}"), seq as u64, &csv).await?;
+    }
+    catch_up().await;
+    Ok(cluster)
+}
+
+/// The result cache would read ahead of the client.
+fn question(sql: &str) -> Question {
+    Question { cache: false, timeout: Duration::from_secs(100), ..Question::new(sql) }
+}
+
+async fn read_some(answer: &mut Answer, got: &mut Vec<Row>) -> Result<bool> {
+    let Some(rows) = answer.rows.try_next().await? else { return Ok(false) };
+    let row = |row| [0, 1, 2].map(|at| rows.column(at).as_primitive::<Int64Type>().value(row));
+    got.extend((0..rows.num_rows()).map(row));
+    Ok(true)
+}
+
+/// An answer of which only the first batch has been read.
+async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<Row>)> {
+    let mut answer = cluster.gateway(0).ask(question).await?;
+    let mut got = Vec::new();
+    read_some(&mut answer, &mut got).await?;
+    Ok((answer, got))
+}
+
+/// Reads the rest of an answer, holds all of it to the truth, and gives the bytes that it moved.
+async fn check(sql: &str, (mut answer, mut got): (Answer, Vec<Row>)) -> Result<u64> {
+    while read_some(&mut answer, &mut got).await? {}
+    if sql == ROWS || sql == STEPS {
+        got.sort_unstable();
+    }
+    ensure!(got == truth(sql), "{sql}: the {} rows are wrong, or out of order", got.len());
+    Ok(answer.stats.bytes_moved())
+}
+
+async fn a_death() -> Result<()> {
+    for (sql, placement) in [(ROWS, "packed"), (IN_ORDER, "scattered"), (STEPS, "packed")] {
+        for (victim, hangs) in [(NodeId(3), false), (NodeId(6), true)] {
+            let cluster = filled(placement).await?;
+            let begun = begun(&cluster, question(sql)).await?;
+            let stats = begun.0.stats.clone();
+            let before = stats.tree().len();
+            if hangs {
+                cluster.wires.pause(victim)
+            } else {
+                cluster.wires.detach(victim)
+            }
+            check(sql, begun).await?;
+            let calls = stats.tree();
+            let has_served = calls[..before].iter().any(|edge| edge.child == victim);
+            let was_replaced = calls[before..].iter().any(|edge| edge.child.0 % 3 != 0);
+            ensure!(has_served && was_replaced, "{sql}: no replica took over in the middle");
+        }
+    }
+    Ok(())
+}
+
+/// Cuts off every replica of a partition that has none on a gateway.
+fn darken(cluster: &Cluster) {
+    let layout = cluster.layout();
+    let dark = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
+    dark.expect("not all are gateways").holders().for_each(|node| cluster.wires.isolate(node));
+}
+
+async fn darkness() -> Result<()> {
+    for on_unreachable in [OnUnreachable::Partial, OnUnreachable::Wait] {
+        let cluster = filled("scattered").await?;
+        let begun = begun(&cluster, Question { on_unreachable, ..question(IN_ORDER) }).await?;
+        darken(&cluster);
+        let heal = async {
+            sleep(Duration::from_secs(25)).await;
+            cluster.wires.heal();
+        };
+        let (outcome, ()) = tokio::join!(check(IN_ORDER, begun), heal);
+        match on_unreachable {
+            OnUnreachable::Wait => _ = outcome?,
+            _ => ensure!(outcome.is_err_and(|error| error.to_string().contains("out of reach"))),
+        }
+    }
+    Ok(())
+}
+
+async fn dark_at_first() -> Result<()> {
+    let cluster = filled("packed").await?;
+    darken(&cluster);
+    for sql in [ROWS, IN_ORDER, STEPS] {
+        let asking =
+            |on_unreachable| cluster.put_at(0, Question { on_unreachable, ..question(sql) });
+        ensure!(asking(OnUnreachable::Refuse).await.is_err());
+        let reply = asking(OnUnreachable::Partial).await?;
+        let lacking: i64 = reply.missing.iter().filter_map(|it| it["rows"].as_i64()).sum();
+        ensure!(lacking > 0 && reply.rows.len() as i64 + lacking == METERS * TICKS, "{sql}");
+    }
+    Ok(())
+}
+
+async fn abandoned() -> Result<()> {
+    let cluster = filled("scattered").await?;
+    let query_bytes = || cluster.wires.traffic().bytes_for(Purpose::Query);
+    let is_quiet = async || {
+        let before = query_bytes();
+        sleep(Duration::from_secs(12)).await;
+        query_bytes() == before && cluster.spills() == 0
+    };
+    let timeout = question(ROWS).timeout;
+
+    for sql in [ROWS, IN_ORDER] {
+        let slow = begun(&cluster, question(sql)).await?;
+        sleep(timeout / 2).await;
+        let stats = slow.0.stats.clone();
+        let early = stats.bytes_moved();
+        let all = check(sql, slow).await?;
+        ensure!(early < all / 2, "{early} of {all} bytes moved before they were wanted");
+        ensure!(stats.rows_scanned() == (METERS * TICKS) as u64, "some rows were read twice");
+    }
+
+    let dropped = begun(&cluster, question(IN_ORDER)).await?;
+    ensure!(cluster.spills() == 4, "each partition spills to one file");
+    drop(dropped);
+    sleep(Duration::from_millis(100)).await;
+    ensure!(cluster.spills() == 0 && is_quiet().await, "the client hung up");
+
+    let late = begun(&cluster, question(IN_ORDER)).await?;
+    sleep(timeout + Duration::from_secs(1)).await;
+    ensure!(is_quiet().await, "the time is up");
+    ensure!(check(IN_ORDER, late).await.is_err());
+
+    let _forgotten = begun(&cluster, question(IN_ORDER)).await?;
+    cluster.wires.isolate(NodeId(0));
+    sleep(Duration::from_secs(25)).await;
+    ensure!(cluster.spills() <= 1, "the gateway is gone, and only its own is left");
+    Ok(())
+}
+
+async fn only_strays() -> Result<()> {
+    let steps = "(SELECT meter, tick, v - lag(v, 1, 0) OVER (PARTITION BY meter ORDER BY tick) AS step FROM t) s";
+    let steep = Vec::from_iter(truth(STEPS).into_iter().filter(|row| row[2] > 1_000_000));
+    let by_tick = |tick| {
+        let steps = truth(STEPS).into_iter().filter(move |row| row[1] == tick);
+        [tick, METERS, steps.map(|row| row[2]).max().expect("each tick has rows")]
+    };
+    let by_meter = |meter| [meter, TICKS, value(meter, TICKS - 1)];
+    let cases = [
+        (format!("SELECT * FROM {steps} WHERE step > 1000000 ORDER BY 1, 2"), steep),
+        (
+            format!("SELECT tick, count(*), max(step) FROM {steps} GROUP BY 1 ORDER BY 1"),
+            (0..TICKS).map(by_tick).collect(),
+        ),
+        (
+            format!("SELECT meter, count(*), sum(step)::bigint FROM {steps} GROUP BY 1 ORDER BY 1"),
+            (0..METERS).map(by_meter).collect(),
+        ),
+    ];
+    let packed = filled("packed").await?;
+    let scattered = filled("scattered").await?;
+    for (sql, expected) in cases {
+        let mut bytes = Vec::new();
+        for cluster in [&packed, &scattered] {
+            let (mut answer, mut got) = begun(cluster, question(&sql)).await?;
+            while read_some(&mut answer, &mut got).await? {}
+            ensure!(!got.is_empty() && got == expected, "{sql}");
+            bytes.push(answer.stats.bytes_moved());
+        }
+        ensure!(bytes[0] * 8 < bytes[1], "{sql}: {bytes:?} bytes, packed and scattered");
+    }
+    let plan = packed.put_at(0, question(&format!("EXPLAIN {STEPS}"))).await?;
+    ensure!(format!("{:?}", plan.rows).contains("where each meter lives, but for"), "{plan:?}");
+    Ok(())
+}
+
+async fn only_first_rows() -> Result<()> {
+    for placement in ["packed", "scattered"] {
+        let cluster = filled(placement).await?;
+        let all = check(IN_ORDER, begun(&cluster, question(IN_ORDER)).await?).await?;
+        let last = check(LAST, begun(&cluster, question(LAST)).await?).await?;
+        ensure!(last * 7 < all, "{placement}: {last} bytes for the last rows, and {all} for all");
+    }
+    Ok(())
+}
+
+/// The first key has few rows, and the second too many to be held back.
+async fn huge_partition() -> Result<()> {
+    const COUNT: i64 = 4000;
+    let cluster = Cluster::start(&PLAIN).await;
+    cluster.ask("CREATE TABLE t (k INT, n BIGINT, padding TEXT)", None).await?;
+    let key = |n| i64::from(n >= 10) + i64::from(n >= COUNT - 10);
+    let rows: String = (0..COUNT).map(|n| format!("{},{n},{:2000}\n", key(n), "x")).collect();
+    cluster.save("t", "p", 0, &format!("k,n,padding\n{rows}")).await?;
+    let sql = "SELECT n, lag(n, 1, -1) OVER w, count(padding) OVER w FROM t \
+        WINDOW w AS (PARTITION BY k ORDER BY n) ORDER BY n";
+    let (mut answer, mut got) = begun(&cluster, question(sql)).await?;
+    while read_some(&mut answer, &mut got).await? {}
+    let row = |n| {
+        let first = [0, 10, COUNT - 10][key(n) as usize];
+        [n, if n == first { -1 } else { n - 1 }, n - first + 1]
+    };
+    ensure!(got == Vec::from_iter((0..COUNT).map(row)));
+    Ok(())
+}
