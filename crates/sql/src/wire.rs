@@ -19,7 +19,7 @@ use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 use crate::{
     Fragment, GroupingSet, Measure, Shape, Sieve, error_of,
     names::FUNCTIONS,
-    scalar,
+    scalar, stream,
     types::{INTERVAL, TIMESTAMP},
 };
 
@@ -31,6 +31,7 @@ const SHORT_BYTES: usize = 2 << 10;
 
 const GROUPS: u8 = 0;
 const ROWS: u8 = 1;
+const STREAM: u8 = 2;
 /// The sets follow this byte, and then the shape.
 const GROUPING_SETS: u8 = 15;
 
@@ -111,6 +112,10 @@ impl Fragment {
                     );
                 }
                 to.out.varint(*limit as u64);
+            }
+            Shape::Stream(stream) => {
+                to.out.u8(STREAM);
+                stream::wire::encode(stream, &rows, &mut to.out)?;
             }
         }
         if !self.sieve.is_open() {
@@ -264,17 +269,19 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         GROUPING_SETS => (from.grouping_sets()?, from.input.u8()?),
         tag => (Vec::new(), tag),
     };
-    let shape = match (tag, from.list(0)?, from.input.count()?) {
-        (GROUPS, keys, count) => {
-            let measures = (0..count).map(|_| {
+    let shape = match tag {
+        GROUPS => {
+            let keys = from.list(0)?;
+            let measures = (0..from.input.count()?).map(|_| {
                 let statistic =
                     postcard::from_bytes(from.input.bytes()?).map_err(|_| malformed())?;
                 Ok(Measure { statistic, argument: from.expr(0)? })
             });
             Shape::Groups { keys, measures: measures.collect::<Result<_>>()? }
         }
-        (ROWS, columns, count) => {
-            let order = (0..count).map(|_| match from.input.varint()? {
+        ROWS => {
+            let columns = from.list(0)?;
+            let order = (0..from.input.count()?).map(|_| match from.input.varint()? {
                 key if key >> 2 < columns.len() as u64 => {
                     Ok((key as usize >> 2, SortOptions::new(key & 2 != 0, key & 1 != 0)))
                 }
@@ -283,6 +290,7 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
             let order = order.collect::<Result<_>>()?;
             Shape::Rows { columns, order, limit: from.input.varint()? as usize }
         }
+        STREAM => Shape::Stream(stream::wire::decode(&mut from.input, &from.schema)?.into()),
         _ => return Err(malformed()),
     };
     if !grouping_sets.iter().all(|set| fits(set, &shape)) {
@@ -303,7 +311,7 @@ fn fits(set: &GroupingSet, shape: &Shape) -> bool {
         if keys.first() == Some(&lit(0i32)) && set.left_out.iter().all(|at| (1..keys.len()).contains(at)))
 }
 
-fn malformed() -> Error {
+pub(crate) fn malformed() -> Error {
     Error::corrupt("a fragment is malformed")
 }
 
