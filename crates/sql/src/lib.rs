@@ -10,7 +10,7 @@
 //!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
-//!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
+//!    of its groups are needed. `shared_scans` makes one fragment of all grouping sets. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
 //!    with a `seal` between each step and the next.
 //!
@@ -52,9 +52,11 @@ mod scalar;
 mod seal;
 mod series;
 mod session;
+mod shared_scans;
 mod sieve;
 mod size;
 mod steps;
+mod stream;
 mod subquery;
 mod syntax;
 mod system;
@@ -70,17 +72,18 @@ pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use error::error_of;
-pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
 pub use query::{OutputColumn, Query};
-pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SqlService};
+pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SandboxedPass, SqlService};
 pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
 pub use size::batch_bytes;
 pub use steps::run_whole;
+pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};

@@ -119,13 +119,24 @@ impl OptimizerRule for KeyedJoins {
 
 /// A leaf of a plan that stands for the result of the fragment at this position.
 pub(crate) fn slot(fragment: usize, schema: SchemaRef) -> Result<LogicalPlan> {
-    let source = Arc::new(Slot { fragment, schema });
+    let source = slot_source(fragment, schema);
     LogicalPlanBuilder::scan(format!("fragment_{fragment}"), source, None)?.build()
+}
+
+/// What a [`slot`] scans.
+pub(crate) fn slot_source(fragment: usize, schema: SchemaRef) -> Arc<dyn TableSource> {
+    Arc::new(Slot { fragment, schema })
+}
+
+/// The position of the fragment that a step stands for, if it is a [`slot`].
+pub(crate) fn slot_of(step: &LogicalPlan) -> Option<usize> {
+    let LogicalPlan::TableScan(scan) = step else { return None };
+    Some(scan.source.downcast_ref::<Slot>()?.fragment)
 }
 
 /// Whether a step is one that [`slot`] made.
 pub(crate) fn is_slot(step: &LogicalPlan) -> bool {
-    matches!(step, LogicalPlan::TableScan(scan) if scan.source.downcast_ref::<Slot>().is_some())
+    slot_of(step).is_some()
 }
 
 struct Slot {
@@ -151,13 +162,21 @@ pub(crate) async fn run(
         if let Some(Slot { fragment, schema }) = scan.source.downcast_ref() {
             let rows = inputs.get_mut(*fragment).and_then(Option::take);
             let rows = rows.ok_or_else(|| bad_sql(format!("fragment {fragment} has no input")))?;
-            let input = Arc::new(Input { schema: schema.clone(), rows: Mutex::new(Some(rows)) });
+            let input = read_once(schema.clone(), rows);
             scan.source =
                 provider_as_source(Arc::new(StreamingTable::try_new(schema.clone(), vec![input])?));
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     });
     steps::run(&session.state, &filled.data()?).await
+}
+
+/// Makes a stream the leaf of a plan.
+pub(crate) fn read_once(
+    schema: SchemaRef,
+    rows: SendableRecordBatchStream,
+) -> Arc<dyn PartitionStream> {
+    Arc::new(Input { schema, rows: Mutex::new(Some(rows)) })
 }
 
 /// A fragment's result, which can be read once.
