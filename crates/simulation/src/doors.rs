@@ -25,21 +25,37 @@ impl World {
         self.visit_node(gateway, async move |node: Node| request(node.front()?.clone()).await).await
     }
 
-    /// A request is a part of its node's process, and dies with it.
     async fn visit_node<T>(
         &self,
         node: usize,
         request: impl AsyncFnOnce(Node) -> Result<T, Error>,
     ) -> Result<T, Failure> {
-        let unanswered = |why: &str| Failure::Unanswered(why.into());
-        let node =
-            self.node(NodeId(node as u32)).ok_or_else(|| unanswered("connection refused"))?;
-        tokio::select! {
-            biased;
-            () = node.host().stopped() => Err(unanswered("connection reset")),
-            reply = request(node.clone()) => reply.map_err(refusal),
-        }
+        let node = self.node(NodeId(node as u32));
+        let node = node.ok_or_else(|| Failure::Unanswered("connection refused".into()))?;
+        while_alive(&node, request(node.clone())).await
     }
+}
+
+/// A request is a part of its node's process, and dies with it.
+pub async fn while_alive<T>(
+    node: &Node,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Failure> {
+    tokio::select! {
+        biased;
+        () = node.host().stopped() => Err(Failure::Unanswered("connection reset".into())),
+        reply = request => reply.map_err(refusal),
+    }
+}
+
+/// An answer as a node writes it.
+pub async fn json_of(answer: tallyfold_query::Answer) -> Result<Vec<u8>, Error> {
+    json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await
+}
+
+/// An answer as a client reads it.
+pub fn parsed(json: &[u8]) -> Result<Answer, Failure> {
+    serde_json::from_slice(json).map_err(|error| Failure::Malformed(error.to_string()))
 }
 
 impl Gateways for World {
@@ -86,15 +102,8 @@ impl Gateways for World {
             Some(client::OnUnreachable::Refuse) => OnUnreachable::Refuse,
             Some(client::OnUnreachable::Partial) => OnUnreachable::Partial,
         };
-        let asking = async move |front: Front| {
-            let now = Instant::now();
-            json::answer(front.gateway.ask(question).await?, now, false)
-                .map_ok(Vec::from)
-                .try_concat()
-                .await
-        };
-        let text = self.visit(gateway, asking).await?;
-        serde_json::from_slice(&text).map_err(|error| Failure::Malformed(error.to_string()))
+        let asking = async move |front: Front| json_of(front.gateway.ask(question).await?).await;
+        parsed(&self.visit(gateway, asking).await?)
     }
 
     async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {

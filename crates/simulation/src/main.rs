@@ -5,7 +5,7 @@
 //! `tallyfold bench --faults`. Only HTTP, TCP and the ledger's file format are left out.
 //!
 //! - [`world`] keeps the machines, and starts and stops their nodes.
-//! - [`doors`] lets the clients in.
+//! - [`doors`] lets the clients in, and [`connections`] holds their transactions open.
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
 //! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
 //! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
@@ -17,6 +17,7 @@
 //! judges by what comes out.
 
 mod audit;
+mod connections;
 mod doors;
 mod fading;
 mod mixing;

@@ -22,7 +22,7 @@ const PACE: Pace = Pace {
 pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let world = World::found(seed).await?;
     audit::healthy(&world).await?;
-    let load = Load::start(world.clone(), seed, PACE).await?;
+    let load = Load::start(world.clone(), seed, PACE).await?.with_transactions().await?;
     let trouble = match seed % 2 {
         _ if (reseating::FIRST_SEED..mixing::FIRST_SEED).contains(&seed) => {
             reseating::play(&world, &load).await

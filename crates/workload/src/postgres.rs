@@ -223,6 +223,8 @@ impl From<Report> for Failure {
     fn from(Report { state, message, .. }: Report) -> Self {
         let (status, code) = match state.as_str() {
             "42P01" => (404, "unknown_table"),
+            "08007" => (500, "in_doubt"),
+            "40001" if message.contains("transaction") => (503, "serialization_failure"),
             "40001" => (409, "would_go_backwards"),
             "72000" => (410, "expired"),
             "53000" => (429, "overloaded"),

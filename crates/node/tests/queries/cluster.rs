@@ -17,7 +17,7 @@ use tallyfold_ingest::{Format, Intake, Receipt, Steward};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
-use tallyfold_node::{Config, Front, Node, json};
+use tallyfold_node::{Caller, Config, Front, Node, json};
 use tallyfold_query::{Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -231,7 +231,8 @@ impl Cluster {
     }
 
     pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
-        let answer = self.gateway(gateway).ask(question).await?;
+        let front = &self.fronts[gateway % self.fronts.len()];
+        let (answer, _) = front.ask(question, Caller::plain("test")).await?;
         let body: Vec<u8> =
             json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))

@@ -10,6 +10,7 @@ use super::{
     data::{Content, Identity, Table},
     encode::encode,
     question::Question,
+    transactions::Transactions,
 };
 use crate::client::{Answer, Failure, Format, Listed, OnUnreachable, Receipt};
 
@@ -30,6 +31,9 @@ pub struct History {
     pub asks: Vec<Call<Ask, Answer>>,
     /// The listings asked for.
     pub lists: Vec<Call<List, Vec<Listed>>>,
+    /// The SQL transactions that ran beside all this.
+    #[serde(default)]
+    pub transactions: Transactions,
     /// What was done to the cluster.
     pub faults: Vec<Fault>,
 }
@@ -38,7 +42,16 @@ impl History {
     /// A history in which nothing has happened yet.
     pub fn new(seed: u64, questions: Vec<Question>) -> Self {
         let (saves, asks, lists, faults) = Default::default();
-        Self { version: VERSION, seed, questions, saves, asks, lists, faults }
+        Self {
+            version: VERSION,
+            seed,
+            questions,
+            saves,
+            asks,
+            lists,
+            faults,
+            transactions: Transactions::default(),
+        }
     }
 
     /// Writes it as JSON.

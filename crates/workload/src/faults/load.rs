@@ -23,6 +23,7 @@ use super::{
     data::Table,
     history::{Ask, Call, Expect, Fault, History, List, Moment, Save, Visit},
     question::Question,
+    transactions::{self, Connections},
 };
 use crate::client::{self, Answer, Failure, Listed, OnUnreachable, Receipt};
 
@@ -101,6 +102,19 @@ impl<G: Gateways> Load<G> {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
         }
         Ok(Self { recorder, clients })
+    }
+
+    /// Adds clients that run transactions, and that alter the load's tables.
+    pub async fn with_transactions(mut self) -> Result<Self>
+    where
+        G: Connections,
+    {
+        for sql in transactions::SCHEMA {
+            self.recorder.define(sql).await?;
+        }
+        let seed = self.recorder.history().seed;
+        self.clients.spawn(transactions::work(self.recorder.clone(), seed));
+        Ok(self)
     }
 
     /// Declares a rollup over a table that has rows already.
@@ -246,7 +260,7 @@ impl<G: Gateways> Recorder<G> {
         }
     }
 
-    async fn record<Sent, Got: Clone>(
+    pub async fn record<Sent, Got: Clone>(
         &self,
         errand: Errand,
         sent: Sent,
@@ -270,7 +284,7 @@ impl<G: Gateways> Recorder<G> {
     }
 
     /// Tries one gateway after another, from `first` on.
-    async fn insist<T, R: Reply<T>>(
+    pub async fn insist<T, R: Reply<T>>(
         &self,
         first: usize,
         request: impl Fn(Errand) -> R,

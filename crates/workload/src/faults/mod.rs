@@ -14,8 +14,10 @@ mod load;
 mod question;
 mod run;
 mod sql;
+mod transactions;
 
 pub use check::{Promise, Verdict, check};
 pub use history::{Expect, History, List, Save};
 pub use load::{Gateways, Load, Pace};
 pub use run::{Args, run};
+pub use transactions::Connections;

@@ -9,6 +9,7 @@ mod order;
 mod service;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod truth;
 mod writes;
 
@@ -42,6 +43,8 @@ pub enum Promise {
     Monotonic,
     /// An answer is partial only by request, and says truly what it lacks.
     Coverage,
+    /// A transaction counts as a whole or not at all, and `REPEATABLE READ` reads one snapshot.
+    Atomic,
     /// Requests fail only when, and how, a fault allows it.
     Available,
 }
@@ -68,6 +71,8 @@ pub struct Verdict {
     pub partial_answers: usize,
     /// Different estimates held against their bounds.
     pub estimates: usize,
+    /// Transactions that were seen to have committed.
+    pub transactions: usize,
 }
 
 impl Verdict {
@@ -80,7 +85,7 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const MOST_SHOWN: usize = 12;
-        let Self { violations, batches, answers, partial_answers, estimates } = self;
+        let Self { violations, batches, answers, partial_answers, estimates, transactions } = self;
         for Violation { promise, detail } in violations.iter().take(MOST_SHOWN) {
             writeln!(f, "BROKEN {promise:?}: {detail}")?;
         }
@@ -88,7 +93,10 @@ impl fmt::Display for Verdict {
             0 => write!(f, "every promise kept")?,
             count => write!(f, "{count} violations")?,
         }
-        write!(f, " over {batches} batches, {answers} answers ({partial_answers} partial)")?;
+        write!(
+            f,
+            " over {batches} batches, {transactions} transactions, {answers} answers ({partial_answers} partial)"
+        )?;
         write!(f, " and {estimates} estimates")
     }
 }
@@ -103,6 +111,7 @@ pub fn check(history: &History) -> Verdict {
         answers::check(history, &saved, &mut verdict);
         order::check(history, &saved, &mut verdict);
     }
+    transactions::check(history, &mut verdict);
     service::check(history, &mut verdict);
     verdict
 }

@@ -49,7 +49,7 @@ fn lies_within(visit: Visit, fault: &Fault) -> bool {
     fault.began < visit.start && visit.end < fault.ended
 }
 
-fn may_fail(history: &History, visit: Visit) -> bool {
+pub fn may_fail(history: &History, visit: Visit) -> bool {
     // A worker that is struck cannot take the batches that are sent to that very node.
     let is_grave = |fault: &&Fault| {
         fault.expect != Expect::NoFailure || fault.victims.contains(&visit.gateway)

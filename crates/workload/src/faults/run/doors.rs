@@ -1,4 +1,4 @@
-//! The nodes of a real cluster as the load's clients reach them, over HTTP.
+//! The nodes of a real cluster as the load's clients reach them, over HTTP and PostgreSQL's protocol.
 
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use super::stage::{Stage, members_in};
 use crate::{
     client::{self, Answer, Client, Failure, Listed, Receipt},
-    faults::{Gateways, List, Save},
+    faults::{Connections, Gateways, List, Save},
+    postgres::Connection,
 };
 
 pub struct Doors {
@@ -75,5 +76,18 @@ impl Gateways for Doors {
 
     async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {
         self.client(gateway).batches(list.table.name(), list.after, list.snapshot).await
+    }
+}
+
+impl Connections for Doors {
+    type Connection = Connection;
+
+    async fn connect(&self, gateway: usize) -> Result<Connection, Failure> {
+        let node = members_in(&self.dir).ok().and_then(|mut members| members.remove(&gateway));
+        Connection::open(node.ok_or_else(|| Failure::Unanswered("it has left".into()))?.pg).await
+    }
+
+    async fn run(connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
+        connection.ask(sql).await
     }
 }

@@ -79,7 +79,7 @@ pub async fn run(
     let round_trip = Duration::from_millis(args.round_trip_ms);
     let mut stage = Stage::start(spec, steps.len(), round_trip).await?;
     stage.healthy().await?;
-    let load = Load::start(Doors::of(&stage), seed, PACE).await?;
+    let load = Load::start(Doors::of(&stage), seed, PACE).await?.with_transactions().await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut nemesis = Nemesis { stage: &stage, load: &load, rng, lasts, overload: None };
     let outcome = take_all(&mut nemesis, steps).await;
