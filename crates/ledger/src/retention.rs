@@ -5,7 +5,7 @@
 //! come. One is the clocks of a majority of the voters. The other is either the table's own data,
 //! which has a row that new, or the time that this process has seen pass since the floor last fell
 //! due, which no setting of a clock affects. When they disagree, batches are kept too long.
-//! A dropped table needs only the first witness, since its owner has asked for it to go.
+//! To drop a table or to set its retention takes only the first witness, since its owner has asked.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -67,7 +67,9 @@ async fn raise_floors(node: Arc<Node>) {
         for table in state.catalog.tables.values() {
             let Some(retention) = table.spec.retention else { continue };
             let time = witnessed.entry(table.id).or_insert(i64::MIN);
-            *time = time.saturating_add(passed_micros).max(table.floor.due(retention));
+            let due_at = table.floor.due(retention);
+            let known = table.history.retention_set_micros.map_or(due_at, |set| set.max(due_at));
+            *time = time.saturating_add(passed_micros).max(known);
             let vouched = state.newest_time(table.id).map_or(*time, |newest| newest.max(*time));
             if state.raised_floor(table, vouched.min(node.host.wall_clock_micros())).is_some() {
                 due.push((table.id, vouched));

@@ -16,6 +16,8 @@ pub struct History {
     pub alterations: Vec<Arc<Alteration>>,
     /// The earlier snapshots at which the table was hidden.
     pub absences: Vec<Span>,
+    /// When it was last given another retention, in microseconds since 1970.
+    pub retention_set_micros: Option<i64>,
     /// Present while no client can see the table.
     pub hidden: Option<Arc<Hidden>>,
 }

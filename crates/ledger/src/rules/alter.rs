@@ -21,7 +21,7 @@ pub struct AlterTable {
 }
 
 impl State {
-    pub(super) fn alter_table(&mut self, at: Snapshot, alter: AlterTable) -> Result<()> {
+    pub(super) fn alter_table(&mut self, at: Snapshot, alter: AlterTable, now_micros: Option<i64>) -> Result<()> {
         let AlterTable { id, alterations, spec, views } = alter;
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
@@ -36,6 +36,9 @@ impl State {
         let alteration = Alteration::between(&table.spec, &spec, at, table.floor);
         let renames_columns = !alteration.former_names.is_empty();
         table.history.alterations.push(Arc::new(alteration));
+        if spec.retention != table.spec.retention {
+            table.history.retention_set_micros = now_micros;
+        }
         table.spec = spec;
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
         for (view, (name, _, select)) in former_views.iter().zip(views) {

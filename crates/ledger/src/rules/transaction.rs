@@ -110,7 +110,7 @@ impl Step {
     /// Whether the commit has to know the time.
     pub(crate) fn needs_clock(&self) -> bool {
         match self {
-            Self::CreateTable(spec) => spec.retention.is_some(),
+            Self::CreateTable(spec) | Self::AlterTable(AlterTable { spec, .. }) => spec.retention.is_some(),
             other => matches!(other, Self::SoftDropTable { .. }),
         }
     }
@@ -249,7 +249,8 @@ impl State {
                 }
                 Step::UndropTable { id, name } => self.undrop(at, TableId(resolve(id.0)), &name)?,
                 Step::AlterTable(alter) => {
-                    self.alter_table(at, AlterTable { id: TableId(resolve(alter.id.0)), ..alter })?;
+                    let id = TableId(resolve(alter.id.0));
+self.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
                 }
                 Step::Unchanged { id, name, since } => {
                     if self.has_changed(id, since) {
