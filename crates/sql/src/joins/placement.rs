@@ -1,0 +1,225 @@
+//! Goes up a plan, and decides for each join which side moves.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use datafusion::{
+    common::{
+        ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    logical_expr::{
+        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, lit, utils::merge_schema,
+    },
+};
+
+use super::{
+    JoinSite, JoinStatistics,
+    expressions::{as_correlated, columns_of, conjuncts, filtered, has_subquery, reads_only},
+    gather, has_rows, is_rows,
+    matching::Matching,
+    preaggregation::preaggregate,
+    pushdown::{is_plain, join_of, padded_sides},
+    size::{Estimate, check_movable, choose_site},
+    subqueries,
+};
+use crate::{
+    error::unsupported,
+    lookup::{Output, Side},
+    typing::renamed,
+};
+
+pub(super) struct Placer<'a> {
+    statistics: &'a JoinStatistics,
+    /// How many names and sides have been made.
+    made: usize,
+    pub(super) steps: Vec<String>,
+}
+
+impl<'a> Placer<'a> {
+    pub(super) fn new(statistics: &'a JoinStatistics) -> Self {
+        Self { statistics, made: 0, steps: Vec::new() }
+    }
+
+    /// A plan with the same rows and columns, whose joins have been placed.
+    #[recursive::recursive]
+    pub(super) fn place(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if let LogicalPlan::Join(join) = &plan
+            && has_rows(&plan)
+            && is_movable(join)
+        {
+            let names = plan.schema().clone();
+            let joined = match join.join_type {
+                JoinType::Inner => self.inner_joins(plan)?,
+                _ => self.outer_join(join)?,
+            };
+            return renamed(columns_of(&names), Arc::new(joined), &names);
+        }
+        if let LogicalPlan::Subquery(mut lateral) = plan {
+            lateral.subquery = Arc::new(gather(self.place(Arc::unwrap_or_clone(lateral.subquery))?)?);
+            return Ok(LogicalPlan::Subquery(lateral));
+        }
+        let step = plan.map_children(|input| self.place(input).map(Transformed::yes)).data()?;
+        let step = subqueries::rewrite(self, step)?;
+        match step {
+            LogicalPlan::Union(_) => step.map_children(|it| gather(it).map(Transformed::yes)).data(),
+            LogicalPlan::Join(join) => self.as_written(join),
+            LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)) => preaggregate(self, step),
+            _ => Ok(step),
+        }
+    }
+
+    pub(super) fn estimate(&self, plan: &LogicalPlan) -> Estimate {
+        Estimate::of(plan, &self.statistics.limits)
+    }
+
+    /// A name that no other column has.
+    pub(super) fn new_name(&mut self) -> String {
+        self.made += 1;
+        format!("\0joined {}", self.made)
+    }
+
+    /// A side to be broadcast, from a plan whose joins have been placed.
+    pub(super) fn new_side(&mut self, plan: LogicalPlan) -> Result<Side> {
+        self.made += 1;
+        Ok(Side::planned(self.made, gather(plan)?))
+    }
+
+    /// Brings a table's rows to the gateway for a step that has no way to leave them, unless they are many.
+    pub(super) fn gather_if_small(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
+        if !is_rows(&plan) {
+            return Ok(plan);
+        }
+        let estimate = self.estimate(&plan);
+        if !estimate.is_small(&self.statistics.limits) {
+            return Err(unsupported(format!(
+                "{reader} would have to move all the rows of {estimate}; write it as a join, or match it by column = value"
+            )));
+        }
+        self.steps.push(format!("Gather {estimate} for {reader}"));
+        gather(plan)
+    }
+
+    /// Starts from the input that had best stay, and joins the others to it one by one.
+    fn inner_joins(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut unplaced = Vec::new();
+        let mut conditions = Vec::new();
+        flatten(plan, &mut unplaced, &mut conditions);
+        let mut inputs = unplaced.into_iter().map(|it| self.place(it)).collect::<Result<Vec<_>>>()?;
+        inputs.sort_by_cached_key(|input| {
+            Reverse((self.estimate(input).cost_of_moving(&self.statistics.limits), has_rows(input)))
+        });
+        let mut joined = inputs.remove(0);
+        while !inputs.is_empty() {
+            let best = (0..inputs.len()).min_by_key(|&at| Reverse(connection(&joined, &inputs[at], &conditions)));
+            let next = inputs.remove(best.unwrap_or(0));
+            let both = merge_schema(&[&joined, &next]);
+            let on = conditions.extract_if(.., |it| reads_only(it, &both)).collect();
+            joined = self.join(joined, next, on, [false, false])?;
+        }
+        filtered(joined, conditions)
+    }
+
+    fn outer_join(&mut self, join: &Join) -> Result<LogicalPlan> {
+        let left = self.place((*join.left).clone())?;
+        let right = self.place((*join.right).clone())?;
+        let on = join.filter.clone().map(conjuncts).unwrap_or_default();
+        match padded_sides(join.join_type) {
+            [true, false] => self.join(right, left, on, [false, true]),
+            is_padded => self.join(left, right, on, is_padded),
+        }
+    }
+
+    /// Joins two inputs, of which only the first may stay where it is.
+    fn join(
+        &mut self,
+        first: LogicalPlan,
+        second: LogicalPlan,
+        on: Vec<Expr>,
+        is_padded: [bool; 2],
+    ) -> Result<LogicalPlan> {
+        let rows = self.estimate(&first);
+        let side = self.estimate(&second);
+        check_movable(&rows, &side, &self.statistics.limits)?;
+        if is_rows(&first) && !is_padded[0] && choose_site(&rows, &side, self.statistics) == JoinSite::Workers {
+            self.steps.push(format!(
+                "BroadcastJoin: send {side} to the partitions of {rows}; if a row has several matches: GatewayJoin"
+            ));
+            return self.broadcast(first, second, on, is_padded[1]);
+        }
+        self.steps.push(format!("GatewayJoin of {rows} and {side}"));
+        let first = Arc::new(gather(first)?);
+        let second = Arc::new(gather(second)?);
+        // DataFusion keeps the left side in memory, and lets the right one stream past it.
+        match side.bytes() <= rows.bytes() {
+            true => join_of(second, first, on, [is_padded[1], is_padded[0]]),
+            false => join_of(first, second, on, is_padded),
+        }
+    }
+
+    /// The rows of a table, with a lookup for each column of the side.
+    fn broadcast(
+        &mut self,
+        rows: LogicalPlan,
+        side: LogicalPlan,
+        on: Vec<Expr>,
+        keeps_unmatched: bool,
+    ) -> Result<LogicalPlan> {
+        let names = rows.schema().join(side.schema())?;
+        let on = on.into_iter().map(|condition| as_correlated(condition, rows.schema()));
+        let mut matching = Matching::new(on.collect::<Result<_>>()?, side.schema().clone())?;
+        let outputs = side.schema().iter().map(|field| {
+            let has_values = !field.1.data_type().is_null();
+            has_values.then(|| Output::Column(matching.add_column(Expr::from(field))))
+        });
+        let outputs = Vec::from_iter(outputs);
+        let side = self.new_side(matching.each_row(side)?)?;
+
+        let mut columns = columns_of(rows.schema());
+        for output in outputs {
+            columns.push(output.map_or(Ok(lit(ScalarValue::Null)), |it| matching.lookup(&side, it))?);
+        }
+        let test = matching.lookup(&side, if keeps_unmatched { Output::AtMostOne } else { Output::ExactlyOne })?;
+        renamed(columns, Arc::new(filtered(rows, vec![test])?), &names)
+    }
+
+    /// Leaves a lateral join or a set operation to the gateway, as it is.
+    fn as_written(&mut self, mut join: Join) -> Result<LogicalPlan> {
+        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_rows(&join.right) {
+            join.right = Arc::new(LogicalPlan::Distinct(Distinct::All(join.right)));
+        }
+        if has_rows(&join.left) || has_rows(&join.right) {
+            let left = self.estimate(&join.left);
+            let right = self.estimate(&join.right);
+            check_movable(&left, &right, &self.statistics.limits)?;
+            self.steps.push(format!("GatewayJoin of {left} and {right}"));
+        }
+        LogicalPlan::Join(join).map_children(|it| gather(it).map(Transformed::yes)).data()
+    }
+}
+
+/// Whether a join can be taken apart. The pushdown has put all of its condition into its filter.
+fn is_movable(join: &Join) -> bool {
+    is_plain(join) && join.on.is_empty() && !join.filter.iter().any(|it| has_subquery(it) || it.contains_outer())
+}
+
+#[recursive::recursive]
+fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, conditions: &mut Vec<Expr>) {
+    match plan {
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner && is_movable(&join) => {
+            flatten(Arc::unwrap_or_clone(join.left), inputs, conditions);
+            flatten(Arc::unwrap_or_clone(join.right), inputs, conditions);
+            conditions.extend(join.filter.into_iter().flat_map(conjuncts));
+        }
+        other => inputs.push(other),
+    }
+}
+
+/// Whether two inputs have an equality between them, and whether they have any condition.
+fn connection(one: &LogicalPlan, other: &LogicalPlan, conditions: &[Expr]) -> (bool, bool) {
+    let both = merge_schema(&[one, other]);
+    let between = || conditions.iter().filter(|it| reads_only(it, &both));
+    let is_equality = |it: &Expr| matches!(it, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. }));
+    (between().any(is_equality), between().next().is_some())
+}
+

@@ -1,0 +1,183 @@
+//! What the inputs of a join take, and where the join had best run. All of this is a pure function
+//! of the statistics that the gateway gives.
+
+use std::fmt;
+
+use datafusion::{
+    error::Result,
+    logical_expr::{FetchType, LogicalPlan},
+};
+use serde::{Deserialize, Serialize};
+
+use super::gathered_rows;
+use crate::{Fragment, error::unsupported, names::scanned_size, table_of};
+
+/// How many groups an aggregate has is not known, so each is taken to have this many rows.
+const ROWS_PER_GROUP: u64 = 64;
+/// A table with a time column keeps gaining rows, so it would travel again for most queries.
+const VERSIONS_OF_A_GROWING_TABLE: u64 = 8;
+/// A table that has so many times fewer rows than another is taken to describe that one's keys.
+const ROWS_PER_DESCRIBED_KEY: u64 = 4;
+
+/// One scan of a table in a query that has joins.
+#[derive(Clone, Debug)]
+pub struct JoinInput {
+    /// Counts its rows, or some more where its filter cannot be applied by itself.
+    pub count: Fragment,
+    /// About what the columns that the query reads take in one row.
+    pub row_bytes: u64,
+}
+
+/// About how large a [`JoinInput`] is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputSize {
+    /// The rows that pass its filter.
+    pub rows: u64,
+    /// What they take.
+    pub bytes: u64,
+    /// All the rows of its table.
+    pub table_rows: u64,
+    /// How many partitions have some of its rows.
+    pub partitions: u64,
+}
+
+/// Where a join runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinSite {
+    /// The small side is broadcast to the workers that hold the large one.
+    Workers,
+    /// Both sides come to the gateway, the large one aggregated if it can be.
+    Gateway,
+}
+
+/// How much a join may move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinLimits {
+    /// An input of this size is small, whatever it is joined to.
+    pub small_bytes: u64,
+    /// The memory for all the small sides on one node. An input of this size is still small beside
+    /// a table with several times its rows.
+    pub budget_bytes: u64,
+    /// Of a small side with so many rows, each partition is sent only its own keys.
+    pub own_keys_from_rows: u64,
+}
+
+/// All that decides how a query's joins are run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinStatistics {
+    /// One for each [`JoinInput`].
+    pub inputs: Vec<InputSize>,
+    /// The gateway's limits.
+    pub limits: JoinLimits,
+    /// Where every join runs that can, whatever that moves.
+    pub site: Option<JoinSite>,
+}
+
+/// About how large the result of a plan is.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Estimate {
+    size: InputSize,
+    /// What its largest input is called.
+    name: String,
+    is_growing: bool,
+}
+
+impl Estimate {
+    #[recursive::recursive]
+    pub(super) fn of(plan: &LogicalPlan, limits: &JoinLimits) -> Self {
+        if let LogicalPlan::TableScan(scan) = plan
+            && let Some(table) = table_of(scan)
+        {
+            let name = format!("\"{}\"", table.spec.name);
+            return Self { size: scanned_size(scan), name, is_growing: table.spec.time_column.is_some() };
+        }
+        let inputs = match plan {
+            LogicalPlan::Subquery(lateral) => vec![&*lateral.subquery],
+            _ => plan.inputs(),
+        };
+        let inputs = Vec::from_iter(inputs.into_iter().map(|input| Self::of(input, limits)));
+        let Some(mut largest) = inputs.iter().max_by_key(|it| it.size.bytes).cloned() else {
+            return Self { name: "a list of values".into(), ..Self::default() };
+        };
+        let rows = largest.size.rows;
+        let kept = match plan {
+            LogicalPlan::Union(_) => {
+                largest.size.rows = inputs.iter().map(|it| it.size.rows).sum();
+                largest.size.bytes = inputs.iter().map(|it| it.size.bytes).sum();
+                return largest;
+            }
+            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => 1,
+            LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) => rows.div_ceil(ROWS_PER_GROUP),
+            LogicalPlan::Window(_) => rows,
+            LogicalPlan::Limit(limit) if gathered_rows(plan).is_none() => match limit.get_fetch_type() {
+                Ok(FetchType::Literal(Some(fetch))) => rows.min(fetch as u64),
+                _ => rows,
+            },
+            _ => return largest,
+        };
+        // A guess never refuses a join. If it was too low, the budget ends the query.
+        largest.size.bytes = (largest.size.bytes / rows.max(1) * kept).min(limits.small_bytes);
+        largest.size.rows = kept;
+        largest.name = format!("a result of {}", largest.name.trim_start_matches("a result of "));
+        largest
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.size.bytes
+    }
+
+    /// The input for which this is greatest had best stay where it is.
+    pub(super) fn cost_of_moving(&self, limits: &JoinLimits) -> (bool, u64) {
+        (self.size.bytes > limits.budget_bytes, self.bytes_over_time())
+    }
+
+    fn bytes_over_time(&self) -> u64 {
+        self.size.bytes.saturating_mul(if self.is_growing { VERSIONS_OF_A_GROWING_TABLE } else { 1 })
+    }
+
+    pub(super) fn is_small(&self, limits: &JoinLimits) -> bool {
+        self.size.bytes <= limits.small_bytes
+    }
+
+    fn is_small_beside(&self, other: &Self, limits: &JoinLimits) -> bool {
+        let describes_keys =
+            self.size.table_rows.saturating_mul(ROWS_PER_DESCRIBED_KEY) <= other.size.table_rows;
+        self.is_small(limits) || describes_keys && self.size.bytes <= limits.budget_bytes
+    }
+}
+
+impl fmt::Display for Estimate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let InputSize { rows, bytes, .. } = self.size;
+        let units = [(1 << 30, "GiB"), (1 << 20, "MiB"), (1 << 10, "KiB")];
+        let (unit, unit_name) = units.into_iter().find(|(it, _)| bytes >= 10 * it).unwrap_or((1, "bytes"));
+        write!(f, "{} (about {rows} rows, {} {unit_name})", self.name, bytes / unit)
+    }
+}
+
+/// Refuses a join of which neither side may move.
+pub(super) fn check_movable(one: &Estimate, other: &Estimate, limits: &JoinLimits) -> Result<()> {
+    if one.is_small_beside(other, limits) || other.is_small_beside(one, limits) {
+        return Ok(());
+    }
+    Err(unsupported(format!(
+        "this join would have to move one of two large tables: {one} or {other}. Filter one of them \
+         to {} MiB, select fewer of its columns, or aggregate it by the join key in a subquery",
+        limits.small_bytes >> 20
+    )))
+}
+
+/// Where a table's rows are joined to a side that could be broadcast to them.
+pub(super) fn choose_site(rows: &Estimate, side: &Estimate, statistics: &JoinStatistics) -> JoinSite {
+    let limits = &statistics.limits;
+    if !side.is_small_beside(rows, limits) {
+        return JoinSite::Gateway;
+    }
+    let copies = if side.size.rows >= limits.own_keys_from_rows { 1 } else { rows.size.partitions };
+    let is_cheaper = side.bytes_over_time().saturating_mul(copies) <= rows.bytes_over_time();
+    match statistics.site {
+        Some(site) => site,
+        None if is_cheaper || !rows.is_small(limits) => JoinSite::Workers,
+        None => JoinSite::Gateway,
+    }
+}
