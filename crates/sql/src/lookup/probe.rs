@@ -1,0 +1,214 @@
+//! Evaluates the lookups in a program's expressions, before the rest of them.
+//!
+//! Each lookup's result becomes one more column of the batch. So what is left may run in a sandbox,
+//! which has no small sides.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array},
+    buffer::BooleanBuffer,
+    compute::{take, take_arrays},
+    datatypes::{Field, Schema, SchemaRef},
+};
+use datafusion::{
+    common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    logical_expr::{Expr, ident},
+};
+use hashbrown::HashMap;
+use tallyfold_host::job;
+use tallyfold_model::{Error, Result};
+
+use super::{
+    Lookup, Output, SideName, SideStore, SideVersion, SmallSide, index::NONE, several_matches,
+    side::each_row,
+};
+use crate::{Planner, Program, cut::position, error_of, program::abandoned, session::BATCH_ROWS};
+
+/// The lookups of one program.
+pub(crate) struct Probes {
+    probes: Vec<Probe>,
+    /// The program's input, and then a column for each probe.
+    pub(crate) schema: SchemaRef,
+}
+
+struct Probe {
+    sides: Arc<SideStore>,
+    version: SideVersion,
+    lookup: Lookup,
+    arguments: Program,
+    residual: Option<Residual>,
+}
+
+struct Residual {
+    test: Program,
+    /// The positions that it reads among the arguments and the side's columns.
+    reads: Vec<usize>,
+    schema: SchemaRef,
+}
+
+fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
+}
+
+fn failed(error: arrow::error::ArrowError) -> Error {
+    error_of(error.into())
+}
+
+impl Probes {
+    /// Takes the lookups out of some expressions, and leaves columns of [`Self::schema`] there.
+    pub(crate) fn extract(planner: &Planner, exprs: &mut [Expr], input: &SchemaRef) -> Result<Option<Self>> {
+        let name = |at: usize| format!("\0lookup {at}");
+        let mut calls = Vec::new();
+        for expr in exprs {
+            let rest = std::mem::take(expr).transform_down(|node| {
+                Ok(match Lookup::of(&node) {
+                    Some(_) => Transformed::new(ident(name(position(&mut calls, node))), true, TreeNodeRecursion::Jump),
+                    None => Transformed::no(node),
+                })
+            });
+            *expr = rest.data().map_err(error_of)?;
+        }
+        if calls.is_empty() {
+            return Ok(None);
+        }
+        let mut fields = Vec::from_iter(input.fields().iter().map(|it| (**it).clone().with_nullable(true)));
+        let mut probes = Vec::new();
+        for (lookup, arguments) in calls.iter().filter_map(Lookup::of) {
+            fields.push(Field::new(name(probes.len()), lookup.result_type(), true));
+            probes.push(Probe::new(planner, lookup, planner.compile(arguments, input)?)?);
+        }
+        Ok(Some(Self { probes, schema: Arc::new(Schema::new(fields)) }))
+    }
+
+    /// The batch with a column for each lookup.
+    pub(crate) fn joined(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let mut columns = rows.columns().to_vec();
+        for probe in &self.probes {
+            let (side, matches) = probe.matches(rows)?;
+            columns.push(probe.output(&side, &matches)?);
+        }
+        batch_of(&self.schema, columns, rows.num_rows())
+    }
+
+    /// The result of the first lookup, with a code for each row if it comes as a dictionary.
+    pub(crate) fn first_coded(&self, rows: &RecordBatch) -> Result<(ArrayRef, Option<Vec<u32>>)> {
+        let probe = &self.probes[0];
+        let (side, matches) = probe.matches(rows)?;
+        if let Output::Column(column) = probe.lookup.output
+            && let Some((values, codes)) = side.take_coded(column, &matches)
+        {
+            return Ok((values, Some(codes)));
+        }
+        Ok((probe.output(&side, &matches)?, None))
+    }
+}
+
+impl Probe {
+    fn new(planner: &Planner, lookup: &Lookup, arguments: Program) -> Result<Self> {
+        let SideName::Known(version) = lookup.side.name else { return Err(Error::met_a_bug()) };
+        let pair = lookup.pair_schema(&arguments.types);
+        let residual = lookup.residual.as_ref().map(|test| -> Result<_> {
+            let read = test.column_refs();
+            let is_read = |at: &usize| read.iter().any(|column| column.name == *pair.field(*at).name());
+            let reads = Vec::from_iter((0..pair.fields().len()).filter(is_read));
+            let schema = Arc::new(pair.project(&reads).map_err(failed)?);
+            Ok(Residual { test: planner.compile(std::slice::from_ref(test), &schema)?, reads, schema })
+        });
+        let residual = residual.transpose()?;
+        Ok(Self { sides: planner.sides().clone(), version, lookup: lookup.clone(), arguments, residual })
+    }
+
+    /// The side, and for each row one of its matches there, or [`NONE`].
+    fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
+        let side = self.sides.get(self.version);
+        let side = side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
+        let types = side.rows().columns().iter().map(|column| column.data_type());
+        if side.keys() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
+            return Err(Error::corrupt("a lookup does not fit its side"));
+        }
+        let arguments = self.arguments.evaluate(rows)?;
+        let heads = side.heads(&arguments[..self.lookup.keys], rows.num_rows())?;
+        let matches = match &self.residual {
+            Some(residual) if side.has_duplicates() => self.once_for_each_value(&side, residual, &arguments, heads)?,
+            Some(residual) => self.tested(&side, residual, &arguments, &heads)?,
+            None => {
+                let has_more = |&head: &u32| side.index.next(head) != NONE;
+                if self.needs_one() && side.has_duplicates() && heads.iter().any(has_more) {
+                    return Err(several_matches());
+                }
+                heads
+            }
+        };
+        Ok((side, matches))
+    }
+
+    fn needs_one(&self) -> bool {
+        self.lookup.output != Output::Exists
+    }
+
+    /// Where a row has several candidates, rows with the same arguments share the work of testing them.
+    fn once_for_each_value(
+        &self,
+        side: &SmallSide,
+        residual: &Residual,
+        arguments: &[ArrayRef],
+        heads: Vec<u32>,
+    ) -> Result<Vec<u32>> {
+        let mut known: HashMap<Box<[u8]>, u32> = HashMap::new();
+        let mut first_rows = Vec::from_iter((arguments.is_empty() && !heads.is_empty()).then_some(0));
+        let mut codes = Vec::new();
+        each_row(arguments, |value| {
+            let code = *known.entry_ref(value).or_insert_with(|| {
+                first_rows.push(codes.len() as u32);
+                first_rows.len() as u32 - 1
+            });
+            codes.push(code);
+            true
+        })?;
+        codes.resize(heads.len(), 0);
+        let heads = Vec::from_iter(first_rows.iter().map(|&row| heads[row as usize]));
+        let arguments = take_arrays(arguments, &UInt32Array::from(first_rows), None).map_err(failed)?;
+        let matches = self.tested(side, residual, &arguments, &heads)?;
+        Ok(codes.into_iter().map(|code| matches[code as usize]).collect())
+    }
+
+    /// Tests each row against the chain of its candidates, a batch of pairs at a time.
+    fn tested(&self, side: &SmallSide, residual: &Residual, arguments: &[ArrayRef], heads: &[u32]) -> Result<Vec<u32>> {
+        let mut matches = vec![NONE; heads.len()];
+        let chain = |head| std::iter::successors(Some(head), |&row| Some(side.index.next(row))).take_while(|&row| row != NONE);
+        let mut pairs = (0..).zip(heads).flat_map(|(row, &head)| chain(head).map(move |other| (row, other)));
+        loop {
+            let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(BATCH_ROWS).unzip();
+            if rows.is_empty() {
+                return Ok(matches);
+            } else if job::is_abandoned() {
+                return Err(abandoned());
+            }
+            let rows = UInt32Array::from(rows);
+            let columns = residual.reads.iter().map(|&at| match arguments.get(at) {
+                Some(argument) => take(argument, &rows, None).map_err(failed),
+                None => side.take(at - arguments.len(), &others),
+            });
+            let batch = batch_of(&residual.schema, columns.collect::<Result<_>>()?, rows.len())?;
+            let truths = residual.test.evaluate(&batch)?.remove(0);
+            let truths = truths.as_boolean_opt().ok_or_else(|| Error::corrupt("a join's condition is no boolean"))?;
+            for pair in truths.values().set_indices().filter(|&pair| truths.is_valid(pair)) {
+                let earlier = std::mem::replace(&mut matches[rows.value(pair) as usize], others[pair]);
+                if earlier != NONE && self.needs_one() {
+                    return Err(several_matches());
+                }
+            }
+        }
+    }
+
+    fn output(&self, side: &SmallSide, matches: &[u32]) -> Result<ArrayRef> {
+        let truths = match self.lookup.output {
+            Output::Column(column) => return side.take(column, matches),
+            Output::AtMostOne => BooleanBuffer::new_set(matches.len()),
+            _ => BooleanBuffer::collect_bool(matches.len(), |row| matches[row] != NONE),
+        };
+        Ok(Arc::new(BooleanArray::new(truths, None)))
+    }
+}
