@@ -40,6 +40,7 @@ pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
 pub use rounds::RoundsConfig;
+pub use tallyfold_sql::{JoinLimits, JoinSite};
 pub use worker::{Passing, ScanConfig, SummaryConfig, Worker};
 
 /// The limits that a node's queries run under.
@@ -65,6 +66,10 @@ pub struct QueryConfig {
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,
+    /// How much a join may move.
+    pub joins: JoinLimits,
+    /// For tests: where every join runs that can, whatever that moves.
+    pub join_site: Option<JoinSite>,
     /// When a scan is long, and what it may then take.
     pub scans: ScanConfig,
     /// How rollups and key dictionaries are built and stored.
@@ -72,7 +77,7 @@ pub struct QueryConfig {
 }
 
 impl QueryConfig {
-    /// The limits for a node with this much memory, of which they share out thirteen sixteenths.
+    /// The limits for a node with this much memory, which they share out among them.
     pub fn within(memory_bytes: usize) -> Self {
         let sixteenth = memory_bytes / 16;
         Self {
@@ -86,6 +91,12 @@ impl QueryConfig {
             rollups_budget_bytes: 3 * sixteenth,
             dictionaries_budget_bytes: 2 * sixteenth,
             cache_budget_bytes: sixteenth,
+            joins: JoinLimits {
+                small_bytes: sixteenth as u64 / 4,
+                budget_bytes: 3 * sixteenth as u64,
+                own_keys_from_rows: 20_000,
+            },
+            join_site: None,
             rounds: RoundsConfig::default(),
             scans: ScanConfig::with_forks_budget(sixteenth),
             summaries: SummaryConfig::default(),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId, TimeSpan};
 use tallyfold_net::{Method, Purpose, Request};
+use tallyfold_sql::SideVersion;
 
 use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
@@ -199,6 +200,25 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 
+/// From a worker to a gateway: some rows of a join's small side.
+#[derive(Serialize, Deserialize)]
+pub struct FetchSide {
+    pub origin: Origin,
+    pub version: SideVersion,
+    /// The fingerprints of the first keys that are wanted, unless all are.
+    pub keys: Option<Bytes>,
+    /// The [`SidePage::next`] of the last page, unless this is for the first.
+    pub from: Option<(u64, u64)>,
+}
+
+/// The reply to a [`FetchSide`].
+#[derive(Serialize, Deserialize)]
+pub struct SidePage {
+    pub rows: Bytes,
+    /// Unless this page is the last: the edition of the gateway's copy, and a position in it.
+    pub next: Option<(u64, u64)>,
+}
+
 /// Names one shuffle.
 pub type Ticket = [u8; 8];
 
@@ -275,6 +295,7 @@ requests! {
     67: Census => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
+    80: FetchSide => SidePage,
     90: Park => Outline,
     91: Keep => (),
     92: Pull => Pulled,

@@ -83,6 +83,19 @@ pub mod cache {
     pub const EXTENSIONS_BEFORE_OWN_PARTIAL: usize = 32;
 }
 
+pub mod joins {
+    use super::*;
+
+    /// A query waits this long for another that is reading the same small side, and then reads it too.
+    pub const LONGEST_SHARED_READ: Duration = Duration::from_secs(2);
+    /// How many small sides a gateway remembers the versions of, and a worker its share of.
+    pub const MOST_SIDES: usize = 256;
+    /// About the most of a side, unencoded, that one message carries.
+    pub const PAGE_BYTES: usize = 8 << 20;
+    /// A gateway may have to look through a whole side for one page.
+    pub const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
+}
+
 pub mod rounds {
     /// About the most that a full merge moves for a row.
     pub const MERGE_BYTES_A_ROW: u64 = 8;

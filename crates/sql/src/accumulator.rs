@@ -27,6 +27,11 @@ impl Summarised {
         Ok(Self { statistic: statistic.clone(), input: input.clone(), state })
     }
 
+    /// Takes in all that another of the same statistic has seen.
+    pub(crate) fn absorb(&mut self, other: &Self) -> Result<()> {
+        self.state.merge(&other.state, &[(0, 0)]).map_err(carry)
+    }
+
     pub(crate) fn sliding(self) -> Sliding {
         Sliding { frame: new_empty_array(&self.input), statistic: self.statistic }
     }

@@ -70,6 +70,16 @@ pub(crate) fn min(argument: Expr) -> Expr {
     function("min", Statistic::Min).call(vec![argument])
 }
 
+/// `max(argument)`, likewise.
+pub(crate) fn max(argument: Expr) -> Expr {
+    function("max", Statistic::Max).call(vec![argument])
+}
+
+/// Any statistic of an argument, likewise.
+pub(crate) fn call(statistic: Statistic, argument: Expr) -> Expr {
+    function("statistic", statistic).call(vec![argument])
+}
+
 /// The same call with one argument and no clauses. `DISTINCT` stays only where the statistic must
 /// be taken of each value once, as in `sum(DISTINCT x)`.
 pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<AggregateFunction> {

@@ -17,7 +17,7 @@ use datafusion::{
     logical_expr::{
         Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder, SkipType,
         SortExpr, Subquery,
-        expr::{Placeholder, Unnest},
+        expr::Placeholder,
         lit,
         utils::{conjunction, split_conjunction, split_conjunction_owned},
     },
@@ -29,6 +29,7 @@ use crate::{
     Fragment, Measure, Shape,
     error::{carry, unsupported},
     expand::call_of,
+    lookup::stages::Unstaged,
     session,
     sieve::{Sieve, Trail},
     statistic_of, table_of,
@@ -43,6 +44,8 @@ const MOST_FRAGMENTS: usize = 64;
 pub(crate) struct Stage {
     pub(crate) plan: LogicalPlan,
     pub(crate) fragments: Vec<Fragment>,
+    /// If its rows are the small side of a join: how many of their columns are keys.
+    pub(crate) side_keys: Option<usize>,
 }
 
 /// The query's own stage, and before it the subqueries whose results its fragments wait for. The
@@ -132,7 +135,13 @@ impl Cutter {
     fn stage(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let outer = std::mem::take(&mut self.fragments);
         let plan = self.results(plan, "a query without LIMIT")?;
-        Ok(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
+        let mut fragments = std::mem::replace(&mut self.fragments, outer);
+        while let Some(side) = Unstaged::first_in(&fragments) {
+            let stage = self.stage(side.plan()?)?;
+            self.earlier.push(Stage { side_keys: Some(side.keys), ..stage });
+            side.stage(&mut fragments, self.earlier.len())?;
+        }
+        Ok(Stage { plan, fragments, side_keys: None })
     }
 
     fn results(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
@@ -273,14 +282,6 @@ impl Cutter {
                     })?;
                     if exists.negated { any.is_null() } else { any.is_not_null() }
                 }
-                Expr::InSubquery(among) => {
-                    // Wrapped, so that it stands for all the rows and not for one value.
-                    let all = Expr::Unnest(Unnest::new(earlier(
-                        among.subquery,
-                        LogicalPlanBuilder::distinct,
-                    )?));
-                    among.expr.in_list(vec![all], among.negated)
-                }
                 other => other,
             }))
         });
@@ -367,7 +368,7 @@ impl Cutter {
 }
 
 /// Where `item` is in `list`, to which it is added if it is new.
-fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub(crate) fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|listed| *listed == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1

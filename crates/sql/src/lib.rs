@@ -8,7 +8,8 @@
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
 //! 4. `ties` makes each order under a `LIMIT` total, and `expand` turns grouping sets and
 //!    `sum(DISTINCT x)` into plain aggregates.
-//! 5. `accuracy` works out what each output column promises.
+//! 5. `accuracy` works out what each output column promises, and `joins` decides which side of each join
+//!    moves. The columns of a side that is broadcast become `lookup`s.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
@@ -36,6 +37,8 @@ mod ddl;
 mod error;
 mod expand;
 mod fragment;
+mod joins;
+mod lookup;
 mod names;
 mod parameters;
 mod pipeline;
@@ -66,11 +69,15 @@ pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use error::error_of;
 pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
+pub use lookup::{
+    SideStore, SideUse, SideVersion, SmallSide, is_several_matches, may_match_several, sides_of,
+};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
 pub use query::{OutputColumn, Query};
-pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SqlService};
+pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SideOutline, SqlService};
 pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
 pub use size::batch_bytes;

@@ -33,7 +33,7 @@ use datafusion::{
 use tallyfold_model::{Catalog, Code, Error, Table};
 
 use crate::{
-    aggregate,
+    InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     scalar,
     seal::in_batches,
@@ -111,6 +111,19 @@ impl Functions {
 /// The table that a scan in a planned query reads.
 pub fn table_of(scan: &TableScan) -> Option<&Arc<Table>> {
     Some(&scan.source.downcast_ref::<Stored>()?.table)
+}
+
+/// The same scan of a table, with the size of what it reads.
+pub(crate) fn with_size(mut scan: TableScan, size: InputSize) -> TableScan {
+    if let Some(stored) = scan.source.downcast_ref::<Stored>() {
+        scan.source = Arc::new(Stored { size, ..stored.clone() });
+    }
+    scan
+}
+
+/// The size that [`with_size`] has given a scan.
+pub(crate) fn scanned_size(scan: &TableScan) -> InputSize {
+    scan.source.downcast_ref::<Stored>().map(|stored| stored.size).unwrap_or_default()
 }
 
 /// What a query's names may stand for.
@@ -201,7 +214,11 @@ impl ContextProvider for Names<'_> {
             let nullable =
                 |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
             let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
-            return Ok(Arc::new(Stored { table: table.clone(), schema: Arc::new(schema) }));
+            return Ok(Arc::new(Stored {
+                table: table.clone(),
+                schema: Arc::new(schema),
+                size: InputSize::default(),
+            }));
         }
         if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
             return self.view(&view.select);
@@ -278,9 +295,12 @@ impl ContextProvider for Names<'_> {
     }
 }
 
+#[derive(Clone)]
 struct Stored {
     table: Arc<Table>,
     schema: SchemaRef,
+    /// What this scan reads, in a query that has joins.
+    size: InputSize,
 }
 
 impl TableSource for Stored {

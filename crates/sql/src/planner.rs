@@ -16,7 +16,7 @@ use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Fragment, Program, Query, Subject, System,
+    Fragment, Program, Query, SideStore, Subject, System,
     clock::Readings,
     ddl,
     error::unsupported,
@@ -95,6 +95,7 @@ pub struct Planner {
     spill_dir: Option<PathBuf>,
     session: OnceLock<Result<Arc<Session>>>,
     sandboxed: Arc<Sandboxed>,
+    sides: Arc<SideStore>,
 }
 
 impl Default for Planner {
@@ -114,7 +115,13 @@ impl Planner {
     pub fn new(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Self {
         let folder = spill_dir.clone();
         let pool = Pool::in_process(move || SqlService::new(memory_bytes, folder.clone()));
-        Self { memory_bytes, spill_dir, session: OnceLock::new(), sandboxed: Sandboxed::new(pool) }
+        Self {
+            memory_bytes,
+            spill_dir,
+            session: OnceLock::new(),
+            sandboxed: Sandboxed::new(pool),
+            sides: Arc::default(),
+        }
     }
 
     /// A node's planner. The sandboxes of the pool run a [`SqlService`].
@@ -125,6 +132,11 @@ impl Planner {
     /// The way to plan and run a statement that may be greedy.
     pub fn sandboxed(&self) -> &Arc<Sandboxed> {
         &self.sandboxed
+    }
+
+    /// Where its programs find the small sides of joins.
+    pub fn sides(&self) -> &Arc<SideStore> {
+        &self.sides
     }
 
     /// Plans one statement. `now()` is `now_micros` after the start of 1970.
@@ -202,7 +214,7 @@ impl Planner {
 
     /// Makes some of a fragment's expressions ready to run on rows with this schema.
     pub fn compile(&self, exprs: &[Expr], schema: &SchemaRef) -> Result<Program> {
-        Program::new(exprs, schema, &self.sandboxed)
+        Program::new(self, exprs, schema)
     }
 
     fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {

@@ -21,9 +21,10 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::runtime::Handle;
 
 use crate::{
-    Sandboxed,
+    Planner, Sandboxed,
     cost::Cost,
     error_of,
+    lookup::Probes,
     size::{batch_bytes, is_fixed, total_bytes, widest_bytes},
     typing, wire,
 };
@@ -38,6 +39,8 @@ const MOST_GROWTH: usize = 4;
 pub struct Program {
     /// The type of each result.
     pub types: Vec<DataType>,
+    /// The lookups that have been taken out of the expressions, if there were any.
+    probes: Option<Probes>,
     exprs: Vec<Expr>,
     schema: SchemaRef,
     cost: Option<Cost>,
@@ -68,24 +71,25 @@ impl Compiled {
 }
 
 impl Program {
-    pub(crate) fn new(
-        exprs: &[Expr],
-        schema: &SchemaRef,
-        sandboxed: &Arc<Sandboxed>,
-    ) -> Result<Self> {
+    pub(crate) fn new(planner: &Planner, exprs: &[Expr], schema: &SchemaRef) -> Result<Self> {
+        let sandboxed = planner.sandboxed();
+        let mut exprs = exprs.to_vec();
+        let probes = Probes::extract(planner, &mut exprs, schema)?;
+        let schema = probes.as_ref().map_or(schema, |probes| &probes.schema);
         let columns = DFSchema::try_from(schema.clone()).map_err(error_of)?;
         let sandboxes = sandboxed.runtime().map(|runtime| (sandboxed.clone(), runtime.clone()));
-        let cost = Cost::of(exprs, schema).filter(|cost| cost.work.of_batch(1, 0) <= SLICE_BYTES);
+        let cost = Cost::of(&exprs, schema).filter(|cost| cost.work.of_batch(1, 0) <= SLICE_BYTES);
         let may_run_here = cost.is_some() || sandboxes.is_none();
-        let compiled = may_run_here.then(|| Compiled::new(exprs, &columns)).transpose()?;
+        let compiled = may_run_here.then(|| Compiled::new(&exprs, &columns)).transpose()?;
         let types: Result<_, _> = match &compiled {
             Some(compiled) => compiled.types(schema),
             None => exprs.iter().map(|expr| expr.get_type(&columns)).collect(),
         };
         Ok(Self {
             types: types.map_err(error_of)?,
-            exprs: exprs.to_vec(),
+            exprs,
             schema: schema.clone(),
+            probes,
             cost,
             compiled,
             sandboxes,
@@ -94,6 +98,8 @@ impl Program {
 
     /// A column for each expression. It may block, and fails soon after its [`job`] is abandoned.
     pub fn evaluate(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let joined = self.probes.as_ref().map(|probes| probes.joined(rows)).transpose()?;
+        let rows = joined.as_ref().unwrap_or(rows);
         match (&self.compiled, self.cost, &self.sandboxes) {
             (Some(compiled), Some(cost), _) if is_affordable(cost, rows) => {
                 in_slices(compiled, cost, rows)
@@ -103,6 +109,14 @@ impl Program {
                 job::wait_for(runtime, sandboxed.evaluate(exprs, rows)).ok_or_else(abandoned)?
             }
             (compiled, _, None) => compiled.as_ref().expect("it has no sandbox").evaluate(rows),
+        }
+    }
+
+    /// The first expression's column. With codes, it is a dictionary in which they are the rows' positions.
+    pub fn evaluate_coded(&self, rows: &RecordBatch) -> Result<(ArrayRef, Option<Vec<u32>>)> {
+        match (&self.probes, &self.exprs[..]) {
+            (Some(probes), [Expr::Column(_)]) => probes.first_coded(rows),
+            _ => Ok((self.evaluate(rows)?.remove(0), None)),
         }
     }
 }
@@ -145,6 +159,6 @@ fn in_slices(compiled: &Compiled, cost: Cost, rows: &RecordBatch) -> Result<Vec<
     (0..compiled.0.len()).map(|at| joined(at).map_err(|error| error_of(error.into()))).collect()
 }
 
-fn abandoned() -> Error {
+pub(crate) fn abandoned() -> Error {
     Error::new(Code::Timeout, "nobody waits for this query any more")
 }

@@ -1,6 +1,6 @@
 //! A planned question.
 
-use std::{collections::VecDeque, fmt, sync::Arc};
+use std::{collections::VecDeque, fmt, hash::Hash, sync::Arc};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
@@ -17,16 +17,21 @@ use datafusion::{
     physical_plan::stream::RecordBatchStreamAdapter,
 };
 use futures::StreamExt;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::Result;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Accuracy, Fragment,
+    Accuracy, Fragment, JoinStatistics,
     accuracy::promises,
     clock::Readings,
     cut::{Stage, cut},
+    error::bad_value,
     error_of,
     expand::expand,
+    joins::{JoinPlan, place_joins},
+    lookup::stages::{self, SideFacts},
     pipeline::Pipeline,
+    planner::guarded,
     scalar,
     session::{self, Session},
     syntax::shown_name,
@@ -36,9 +41,6 @@ use crate::{
     types::canonical,
     typing::fold,
 };
-
-/// How many values `IN (SELECT …)` may send to a table's rows.
-const MOST_LISTED: usize = 10_000;
 
 /// A column of an answer.
 #[derive(Clone, Debug, PartialEq)]
@@ -79,6 +81,12 @@ pub struct Query {
     pub picked_by_estimate: bool,
     /// How it depends on the time of asking.
     pub(crate) readings: Readings,
+    /// What was decided of its joins, and from which inputs.
+    pub(crate) joins: JoinPlan,
+    /// If it has joins: its plan before they were placed.
+    unplaced: Option<Arc<LogicalPlan>>,
+    /// As [`Stage::side_keys`].
+    pub(crate) side_keys: Option<usize>,
     plan: LogicalPlan,
     prerequisites: VecDeque<Stage>,
     supplied: usize,
@@ -91,20 +99,42 @@ impl Query {
         readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let plan = without_unread_columns(expand(break_ties(typed)?)?)?;
+        let whole = expand(break_ties(typed)?)?;
+        let plan = without_unread_columns(whole.clone())?;
         let promised = promises(&plan, &[])?;
-        let (prerequisites, stage) = cut(plan)?;
-        let mut query = Self::of(stage, session);
+        let mut query = match place_joins(&whole, None)? {
+            Some((plan, joins)) => {
+                Self { joins, unplaced: Some(Arc::new(whole)), ..Self::cut(plan, session)? }
+            }
+            None => Self::cut(plan, session)?,
+        };
         for (column, (_, accuracy)) in query.columns.iter_mut().zip(promised.columns) {
             column.bound = accuracy;
         }
         query.picked_by_estimate = promised.picked_by_estimate;
         query.readings = readings;
-        query.prerequisites = prerequisites.into();
         Ok(query)
     }
 
-    fn of(Stage { plan, fragments }: Stage, session: Arc<Session>) -> Self {
+    fn cut(plan: LogicalPlan, session: Arc<Session>) -> datafusion::error::Result<Self> {
+        let (prerequisites, stage) = cut(plan)?;
+        Ok(Self { prerequisites: prerequisites.into(), ..Self::of(stage, session) })
+    }
+
+    /// The same query, with its joins placed by the sizes of their inputs.
+    pub(crate) fn with_statistics(&self, statistics: &JoinStatistics) -> Result<Self> {
+        guarded("", || {
+            let placed = self.unplaced.as_ref().map(|whole| place_joins(whole, Some(statistics)));
+            let Some((plan, joins)) = placed.transpose()?.flatten() else {
+                return Ok(self.clone());
+            };
+            let Self { plan, fragments, prerequisites, .. } =
+                Self::cut(plan, self.session.clone())?;
+            Ok(Self { plan, fragments, prerequisites, joins, ..self.clone() })
+        })
+    }
+
+    fn of(Stage { plan, fragments, side_keys }: Stage, session: Arc<Session>) -> Self {
         let column = |field: &Arc<Field>| OutputColumn {
             name: shown_name(field.name()).to_owned(),
             data_type: if field.data_type().is_null() {
@@ -121,6 +151,9 @@ impl Query {
             fragments,
             picked_by_estimate: false,
             readings: Readings::default(),
+            joins: JoinPlan::default(),
+            unplaced: None,
+            side_keys,
             plan,
             prerequisites,
             supplied: 0,
@@ -142,8 +175,6 @@ impl Query {
                 values.push(ScalarValue::try_from_array(batch.column(0), row).map_err(error_of)?);
             }
         }
-        // The same question must give the same fragment, in whatever order the rows came.
-        values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
         self.supplied += 1;
         let name = format!("${}", self.supplied);
         let later = self.prerequisites.iter_mut().flat_map(|stage| &mut stage.fragments);
@@ -151,6 +182,26 @@ impl Query {
             *expr = filled(expr.clone(), &name, &values).map_err(error_of)?;
         }
         Ok(())
+    }
+
+    /// As [`Self::supply`], for a prerequisite that is the small side of a join.
+    pub(crate) fn supply_side(&mut self, facts: &SideFacts) -> Result<()> {
+        self.supplied += 1;
+        let later = self.prerequisites.iter_mut().flat_map(|stage| &mut stage.fragments);
+        let mut fragments = later.chain(&mut self.fragments);
+        fragments.try_for_each(|it| stages::supply(it, self.supplied, facts)).map_err(error_of)
+    }
+
+    /// A number that two stages share only if they make the same of the same fragments' results.
+    pub(crate) fn digest_of_steps(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        // The hash leaves out the types of NULLs, and the text leaves out subqueries.
+        self.plan.hash(&mut hasher);
+        let _ = self.plan.apply_with_subqueries(|step| {
+            hasher.update(format!("{:?}", step.expressions()).as_bytes());
+            Ok(TreeNodeRecursion::Continue)
+        });
+        hasher.digest128()
     }
 
     /// Puts the filter of another query's only fragment wherever a template has this placeholder.
@@ -237,18 +288,14 @@ impl fmt::Debug for Query {
     }
 }
 
-/// Refuses a prerequisite's result that has so many rows.
-pub(crate) fn check_listed(rows: usize) -> Result<()> {
-    if rows > MOST_LISTED {
-        let message =
-            format!("IN (SELECT ...) over a table's rows may list {MOST_LISTED} values at most");
-        return Err(Error::new(Code::Unsupported, message));
-    }
-    Ok(())
-}
-
 /// A view or a subquery may have measures that the query around it never reads.
 fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
+    let has_subquery = plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))?;
+    if has_subquery { pruned(plan) } else { Ok(plan) }
+}
+
+/// The plan without the columns that nothing reads, where DataFusion can be trusted to find them.
+pub(crate) fn pruned(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
     // A lateral join gains hidden columns later, which only the projections above it keep out.
     let is_lateral = plan.exists(|step| Ok(matches!(step, LogicalPlan::Subquery(_))))?;
     // DataFusion looks for the columns of a `DISTINCT ON` in its input, by position.
@@ -259,10 +306,7 @@ fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<Logica
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if is_lateral
-        || widens
-        || !plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))?
-    {
+    if is_lateral || widens {
         return Ok(plan);
     }
     OptimizeProjections::new().rewrite(plan, &OptimizerContext::new()).data()
@@ -270,28 +314,17 @@ fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<Logica
 
 fn filled(expr: Expr, name: &str, values: &[ScalarValue]) -> datafusion::error::Result<Expr> {
     let is_ours = |node: &Expr| matches!(node, Expr::Placeholder(waiting) if waiting.id == name);
-    let is_our_list = |list: &[Expr]| matches!(list, [Expr::Unnest(all)] if is_ours(&all.expr));
-    let filled = expr.transform_down_up(
-        |node| {
-            Ok(Transformed::yes(match (node, values) {
-                (Expr::InList(among), []) if is_our_list(&among.list) => lit(among.negated),
-                (Expr::InList(among), _) if is_our_list(&among.list) => {
-                    among.expr.in_list(values.iter().cloned().map(lit).collect(), among.negated)
-                }
-                (node, _) if !is_ours(&node) => node,
-                (Expr::Placeholder(waiting), []) => lit(waiting
-                    .field
-                    .map_or(Ok(ScalarValue::Null), |field| field.data_type().try_into())?),
-                (_, [value]) => lit(value.clone()),
-                _ => {
-                    return Err(crate::error::bad_value(
-                        "a subquery that stands for a value has several rows",
-                    )
-                    .into());
-                }
-            }))
-        },
-        |node| Ok(Transformed::yes(fold(node))),
-    );
+    let filled = expr.transform_up(|node| {
+        Ok(Transformed::yes(match (node, values) {
+            (node, _) if !is_ours(&node) => fold(node),
+            (Expr::Placeholder(waiting), []) => lit(waiting
+                .field
+                .map_or(Ok(ScalarValue::Null), |field| field.data_type().try_into())?),
+            (_, [value]) => lit(value.clone()),
+            _ => {
+                return Err(bad_value("a subquery that stands for a value has several rows").into());
+            }
+        }))
+    });
     filled.data()
 }

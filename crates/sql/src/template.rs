@@ -38,7 +38,7 @@ struct Template {
 }
 
 impl Templates {
-    /// `None` for a statement that is long, wrong or not a query. [`Planner::plan`] takes those.
+    /// `None` for a statement that is long, wrong, a join or not a query. [`Planner::plan`] takes those.
     pub(crate) fn plan(
         &mut self,
         planner: &Planner,
@@ -53,13 +53,17 @@ impl Templates {
             let mut statement = syntax::parse_query(sql)?;
             let conditions = take_conditions(&mut statement, catalog);
             let mut query = self.template(planner, statement, catalog, now_micros)?;
+            // Where a join runs depends on its inputs' conditions.
+            if !query.joins.inputs.is_empty() {
+                return Ok(None);
+            }
             for (at, condition) in conditions.into_iter().enumerate() {
                 let planned = planner.select(Box::new(condition), catalog, now_micros)?;
                 query.fill_condition(&placeholder(at), planned);
             }
-            Ok(query)
+            Ok(Some(query))
         };
-        guarded(sql, planning).ok()
+        guarded(sql, planning).ok()?
     }
 
     fn template(

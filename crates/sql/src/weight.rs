@@ -9,7 +9,7 @@ use datafusion::{
 };
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{Fragment, size::constant_bytes};
+use crate::{Fragment, lookup::Lookup, size::constant_bytes};
 
 /// Room for a list of 32,000 constants, or for 4 MiB of text.
 pub(crate) const MOST_BYTES: usize = 4 << 20;
@@ -47,6 +47,8 @@ impl Weight {
             weight.depth = weight.depth.max(depth);
             weight.visits = weight.visits.saturating_add(visits);
             let factor = if matches!(node, Expr::Case(_)) { 2 } else { 1 };
+            let residual = Lookup::of(node).and_then(|(lookup, _)| lookup.residual.as_ref());
+            waiting.extend(residual.map(|it| (it, depth + 1, visits)));
             let _ = node.apply_children(|child| {
                 waiting.push((child, depth + 1, visits.saturating_mul(factor)));
                 Ok(TreeNodeRecursion::Continue)

@@ -18,6 +18,7 @@ use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
     Fragment, Measure, Shape, Sieve, error_of,
+    lookup::{Lookup, Output, Side, SideName},
     names::FUNCTIONS,
     scalar,
     types::{INTERVAL, TIMESTAMP},
@@ -43,6 +44,7 @@ const FUNCTION: u8 = 6;
 const DECIMAL: u8 = 7;
 const OTHER_LITERAL: u8 = 8;
 const FAR_COLUMN: u8 = 9;
+const LOOKUP: u8 = 15;
 const LITERAL: u8 = 16;
 const OPERATOR: u8 = 32;
 const BUILTIN: u8 = 64;
@@ -201,6 +203,7 @@ impl Encoder<'_> {
             Expr::Like(like @ Like { escape_char: None, case_insensitive: false, .. }) => {
                 self.node(&[LIKE, like.negated.into()], &[&like.expr, &like.pattern])
             }
+            _ if let Some((lookup, arguments)) = Lookup::of(expr) => self.lookup(lookup, arguments),
             Expr::ScalarFunction(call) => {
                 // The builtins for which no first byte is left go by name.
                 let mut numbered = scalar::builtins().iter().take((COLUMN - BUILTIN).into());
@@ -216,6 +219,27 @@ impl Encoder<'_> {
             }
             _ => Err(refuse()),
         }
+    }
+
+    fn lookup(&mut self, lookup: &Lookup, arguments: &[Expr]) -> Result<()> {
+        let SideName::Known(version) = lookup.side.name else {
+            return Err(Error::new(Code::Unsupported, "a join's small side has yet to be read"));
+        };
+        self.out.u8(LOOKUP);
+        let head = (version, lookup.keys, lookup.output);
+        self.out.bytes(&postcard::to_stdvec(&head).expect("it is plain data"));
+        self.list(arguments)?;
+        // The side's types travel as a NULL of each.
+        let nulls = lookup.side.types.iter().map(|it| ScalarValue::try_from(it).map(lit));
+        self.list(&nulls.collect::<Result<Vec<_>, _>>().map_err(error_of)?)?;
+
+        // Columns are written by position, so the types of the residual's do not matter here.
+        let pair = lookup.pair_schema(&vec![DataType::Null; arguments.len()]);
+        let mut residual =
+            Encoder { out: std::mem::replace(&mut self.out, Writer::new()), schema: &pair };
+        let outcome = residual.list(&lookup.residual);
+        self.out = residual.out;
+        outcome
     }
 
     fn literal(&mut self, value: &ScalarValue) -> Result<()> {
@@ -337,6 +361,7 @@ impl<'a> Decoder<'a> {
                 Expr::Like(Like::new(negated, text, self.expr(depth)?.into(), None, false))
             }
             FUNCTION => self.function(depth)?,
+            LOOKUP => self.lookup(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {
                 (precision @ 1..=38, scale) if scale <= precision => {
                     self.literal(&DataType::Decimal128(precision, scale as i8))?
@@ -371,6 +396,25 @@ impl<'a> Decoder<'a> {
             return Err(malformed());
         }
         Ok(function.call(arguments))
+    }
+
+    fn lookup(&mut self, depth: usize) -> Result<Expr> {
+        let (version, keys, output) =
+            postcard::from_bytes(self.input.bytes()?).map_err(|_| malformed())?;
+        let arguments = self.list(depth)?;
+        let given = self.types(&arguments)?;
+        let nulls = self.list(depth)?;
+        let side = Side { name: SideName::Known(version), types: self.types(&nulls)?.into() };
+        let keys_agree = given.get(..keys).is_some_and(|keys| side.types.starts_with(keys));
+        let is_beyond = matches!(output, Output::Column(at) if at >= side.types.len());
+        if !keys_agree || is_beyond || side.types.is_empty() || output == Output::In {
+            return Err(malformed());
+        }
+        let lookup = Lookup { side, keys, residual: None, output };
+        let rows = std::mem::replace(&mut self.schema, lookup.pair_schema(&given).into());
+        let residual = self.list(depth)?.pop();
+        self.schema = rows;
+        Ok(Lookup { residual, ..lookup }.call(arguments))
     }
 
     fn types<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<DataType>> {

@@ -188,7 +188,26 @@ impl States {
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
         self.check(statistic.kind(), &self.input)?;
         statistic.result_type(&self.input)?;
-        self.column.finish(statistic, &self.input, groups)
+        match statistic {
+            Statistic::State(kind) => self.each_encoded(*kind, groups),
+            _ => self.column.finish(statistic, &self.input, groups),
+        }
+    }
+
+    /// The state of each group as one of that kind, encoded by itself.
+    fn each_encoded(&self, kind: Kind, groups: &[usize]) -> Result<ArrayRef> {
+        if kind != self.kind {
+            let mut narrower = Self::new(kind, &self.input)?;
+            narrower.resize(groups.len());
+            narrower.merge(self, &Vec::from_iter(groups.iter().copied().zip(0..)))?;
+            return narrower.each_encoded(kind, &Vec::from_iter(0..groups.len()));
+        }
+        let encoded = groups.iter().map(|&group| {
+            let mut writer = Writer::new();
+            self.encode(&[group], &mut writer);
+            writer.into_bytes()
+        });
+        Ok(std::sync::Arc::new(arrow::array::BinaryArray::from_iter_values(encoded)))
     }
 
     pub(crate) fn input(&self) -> &DataType {

@@ -41,6 +41,8 @@ pub enum Statistic {
     ApproxQuantile(Fraction),
     /// Up to this many of the most frequent values, each with about its count.
     ApproxTopK(u32),
+    /// The state itself, encoded, for a later step to merge with others before it is finished.
+    State(Kind),
 }
 
 impl Statistic {
@@ -51,6 +53,7 @@ impl Statistic {
     /// The state that it is finished from.
     pub fn kind(&self) -> Kind {
         match self {
+            Self::State(kind) => *kind,
             Self::Count => Kind::Count,
             Self::Sum | Self::Avg => Kind::Sum,
             Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => Kind::Moments,
@@ -80,6 +83,7 @@ impl Statistic {
     pub fn result_type(&self, input: &DataType) -> Result<DataType> {
         self.kind().check_input(input)?;
         Ok(match self {
+            Self::State(_) => DataType::Binary,
             Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
             Self::Sum => match *input {
                 DataType::Int32 => DataType::Int64,

@@ -150,6 +150,7 @@ impl Tally {
             }
             (Sum | Avg | VarSamp | VarPop | StddevSamp | StddevPop, _) => self.moment(rows)?,
             (ApproxTopK(_), _) => bail!("a list is not one value"),
+            (State(_), _) => bail!("no query as written asks for a state"),
         })
     }
 

@@ -15,8 +15,8 @@ use crate::{
     unpacked::{Dictionary, Unpacked},
 };
 
-/// Given columns and their length, computes a column of that length.
-type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync;
+/// Given columns and their length, computes so many values.
+type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync;
 
 /// A value that is computed from some columns of a row.
 ///
@@ -55,6 +55,16 @@ impl Expression {
         columns: Vec<usize>,
         function: impl Fn(Vec<ArrayRef>, usize) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Self {
+        Self::coded(columns, move |columns, count| {
+            Ok(Evaluated { values: function(columns, count)?, codes: Codes::Own, count })
+        })
+    }
+
+    /// The same for a function that may give its values as a dictionary.
+    pub fn coded(
+        columns: Vec<usize>,
+        function: impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync + 'static,
+    ) -> Self {
         Self { columns, function: Some(Arc::new(function)), is_volatile: false, buckets: None }
     }
 
@@ -80,11 +90,18 @@ impl Expression {
     }
 
     /// Computes it from its columns.
-    pub fn apply(&self, mut columns: Vec<ArrayRef>, count: usize) -> Result<ArrayRef> {
-        let Some(function) = &self.function else { return Ok(columns.remove(0)) };
-        let values = function(columns, count)?;
-        assert_eq!(values.len(), count, "an expression gives one value for each row");
-        Ok(values)
+    pub fn apply(&self, columns: Vec<ArrayRef>, count: usize) -> Result<ArrayRef> {
+        self.apply_coded(columns, count)?.into_array()
+    }
+
+    fn apply_coded(&self, mut columns: Vec<ArrayRef>, count: usize) -> Result<Evaluated> {
+        let Some(function) = &self.function else {
+            return Ok(Evaluated { values: columns.remove(0), codes: Codes::Own, count });
+        };
+        let evaluated = function(columns, count)?;
+        let is_short = matches!(evaluated.codes, Codes::Own) && evaluated.values.len() != count;
+        assert!(!is_short, "an expression gives one value for each row");
+        Ok(evaluated)
     }
 
     pub(super) fn level(&self, levels: &[Level]) -> Level {
@@ -99,14 +116,15 @@ impl Expression {
         picks: Rows,
         count: usize,
     ) -> Result<Evaluated> {
-        let apply = |varying: Vec<ArrayRef>, count: usize| {
+        let apply_coded = |varying: Vec<ArrayRef>, count: usize| {
             let mut varying = varying.into_iter();
             let columns = operands.iter().map(|operand| match operand.is_constant {
                 true => operand.values.pick(Some(&vec![0; count])),
                 false => Ok(varying.next().expect("each varying operand has been given")),
             });
-            self.apply(columns.collect::<Result<_>>()?, count)
+            self.apply_coded(columns.collect::<Result<_>>()?, count)
         };
+        let apply = |varying, count| apply_coded(varying, count)?.into_array();
         let varying = operands.iter().filter(|operand| !operand.is_constant);
         let varying: Vec<&Unpacked> = varying.map(|operand| operand.values).collect();
         let columns = match varying[..] {
@@ -131,7 +149,7 @@ impl Expression {
             }
             _ => varying.iter().map(|column| column.pick(picks)).collect::<Result<_>>()?,
         };
-        Ok(Evaluated { values: apply(columns, count)?, codes: Codes::Own, count })
+        apply_coded(columns, count)
     }
 }
 

@@ -10,7 +10,7 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, Operator},
     scalar::ScalarValue,
 };
-use tallyfold_codec::{Condition, Expression, hash_of_integer, hash_of_text};
+use tallyfold_codec::{Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text};
 use tallyfold_model::Result;
 use tallyfold_sql::Planner;
 
@@ -40,9 +40,11 @@ fn computed(
     cast_to: Option<DataType>,
 ) -> Result<Expression> {
     let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
-    let expression = Expression::new(selection.reads.clone(), move |columns, rows| {
-        let values = selection.apply(&selection.input(columns, rows)?)?.columns.remove(0);
-        cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())
+    let expression = Expression::coded(selection.reads.clone(), move |columns, count| {
+        let (values, codes) = selection.first_coded(&selection.input(columns, count)?)?;
+        let values =
+            cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())?;
+        Ok(Evaluated { values, codes: codes.map_or(Codes::Own, Codes::Each), count })
     });
     if expr.is_volatile() {
         return Ok(expression.volatile());

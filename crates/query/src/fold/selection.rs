@@ -63,6 +63,11 @@ impl Selection {
         Ok(Selected { columns: self.outputs.evaluate(passed)?, rows: passed.num_rows() })
     }
 
+    /// As [`Program::evaluate_coded`], for a selection without a filter.
+    pub fn first_coded(&self, batch: &RecordBatch) -> Result<(ArrayRef, Option<Vec<u32>>)> {
+        self.outputs.evaluate_coded(batch)
+    }
+
     /// Its input, from the columns that it reads.
     pub fn input(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
         batch_of(&self.schema, columns, rows)

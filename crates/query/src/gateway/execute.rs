@@ -81,7 +81,7 @@ struct Execution<'a, 'r, 'b> {
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
-        let may_advance = self.tables.is_empty();
+        let may_advance = !std::mem::replace(&mut self.is_pinned, true);
         loop {
             let statistics = self.probed_statistics(fragment).await?;
             let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
@@ -123,12 +123,7 @@ impl Run<'_> {
     /// All that the planner needs and the gateway has at hand.
     pub fn statistics(&self, fragment: &Fragment) -> Result<Statistics> {
         let gateway = self.gateway;
-        let table = self.catalog.tables[&fragment.table].clone();
-        if self.snapshot < table.created {
-            let name = &table.spec.name;
-            let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
-            return Err(Error::new(Code::UnknownTable, message));
-        }
+        let table = self.table_of(fragment)?;
         let may_cache = self.may_cache && gateway.cache.is_enabled();
         let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));
         Ok(Statistics {
@@ -160,7 +155,11 @@ impl Run<'_> {
 
     async fn probe(&self, probe: &Arc<Definition>) -> Option<Served> {
         let request = Request {
-            point: ReadPoint { snapshot: self.snapshot, may_advance: false, assumed_empty: vec![] },
+            point: ReadPoint {
+                snapshot: self.snapshot,
+                may_advance: false,
+                assumed_unchanged: vec![],
+            },
             method: Method::Deltas,
             extension: Vec::new(),
             is_own: true,
@@ -220,7 +219,7 @@ impl<'a> Execution<'a, '_, '_> {
             Step::Gather => self.run.gather(plan).await?,
             Step::Rounds => {
                 let (rows, _) = rounds::run(&self.run.fanout(), plan, None).await?;
-                self.count_all_partitions();
+                self.run.count_all_partitions();
                 rows
             }
             Step::ReadPartial(definition) => {
@@ -273,10 +272,11 @@ impl<'a> Execution<'a, '_, '_> {
         let gateway = self.run.gateway;
         let entry = gateway.cache.entry(definition);
         let footprint = |region| Footprint { table: self.statistics.table.clone(), region };
+        let assumed_empty = self.planned.assumed_empty.iter().cloned().map(footprint);
         let point = ReadPoint {
             snapshot: self.run.snapshot,
             may_advance: self.may_advance,
-            assumed_empty: self.planned.assumed_empty.iter().cloned().map(footprint).collect(),
+            assumed_unchanged: assumed_empty.chain(self.run.assumed_unchanged.clone()).collect(),
         };
         let served = loop {
             let request = Request {
@@ -298,7 +298,7 @@ impl<'a> Execution<'a, '_, '_> {
         };
         self.run.snapshot = served.snapshot;
         self.may_advance = false;
-        self.count_all_partitions();
+        self.run.count_all_partitions();
         Ok(served)
     }
 
@@ -311,11 +311,5 @@ impl<'a> Execution<'a, '_, '_> {
         }
         unreached.retain(|(_, why)| *why != cut_off());
         if unreached.is_empty() { Ok(()) } else { Err(Stop::Unreachable(unreached)) }
-    }
-
-    fn count_all_partitions(&mut self) {
-        let Run { gateway, counted, left_out, .. } = &mut *self.run;
-        counted
-            .extend(gateway.ledger.layout().partitions.keys().filter(|it| !left_out.contains(it)));
     }
 }

@@ -13,6 +13,7 @@ use super::{
     Answer, Question, Shared, Stats,
     execute::{Actual, Stop},
     gathering::Scope,
+    joins::join_statistics,
     planner::{self, FragmentPlan, Step},
     run::Run,
     session::Session,
@@ -24,27 +25,36 @@ use crate::{
 impl Run<'_> {
     /// One column of text: the plans, or with `analyze` those that ran and what they cost.
     pub async fn explain(
-        self,
+        mut self,
         query: &PlannedQuery,
         explanation: &Explanation,
         question: &Question,
         session: Session,
     ) -> Result<Answer> {
-        let rest = Vec::from_iter(explanation.steps.iter().rev().map(String::as_str));
-        let rest = (!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", ")));
-        let (mut answer, lines) = if explanation.analyze {
+        let analyzes = explanation.analyze;
+        let deadline = self.deadline;
+        let mut placed = None;
+        if !query.join_inputs().is_empty() {
+            let statistics =
+                timeout_at(deadline, join_statistics(&mut self, query.join_inputs())).await;
+            let placing = query.place_joins(statistics.map_err(|_| question.too_late())??, true);
+            placed = Some(timeout_at(deadline, placing).await.map_err(|_| question.too_late())??);
+        }
+        let explanation = placed.as_ref().and_then(|(_, it)| it.as_ref()).unwrap_or(explanation);
+        let (mut answer, lines) = if analyzes {
             self.stats.costs().profile = Some(Vec::new());
-            let deadline = self.deadline;
             let mut answer = self.answer(query, question, session).await?;
             let count =
                 answer.rows.by_ref().try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
             let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
             let mut lines = answer.stats.costs().profile.take().unwrap_or_default();
-            lines.extend(rest.into_iter().chain(costs(&answer.stats, rows)));
+            lines.extend(rest(explanation).into_iter().chain(costs(&answer.stats, rows)));
             (answer, lines)
         } else {
-            let mut lines = aside(true, async { self.plans(explanation) }).await?;
-            lines.extend(rest);
+            let mut lines =
+                placed.as_ref().map_or(Vec::new(), |(query, _)| query.join_steps().to_vec());
+            lines.extend(aside(true, async { self.plans(explanation) }).await?);
+            lines.extend(rest(explanation));
             (Answer::without_rows(self.snapshot, session.to_string(), self.stats), lines)
         };
         answer.columns = vec![OutputColumn::of_explain()];
@@ -118,6 +128,12 @@ impl Run<'_> {
         lines.extend(planned.describe(suffix));
         Ok(lines.into_iter().map(|line| format!("  {line}")).collect())
     }
+}
+
+/// The steps that follow the fragments.
+fn rest(explanation: &Explanation) -> Option<String> {
+    let steps = Vec::from_iter(explanation.steps.iter().rev().map(String::as_str));
+    (!steps.is_empty()).then(|| format!("then at the gateway: {}", steps.join(", ")))
 }
 
 /// What running it cost.

@@ -43,6 +43,8 @@ impl Run<'_> {
             self.catalog = raised;
             self.left_out.clear();
             self.tables.clear();
+            self.is_pinned = false;
+            self.assumed_unchanged.clear();
         }
     }
 }

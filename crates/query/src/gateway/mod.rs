@@ -9,6 +9,7 @@ mod execute;
 mod explain;
 mod floors;
 mod gathering;
+mod joins;
 mod planner;
 mod question;
 mod results;
@@ -30,7 +31,10 @@ use tokio::sync::{Semaphore, watch};
 
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
-use self::{cache::Cache, clock::SharedClock, directory::Directories, results::ResultCache};
+use self::{
+    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
+    results::ResultCache,
+};
 use crate::{
     Memory, QueryConfig,
     log::Log,
@@ -51,6 +55,7 @@ struct Shared {
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
+    sides: SideVersions,
     results: Arc<ResultCache>,
     clock: SharedClock,
     log: Log,
@@ -74,6 +79,7 @@ impl Gateway {
             directories: Directories::default(),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),
+            sides: SideVersions::default(),
             clock: SharedClock::default(),
             log: Log::new(),
             // So that ids differ from those of its last life.
@@ -93,6 +99,8 @@ impl Gateway {
         net.serve(move |_, Recall(origin, number)| {
             std::future::ready(recaller.check(origin).and_then(|()| recaller.cache.recall(number)))
         });
+        let server = shared.clone();
+        net.serve(move |worker, request| joins::serve_page(server.clone(), worker, request));
         Self(shared)
     }
 

@@ -4,12 +4,18 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
-use tallyfold_sql::{PlannedQuery, Weight};
+use tallyfold_model::{
+    Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+};
+use tallyfold_sql::{Fragment, JoinSite, JoinStatistics, PlannedQuery, Weight, is_several_matches};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Answer, Missing, OnUnreachable, Question, Shared, Stats, session::Session, shuffle::Rows,
+    Answer, Missing, OnUnreachable, Question, Shared, Stats,
+    joins::{holding, join_statistics, small_side},
+    session::Session,
+    shuffle::Rows,
+    validity::Footprint,
 };
 use crate::{
     plan::Plan,
@@ -32,6 +38,10 @@ pub struct Run<'a> {
     pub counted: BTreeSet<PartitionId>,
     /// The tables read so far.
     pub tables: BTreeSet<TableId>,
+    /// Whether rows have been read that hold only at this very snapshot.
+    pub is_pinned: bool,
+    /// The rows that small sides were made of. The snapshot may move on only while these stay the same.
+    pub assumed_unchanged: Vec<Footprint>,
     /// Why the query is waiting, for the error if it times out.
     pub waiting_for: Option<Error>,
 }
@@ -61,6 +71,8 @@ impl<'a> Run<'a> {
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
+            is_pinned: false,
+            assumed_unchanged: Vec::new(),
             waiting_for: None,
         })
     }
@@ -95,24 +107,73 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Runs a query to its rows. If a partition drops out after one fragment has counted it, the
-    /// query begins again, so that no part of the answer knows more than another.
+    /// Runs a query to its rows, with its joins where they move the fewest bytes.
     pub async fn query(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        if query.join_inputs().is_empty() {
+            return self.stages(query).await;
+        }
+        let statistics = Box::pin(join_statistics(self, query.join_inputs())).await?;
+        match self.stages(&query.with_statistics(statistics.clone()).await?).await {
+            Err(error) if is_several_matches(&error) => {
+                let at_gateway = JoinStatistics { site: Some(JoinSite::Gateway), ..statistics };
+                self.stages(&query.with_statistics(at_gateway).await?).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Runs each stage of a query. If a partition drops out after one fragment has counted it, the
+    /// query begins again, so that no part of the answer knows more than another.
+    async fn stages(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        if let Some(profile) = &mut self.stats.costs().profile {
+            profile.extend(query.join_steps().iter().cloned());
+        }
         loop {
             self.counted.clear();
             let mut query = query.clone();
+            let mut sides = Vec::new();
             while !query.is_at_last_stage() {
-                let rows = self.finish(&query).await?;
-                query.supply(rows).await?;
+                if let Some(stage) = query.small_side() {
+                    let side = Box::pin(small_side(self, &query, stage)).await?;
+                    query.supply_side(sides.push_mut(side)).await?;
+                } else {
+                    let rows = self.finish(&query).await?;
+                    query.supply(rows).await?;
+                }
             }
             let rows = self.finish(&query).await?;
             if self.left_out.is_disjoint(&self.counted) {
-                return Ok(rows);
+                return Ok(holding(self, sides, rows));
             }
         }
     }
 
-    async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
+    /// Notes that the query rests on a fragment's rows as an earlier query read them.
+    pub fn note_reused(&mut self, fragment: &Fragment) -> Result<()> {
+        let table = self.table_of(fragment)?;
+        self.gateway.check_retained(fragment, &table, self.snapshot)?;
+        self.tables.insert(table.id);
+        self.count_all_partitions();
+        Ok(())
+    }
+
+    /// The table that a fragment reads, if it existed at the query's snapshot.
+    pub fn table_of(&self, fragment: &Fragment) -> Result<Arc<Table>> {
+        let table = self.catalog.tables[&fragment.table].clone();
+        if self.snapshot < table.created {
+            let name = &table.spec.name;
+            let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
+            return Err(Error::new(Code::UnknownTable, message));
+        }
+        Ok(table)
+    }
+
+    pub fn count_all_partitions(&mut self) {
+        let layout = self.gateway.ledger.layout();
+        self.counted.extend(layout.partitions.keys().filter(|it| !self.left_out.contains(it)));
+    }
+
+    pub async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
         let weight = Weight::of(&query.fragments);
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();

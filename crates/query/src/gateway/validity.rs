@@ -69,8 +69,8 @@ pub struct ReadPoint {
     pub snapshot: Snapshot,
     /// Whether the query has yet to read any rows, so that a later snapshot would do as well.
     pub may_advance: bool,
-    /// The query's plan holds only while these have no rows.
-    pub assumed_empty: Vec<Footprint>,
+    /// The query's plan, and the small sides that it has read, hold only while these gain no rows.
+    pub assumed_unchanged: Vec<Footprint>,
 }
 
 impl ReadPoint {
@@ -92,8 +92,8 @@ impl ReadPoint {
         if !self.may_advance || later < self.snapshot {
             return Ok(false);
         }
-        for empty in &self.assumed_empty {
-            if !gateway.is_unchanged(empty, self.snapshot, later)? {
+        for footprint in &self.assumed_unchanged {
+            if !gateway.is_unchanged(footprint, self.snapshot, later)? {
                 return Ok(false);
             }
         }

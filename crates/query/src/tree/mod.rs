@@ -219,7 +219,7 @@ fn probe_of(task: &Task, piece: &Piece) -> Probe {
     Probe(Some((Shard { table: task.table, partition: piece.partition }, piece.span.through)))
 }
 
-fn wire_bytes(message: &impl Serialize) -> u64 {
+pub fn wire_bytes(message: &impl Serialize) -> u64 {
     let size = postcard::ser_flavors::Size::default();
     postcard::serialize_with_flavor(message, size).map_or(0, |bytes: usize| bytes as u64)
 }

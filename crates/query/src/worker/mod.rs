@@ -17,6 +17,7 @@ mod piece;
 mod readiness;
 mod rollup;
 mod scan;
+mod sides;
 mod strays;
 mod summaries;
 
@@ -39,6 +40,7 @@ use self::{
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
+    sides::{SideShares, sides_for},
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
@@ -68,6 +70,7 @@ pub struct Worker {
     memos: Recent<(Shard, Bytes), Memo>,
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
+    side_shares: SideShares,
     lot: Lot,
     running: Semaphore,
     /// The folds that no rollup serves.
@@ -99,6 +102,7 @@ impl Worker {
             memos: Recent::new(config.cache_budget_bytes),
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
+            side_shares: SideShares::default(),
             lot: Lot::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
@@ -142,6 +146,7 @@ impl Worker {
             self.memos.forget_idle();
             self.plans.forget_idle();
             self.strays.forget_idle();
+            self.planner.sides().forget_idle();
             self.lot.forget_idle();
         }
     }
@@ -252,8 +257,9 @@ impl Worker {
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
-        Ok(Folding {
+        let folding = Folding {
             worker: self,
+            sides: Vec::new(),
             plan,
             strays,
             shard,
@@ -265,7 +271,8 @@ impl Worker {
             rows_scanned: 0,
             is_unregistered: false,
             may_decline: false,
-        })
+        };
+        Ok(Folding { sides: sides_for(&folding, task.origin).await?, ..folding })
     }
 
     async fn merge_slice(self: Arc<Self>, request: MergeSlice) -> Result<Merged> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
+use tallyfold_sql::SmallSide;
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -30,6 +31,8 @@ pub struct Folding<'a> {
     pub plan: Arc<Plan>,
     /// For each of the piece's listings.
     pub strays: Vec<Arc<StraySet>>,
+    /// The small sides that the plan looks things up in.
+    pub sides: Vec<Arc<SmallSide>>,
     pub shard: Shard,
     pub reader: ShardReader,
     pub summaries: Arc<ShardSummaries>,
@@ -133,7 +136,11 @@ impl Folding<'_> {
         // Others grow the dictionaries too, and under a higher floor they hold other values.
         self.reader.check_floor()?;
         // A later refresh may send what replaces, and nobody has the rows that that was made of.
-        if self.piece.span.after == Snapshot::EMPTY && task.extensions.is_empty() {
+        // Nor has a merger the small sides, with which rows would have to be joined.
+        if self.piece.span.after == Snapshot::EMPTY
+            && task.extensions.is_empty()
+            && self.sides.is_empty()
+        {
             folder.passing = self.worker.tree.config.passing;
         }
         Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))

@@ -71,7 +71,8 @@ impl Combining {
             sum = Summarised::new(&self.statistic, values.data_type())?;
             sum.absorb(&half)?;
             sum.absorb(&half)?;
-            let has_bit = BooleanArray::from_iter(repeats.iter().map(|it| Some(it >> bit & 1 == 1)));
+            let has_bit =
+                BooleanArray::from_iter(repeats.iter().map(|it| Some(it >> bit & 1 == 1)));
             sum.update_batch(&[filter(values, &has_bit)?])?;
         }
         self.whole.absorb(&sum)

@@ -70,8 +70,9 @@ pub(super) fn reads_only(expr: &Expr, schema: &DFSchema) -> bool {
     !any_node(expr, |node| match node {
         Expr::Column(column) => !schema.has_column(column),
         Expr::OuterReferenceColumn(..) => true,
-        _ => subquery_of(node)
-            .is_some_and(|it| outer_columns(&it.subquery).iter().any(|read| !schema.has_column(read))),
+        _ => subquery_of(node).is_some_and(|it| {
+            outer_columns(&it.subquery).iter().any(|read| !schema.has_column(read))
+        }),
     })
 }
 
@@ -102,7 +103,9 @@ pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
 
 /// The `a` and the `b` of `CASE WHEN a IS DISTINCT FROM false THEN b END`.
 fn guard_and_value(expr: &Expr) -> Option<(&Expr, &Expr)> {
-    let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = expr else { return None };
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = expr else {
+        return None;
+    };
     let [(when, value)] = &when_then_expr[..] else { return None };
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom, right }) = &**when else {
         return None;
@@ -143,7 +146,8 @@ pub(super) fn substitute(expr: Expr, schema: &DFSchema, values: &[Expr]) -> Resu
 
 /// What an expression comes to in a row that an outer join has padded with NULL for these columns.
 pub(super) fn when_padded(expr: &Expr, schema: &DFSchema) -> Result<Expr> {
-    let nulls = schema.fields().iter().map(|field| ScalarValue::try_from(field.data_type()).map(lit));
+    let nulls =
+        schema.fields().iter().map(|field| ScalarValue::try_from(field.data_type()).map(lit));
     substitute(expr.clone(), schema, &nulls.collect::<Result<Vec<_>>>()?)
 }
 
@@ -152,7 +156,10 @@ pub(super) fn is_null(expr: &Expr) -> bool {
 }
 
 /// Replaces the largest parts of an expression for which `replacement` has something.
-pub(super) fn hoist(expr: Expr, mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>) -> Result<Expr> {
+pub(super) fn hoist(
+    expr: Expr,
+    mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
+) -> Result<Expr> {
     let hoisted = expr.transform_down(|node| {
         Ok(match replacement(&node)? {
             Some(other) => Transformed::new(other, true, TreeNodeRecursion::Jump),
@@ -165,8 +172,13 @@ pub(super) fn hoist(expr: Expr, mut replacement: impl FnMut(&Expr) -> Result<Opt
 /// An expression as a subquery would have it, in which these columns are the outer query's.
 pub(super) fn as_correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
     hoist(expr, |part| {
-        let Some(column) = part.try_as_col().filter(|it| outer.has_column(it)) else { return Ok(None) };
-        Ok(Some(Expr::OuterReferenceColumn(outer.field_from_column(column)?.clone(), column.clone())))
+        let Some(column) = part.try_as_col().filter(|it| outer.has_column(it)) else {
+            return Ok(None);
+        };
+        Ok(Some(Expr::OuterReferenceColumn(
+            outer.field_from_column(column)?.clone(),
+            column.clone(),
+        )))
     })
 }
 

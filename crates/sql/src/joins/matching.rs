@@ -53,7 +53,10 @@ impl Matching {
             let condition = with_our_casts(condition)?;
             match key_of(&condition, &schema) {
                 Some((argument, column)) => {
-                    keys.push((typer.comparable(argument.clone())?, typer.comparable(column.clone())?));
+                    keys.push((
+                        typer.comparable(argument.clone())?,
+                        typer.comparable(column.clone())?,
+                    ));
                 }
                 None => others.push(condition),
             }
@@ -95,7 +98,8 @@ impl Matching {
     }
 
     fn named_columns(&self) -> Vec<Expr> {
-        let named = self.columns.iter().enumerate().map(|(at, it)| it.clone().alias(column_name(at)));
+        let named =
+            self.columns.iter().enumerate().map(|(at, it)| it.clone().alias(column_name(at)));
         let mut named = Vec::from_iter(named);
         if named.is_empty() {
             named.push(lit(true).alias(column_name(0)));
@@ -121,11 +125,14 @@ impl Matching {
 
     /// Some value is above a limit just if the greatest is. Gives `min` or `max` if that is the residual.
     fn deciding_extreme(&self) -> Option<fn(Expr) -> Expr> {
-        let [Expr::BinaryExpr(BinaryExpr { left, op, right })] = &self.residual[..] else { return None };
+        let [Expr::BinaryExpr(BinaryExpr { left, op, right })] = &self.residual[..] else {
+            return None;
+        };
         let [value] = &self.columns[self.keys..] else { return None };
         ColumnType::from_arrow(&value.get_type(&*self.schema).ok()?)?;
         let column = ident(column_name(self.keys));
-        let is_argument = |it: &Expr| (0..self.arguments.len()).any(|at| *it == ident(argument_name(at)));
+        let is_argument =
+            |it: &Expr| (0..self.arguments.len()).any(|at| *it == ident(argument_name(at)));
         let op = match () {
             () if **left == column && is_argument(right) => *op,
             () if **right == column && is_argument(left) => op.swap()?,
@@ -140,7 +147,9 @@ impl Matching {
 
     /// The whole condition again, over the side's named columns and outer references.
     pub(super) fn correlated_conditions(&self) -> Result<Vec<Expr>> {
-        let key = |at: usize| binary_expr(ident(column_name(at)), Operator::Eq, self.arguments[at].clone());
+        let key = |at: usize| {
+            binary_expr(ident(column_name(at)), Operator::Eq, self.arguments[at].clone())
+        };
         let argument = |part: &Expr| {
             let at = (0..self.arguments.len()).find(|&at| *part == ident(argument_name(at)));
             Ok(at.map(|at| self.arguments[at].clone()))
@@ -164,7 +173,9 @@ impl Matching {
 
 /// The row's value and the side's, if a condition says that they are equal.
 fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a Expr)> {
-    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else {
+        return None;
+    };
     let data_type = left.get_type(schema).ok()?;
     if data_type != right.get_type(schema).ok()? || data_type.is_null() {
         return None;

@@ -68,11 +68,13 @@ fn joins_rows(plan: &LogicalPlan) -> Result<bool> {
         let is_found = match step {
             LogicalPlan::Join(_) | LogicalPlan::Union(_) => has_rows(step),
             LogicalPlan::Subquery(inner) => {
-                has_rows(&inner.subquery) || !inner.outer_ref_columns.is_empty() && reads_table(step)?
+                has_rows(&inner.subquery)
+                    || !inner.outer_ref_columns.is_empty() && reads_table(step)?
             }
             _ => {
                 let needs_lookup = |it: &Expr| has_subquery(it) && !subqueries::are_constants(it);
-                step.inputs().into_iter().any(has_rows) && step.expressions().iter().any(needs_lookup)
+                step.inputs().into_iter().any(has_rows)
+                    && step.expressions().iter().any(needs_lookup)
             }
         };
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })

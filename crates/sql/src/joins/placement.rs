@@ -56,15 +56,20 @@ impl<'a> Placer<'a> {
             return renamed(columns_of(&names), Arc::new(joined), &names);
         }
         if let LogicalPlan::Subquery(mut lateral) = plan {
-            lateral.subquery = Arc::new(gather(self.place(Arc::unwrap_or_clone(lateral.subquery))?)?);
+            lateral.subquery =
+                Arc::new(gather(self.place(Arc::unwrap_or_clone(lateral.subquery))?)?);
             return Ok(LogicalPlan::Subquery(lateral));
         }
         let step = plan.map_children(|input| self.place(input).map(Transformed::yes)).data()?;
         let step = subqueries::rewrite(self, step)?;
         match step {
-            LogicalPlan::Union(_) => step.map_children(|it| gather(it).map(Transformed::yes)).data(),
+            LogicalPlan::Union(_) => {
+                step.map_children(|it| gather(it).map(Transformed::yes)).data()
+            }
             LogicalPlan::Join(join) => self.as_written(join),
-            LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)) => preaggregate(self, step),
+            LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
+                preaggregate(self, step)
+            }
             _ => Ok(step),
         }
     }
@@ -86,7 +91,11 @@ impl<'a> Placer<'a> {
     }
 
     /// Brings a table's rows to the gateway for a step that has no way to leave them, unless they are many.
-    pub(super) fn gather_if_small(&mut self, plan: LogicalPlan, reader: &str) -> Result<LogicalPlan> {
+    pub(super) fn gather_if_small(
+        &mut self,
+        plan: LogicalPlan,
+        reader: &str,
+    ) -> Result<LogicalPlan> {
         if !is_rows(&plan) {
             return Ok(plan);
         }
@@ -105,13 +114,15 @@ impl<'a> Placer<'a> {
         let mut unplaced = Vec::new();
         let mut conditions = Vec::new();
         flatten(plan, &mut unplaced, &mut conditions);
-        let mut inputs = unplaced.into_iter().map(|it| self.place(it)).collect::<Result<Vec<_>>>()?;
+        let mut inputs =
+            unplaced.into_iter().map(|it| self.place(it)).collect::<Result<Vec<_>>>()?;
         inputs.sort_by_cached_key(|input| {
             Reverse((self.estimate(input).cost_of_moving(&self.statistics.limits), has_rows(input)))
         });
         let mut joined = inputs.remove(0);
         while !inputs.is_empty() {
-            let best = (0..inputs.len()).min_by_key(|&at| Reverse(connection(&joined, &inputs[at], &conditions)));
+            let best = (0..inputs.len())
+                .min_by_key(|&at| Reverse(connection(&joined, &inputs[at], &conditions)));
             let next = inputs.remove(best.unwrap_or(0));
             let both = merge_schema(&[&joined, &next]);
             let on = conditions.extract_if(.., |it| reads_only(it, &both)).collect();
@@ -141,7 +152,10 @@ impl<'a> Placer<'a> {
         let rows = self.estimate(&first);
         let side = self.estimate(&second);
         check_movable(&rows, &side, &self.statistics.limits)?;
-        if is_rows(&first) && !is_padded[0] && choose_site(&rows, &side, self.statistics) == JoinSite::Workers {
+        if is_rows(&first)
+            && !is_padded[0]
+            && choose_site(&rows, &side, self.statistics) == JoinSite::Workers
+        {
             self.steps.push(format!(
                 "BroadcastJoin: send {side} to the partitions of {rows}; if a row has several matches: GatewayJoin"
             ));
@@ -177,15 +191,18 @@ impl<'a> Placer<'a> {
 
         let mut columns = columns_of(rows.schema());
         for output in outputs {
-            columns.push(output.map_or(Ok(lit(ScalarValue::Null)), |it| matching.lookup(&side, it))?);
+            columns
+                .push(output.map_or(Ok(lit(ScalarValue::Null)), |it| matching.lookup(&side, it))?);
         }
-        let test = matching.lookup(&side, if keeps_unmatched { Output::AtMostOne } else { Output::ExactlyOne })?;
+        let test = matching
+            .lookup(&side, if keeps_unmatched { Output::AtMostOne } else { Output::ExactlyOne })?;
         renamed(columns, Arc::new(filtered(rows, vec![test])?), &names)
     }
 
     /// Leaves a lateral join or a set operation to the gateway, as it is.
     fn as_written(&mut self, mut join: Join) -> Result<LogicalPlan> {
-        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_rows(&join.right) {
+        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_rows(&join.right)
+        {
             join.right = Arc::new(LogicalPlan::Distinct(Distinct::All(join.right)));
         }
         if has_rows(&join.left) || has_rows(&join.right) {
@@ -200,7 +217,9 @@ impl<'a> Placer<'a> {
 
 /// Whether a join can be taken apart. The pushdown has put all of its condition into its filter.
 fn is_movable(join: &Join) -> bool {
-    is_plain(join) && join.on.is_empty() && !join.filter.iter().any(|it| has_subquery(it) || it.contains_outer())
+    is_plain(join)
+        && join.on.is_empty()
+        && !join.filter.iter().any(|it| has_subquery(it) || it.contains_outer())
 }
 
 #[recursive::recursive]
@@ -219,7 +238,7 @@ fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, conditions: &mut Ve
 fn connection(one: &LogicalPlan, other: &LogicalPlan, conditions: &[Expr]) -> (bool, bool) {
     let both = merge_schema(&[one, other]);
     let between = || conditions.iter().filter(|it| reads_only(it, &both));
-    let is_equality = |it: &Expr| matches!(it, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. }));
+    let is_equality =
+        |it: &Expr| matches!(it, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. }));
     (between().any(is_equality), between().next().is_some())
 }
-

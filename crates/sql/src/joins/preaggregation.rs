@@ -44,16 +44,21 @@ struct Way {
 pub(super) fn preaggregate(placer: &mut Placer, step: LogicalPlan) -> Result<LogicalPlan> {
     let input = step.inputs()[0];
     let (keys, measures) = match &step {
-        LogicalPlan::Aggregate(aggregate) => (aggregate.group_expr.clone(), &aggregate.aggr_expr[..]),
+        LogicalPlan::Aggregate(aggregate) => {
+            (aggregate.group_expr.clone(), &aggregate.aggr_expr[..])
+        }
         _ => (columns_of(input.schema()), &[][..]),
     };
     let has_sets = keys.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
-    let is_mergeable = measures.iter().all(|it| statistic_and_argument(&it.clone().unalias()).is_some());
+    let is_mergeable =
+        measures.iter().all(|it| statistic_and_argument(&it.clone().unalias()).is_some());
     if is_rows(input) || !has_rows(input) || has_sets || !is_mergeable || is_correlated(&step) {
         return Ok(step);
     }
     let wanted = keys.iter().chain(measures).map(|it| it.clone().unalias()).collect();
-    let Some((rows, wanted)) = push(placer, input, wanted, Way::default())? else { return Ok(step) };
+    let Some((rows, wanted)) = push(placer, input, wanted, Way::default())? else {
+        return Ok(step);
+    };
     let mut keys_anew = Vec::from_iter(wanted.into_iter().map(|it| it.alias(placer.new_name())));
     let measures = keys_anew.split_off(keys.len());
     let merged = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(rows), keys_anew, measures)?);
@@ -63,16 +68,24 @@ pub(super) fn preaggregate(placer: &mut Placer, step: LogicalPlan) -> Result<Log
 fn statistic_and_argument(measure: &Expr) -> Option<(&Statistic, &Expr)> {
     let Expr::AggregateFunction(call) = measure else { return None };
     let [argument] = &call.params.args[..] else { return None };
-    let is_bare = !call.params.distinct && call.params.filter.is_none() && call.params.order_by.is_empty();
+    let is_bare =
+        !call.params.distinct && call.params.filter.is_none() && call.params.order_by.is_empty();
     statistic_of(&call.func).filter(|_| is_bare).zip(Some(argument))
 }
 
 /// Goes down to the largest input, taking along the expressions that are `wanted` of the plan. The
 /// other inputs' columns get new names on the way, so no projection need be kept.
 #[recursive::recursive]
-fn push(placer: &mut Placer, plan: &LogicalPlan, mut wanted: Vec<Expr>, way: Way) -> Result<Pushed> {
+fn push(
+    placer: &mut Placer,
+    plan: &LogicalPlan,
+    mut wanted: Vec<Expr>,
+    way: Way,
+) -> Result<Pushed> {
     // A subquery would lose the columns that it reads.
-    let is_tied = |it: &Expr| any_node(it, |node| subquery_of(node).is_some_and(|it| is_correlated(&it.subquery)));
+    let is_tied = |it: &Expr| {
+        any_node(it, |node| subquery_of(node).is_some_and(|it| is_correlated(&it.subquery)))
+    };
     if wanted.iter().chain(&plan.expressions()).any(is_tied) {
         return Ok(None);
     }
@@ -90,7 +103,9 @@ fn push(placer: &mut Placer, plan: &LogicalPlan, mut wanted: Vec<Expr>, way: Way
         }
         LogicalPlan::Filter(filter) => {
             wanted.extend(conjuncts(filter.predicate.clone()));
-            let Some((rows, mut wanted)) = push(placer, &filter.input, wanted, dropping)? else { return Ok(None) };
+            let Some((rows, mut wanted)) = push(placer, &filter.input, wanted, dropping)? else {
+                return Ok(None);
+            };
             Ok(Some((filtered(rows, wanted.split_off(count))?, wanted)))
         }
         LogicalPlan::Join(join) if is_plain(join) && join.on.is_empty() => {
@@ -102,13 +117,18 @@ fn push(placer: &mut Placer, plan: &LogicalPlan, mut wanted: Vec<Expr>, way: Way
                 is_padded.reverse();
             }
             let [small, large] = sides;
-            let named = columns_of(small.schema()).into_iter().map(|it| it.alias(placer.new_name()));
-            let other = LogicalPlan::Projection(Projection::try_new(named.collect(), small.clone())?);
+            let named =
+                columns_of(small.schema()).into_iter().map(|it| it.alias(placer.new_name()));
+            let other =
+                LogicalPlan::Projection(Projection::try_new(named.collect(), small.clone())?);
             wanted.extend(join.filter.clone().into_iter().flat_map(conjuncts));
             let wanted = substitute_all(wanted, small.schema(), &columns_of(other.schema()))?;
             let way = Way { drops_rows: true, pads_rows: is_padded[1] };
-            let Some((rows, mut wanted)) = push(placer, large, wanted, way)? else { return Ok(None) };
-            let joined = join_of(Arc::new(other), Arc::new(rows), wanted.split_off(count), is_padded)?;
+            let Some((rows, mut wanted)) = push(placer, large, wanted, way)? else {
+                return Ok(None);
+            };
+            let joined =
+                join_of(Arc::new(other), Arc::new(rows), wanted.split_off(count), is_padded)?;
             Ok(Some((joined, wanted)))
         }
         LogicalPlan::Union(_) => split(placer, plan, wanted, way),
@@ -168,7 +188,9 @@ impl Early<'_> {
 
     /// Whether an expression may be worked out for all the rows, also those that the joins will drop.
     fn can_compute(&self, expr: &Expr) -> bool {
-        reads_only(expr, self.schema) && !has_subquery(expr) && !(self.way.drops_rows && may_fail(expr, self.schema))
+        reads_only(expr, self.schema)
+            && !has_subquery(expr)
+            && !(self.way.drops_rows && may_fail(expr, self.schema))
     }
 
     fn over_keys(&mut self, expr: Expr) -> Result<Expr> {
@@ -208,7 +230,9 @@ impl Early<'_> {
         let kind = statistic.kind();
         // Of a bare column's distinct values, partitions would send only how many are theirs alone.
         let summarised = match kind {
-            Kind::DistinctValues | Kind::DistinctSketch => scalar::cast(argument.clone(), &data_type)?,
+            Kind::DistinctValues | Kind::DistinctSketch => {
+                scalar::cast(argument.clone(), &data_type)?
+            }
             _ => argument.clone(),
         };
         let at = position(&mut self.states, aggregate::call(Statistic::State(kind), summarised));
@@ -225,7 +249,9 @@ impl Early<'_> {
             self.keys.push(lit(true));
         }
         let named = |what, exprs: &[Expr]| {
-            Vec::from_iter(exprs.iter().enumerate().map(|(at, it)| it.clone().alias(self.name(what, at))))
+            Vec::from_iter(
+                exprs.iter().enumerate().map(|(at, it)| it.clone().alias(self.name(what, at))),
+            )
         };
         let rows = named("rows", &[aggregate::call(Statistic::Count, lit(true))]);
         (named("key", &self.keys), [rows, named("state", &self.states)].concat())
@@ -234,7 +260,12 @@ impl Early<'_> {
 
 /// A plan's groups. Each part of a union gives its own, since the gateway merges them anyway.
 #[recursive::recursive]
-fn aggregated(placer: &mut Placer, plan: &LogicalPlan, keys: &[Expr], measures: &[Expr]) -> Result<LogicalPlan> {
+fn aggregated(
+    placer: &mut Placer,
+    plan: &LogicalPlan,
+    keys: &[Expr],
+    measures: &[Expr],
+) -> Result<LogicalPlan> {
     let LogicalPlan::Union(union) = plan else {
         let input = Arc::new(gathered_rows(plan).unwrap_or(plan).clone());
         let aggregate = Aggregate::try_new(input, keys.to_vec(), measures.to_vec())?;
@@ -244,7 +275,9 @@ fn aggregated(placer: &mut Placer, plan: &LogicalPlan, keys: &[Expr], measures: 
     for part in &union.inputs {
         let own = |exprs: &[Expr]| -> Result<Vec<Expr>> {
             let values = columns_of(part.schema());
-            let own = exprs.iter().map(|it| Ok(substitute(it.clone(), plan.schema(), &values)?.alias(it.qualified_name().1)));
+            let own = exprs.iter().map(|it| {
+                Ok(substitute(it.clone(), plan.schema(), &values)?.alias(it.qualified_name().1))
+            });
             own.collect()
         };
         parts.push(Arc::new(aggregated(placer, part, &own(keys)?, &own(measures)?)?));

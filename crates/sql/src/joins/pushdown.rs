@@ -15,8 +15,8 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-        TableScan, ident, lit,
+        BinaryExpr, Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder,
+        Operator, TableScan, ident, lit,
     },
 };
 use tallyfold_model::{Table, TableId};
@@ -25,8 +25,8 @@ use tallyfold_summary::Statistic;
 use super::{
     JoinInput, JoinStatistics,
     expressions::{
-        columns_of, conjoin, conjuncts, filtered, has_subquery, is_correlated, is_null, may_fail, reads_only,
-        substitute, when_padded,
+        columns_of, conjoin, conjuncts, filtered, has_subquery, is_correlated, is_null, may_fail,
+        reads_only, substitute, when_padded,
     },
     has_rows,
 };
@@ -61,7 +61,8 @@ impl<'a> Pushdown<'a> {
     /// The rows of a plan that meet some conditions.
     #[recursive::recursive]
     pub(super) fn push(&mut self, plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
-        let plan = plan.map_subqueries(|it| self.push(it, Vec::new()).map(Transformed::yes)).data()?;
+        let plan =
+            plan.map_subqueries(|it| self.push(it, Vec::new()).map(Transformed::yes)).data()?;
         if !has_rows(&plan) {
             return self.stop_at(plan, conditions);
         }
@@ -99,7 +100,9 @@ impl<'a> Pushdown<'a> {
             let Some(computed) = &computed else { return is_portable(condition) };
             let mut read = condition.column_refs().into_iter();
             is_portable(condition)
-                && read.all(|it| schema.maybe_index_of_column(it).is_some_and(|at| is_portable(&computed[at])))
+                && read.all(|it| {
+                    schema.maybe_index_of_column(it).is_some_and(|at| is_portable(&computed[at]))
+                })
         };
         // A condition must not overtake an earlier one, which may be its guard.
         let passing = conditions.iter().take_while(|it| can_pass(it)).count();
@@ -139,7 +142,8 @@ impl<'a> Pushdown<'a> {
                 own.extend(conditions.extract_if(.., is_own));
             }
             let mut side = self.push(Arc::unwrap_or_clone(side), own)?;
-            if is_padded[at] && !is_padded[1 - at] && keeps_only_padding(&conditions, &on, &schema) {
+            if is_padded[at] && !is_padded[1 - at] && keeps_only_padding(&conditions, &on, &schema)
+            {
                 side = matched_columns(side, &on)?;
             }
             pushed.push(Arc::new(side));
@@ -164,7 +168,8 @@ impl<'a> Pushdown<'a> {
     fn row_bytes(&self, table: &Table) -> u64 {
         let is_read = |name| self.read.get(&table.id).is_some_and(|read| read.contains(name));
         let read = table.spec.columns.iter().filter(|column| is_read(&column.name));
-        let widths = read.map(|it| it.column_type.arrow().primitive_width().map_or(TEXT_BYTES, |it| it as u64));
+        let widths = read
+            .map(|it| it.column_type.arrow().primitive_width().map_or(TEXT_BYTES, |it| it as u64));
         widths.sum::<u64>().max(1)
     }
 }
@@ -174,7 +179,9 @@ pub(super) fn is_plain(join: &Join) -> bool {
     use JoinType::{Full, Inner, Left, Right};
     matches!(join.join_type, Inner | Left | Right | Full)
         && join.null_equality == NullEquality::NullEqualsNothing
-        && [&join.left, &join.right].into_iter().all(|side| !is_correlated(side) && !is_lateral(side))
+        && [&join.left, &join.right]
+            .into_iter()
+            .all(|side| !is_correlated(side) && !is_lateral(side))
 }
 
 fn is_lateral(side: &LogicalPlan) -> bool {
@@ -213,9 +220,11 @@ pub(super) fn join_of(
 fn rejects_padding(condition: &Expr, side: &DFSchema) -> bool {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     match when_padded(condition, side) {
-        Ok(Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right })) => {
-            is_null(&left) || is_null(&right)
-        }
+        Ok(Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq,
+            right,
+        })) => is_null(&left) || is_null(&right),
         Ok(constant) => is_null(&constant) || constant == lit(false),
         Err(_) => false,
     }
@@ -229,7 +238,9 @@ fn keeps_only_padding(conditions: &[Expr], on: &[Expr], side: &DFSchema) -> bool
         })
     };
     conditions.iter().any(|condition| match condition {
-        Expr::IsNull(value) => value.try_as_col().is_some_and(|it| side.has_column(it)) && is_key(value),
+        Expr::IsNull(value) => {
+            value.try_as_col().is_some_and(|it| side.has_column(it)) && is_key(value)
+        }
         _ => false,
     })
 }
@@ -240,7 +251,9 @@ fn matched_columns(side: LogicalPlan, on: &[Expr]) -> Result<LogicalPlan> {
         return Ok(side);
     }
     let schema = side.schema().clone();
-    let read = Vec::from_iter(on.iter().flat_map(Expr::column_refs).map(|it| schema.maybe_index_of_column(it)));
+    let read = Vec::from_iter(
+        on.iter().flat_map(Expr::column_refs).map(|it| schema.maybe_index_of_column(it)),
+    );
     let mut matched = Vec::new();
     let mut columns = Vec::new();
     for (at, column) in columns_of(&schema).into_iter().enumerate() {

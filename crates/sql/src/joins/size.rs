@@ -89,7 +89,11 @@ impl Estimate {
             && let Some(table) = table_of(scan)
         {
             let name = format!("\"{}\"", table.spec.name);
-            return Self { size: scanned_size(scan), name, is_growing: table.spec.time_column.is_some() };
+            return Self {
+                size: scanned_size(scan),
+                name,
+                is_growing: table.spec.time_column.is_some(),
+            };
         }
         let inputs = match plan {
             LogicalPlan::Subquery(lateral) => vec![&*lateral.subquery],
@@ -109,10 +113,12 @@ impl Estimate {
             LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => 1,
             LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) => rows.div_ceil(ROWS_PER_GROUP),
             LogicalPlan::Window(_) => rows,
-            LogicalPlan::Limit(limit) if gathered_rows(plan).is_none() => match limit.get_fetch_type() {
-                Ok(FetchType::Literal(Some(fetch))) => rows.min(fetch as u64),
-                _ => rows,
-            },
+            LogicalPlan::Limit(limit) if gathered_rows(plan).is_none() => {
+                match limit.get_fetch_type() {
+                    Ok(FetchType::Literal(Some(fetch))) => rows.min(fetch as u64),
+                    _ => rows,
+                }
+            }
             _ => return largest,
         };
         // A guess never refuses a join. If it was too low, the budget ends the query.
@@ -132,7 +138,11 @@ impl Estimate {
     }
 
     fn bytes_over_time(&self) -> u64 {
-        self.size.bytes.saturating_mul(if self.is_growing { VERSIONS_OF_A_GROWING_TABLE } else { 1 })
+        self.size.bytes.saturating_mul(if self.is_growing {
+            VERSIONS_OF_A_GROWING_TABLE
+        } else {
+            1
+        })
     }
 
     pub(super) fn is_small(&self, limits: &JoinLimits) -> bool {
@@ -150,7 +160,8 @@ impl fmt::Display for Estimate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let InputSize { rows, bytes, .. } = self.size;
         let units = [(1 << 30, "GiB"), (1 << 20, "MiB"), (1 << 10, "KiB")];
-        let (unit, unit_name) = units.into_iter().find(|(it, _)| bytes >= 10 * it).unwrap_or((1, "bytes"));
+        let (unit, unit_name) =
+            units.into_iter().find(|(it, _)| bytes >= 10 * it).unwrap_or((1, "bytes"));
         write!(f, "{} (about {rows} rows, {} {unit_name})", self.name, bytes / unit)
     }
 }
@@ -168,7 +179,11 @@ pub(super) fn check_movable(one: &Estimate, other: &Estimate, limits: &JoinLimit
 }
 
 /// Where a table's rows are joined to a side that could be broadcast to them.
-pub(super) fn choose_site(rows: &Estimate, side: &Estimate, statistics: &JoinStatistics) -> JoinSite {
+pub(super) fn choose_site(
+    rows: &Estimate,
+    side: &Estimate,
+    statistics: &JoinStatistics,
+) -> JoinSite {
     let limits = &statistics.limits;
     if !side.is_small_beside(rows, limits) {
         return JoinSite::Gateway;

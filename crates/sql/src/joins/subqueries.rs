@@ -26,8 +26,8 @@ use datafusion::{
 
 use super::{
     expressions::{
-        any_node, as_correlated, as_own, columns_of, conjoin, conjuncts, filtered, has_subquery, is_correlated,
-        outer_columns, subquery_of, substitute,
+        any_node, as_correlated, as_own, columns_of, conjoin, conjuncts, filtered, has_subquery,
+        is_correlated, outer_columns, subquery_of, substitute,
     },
     gather, has_rows, is_rows,
     matching::Matching,
@@ -45,7 +45,8 @@ const CORRELATED: &str = "this subquery that reads the row of another query";
 /// Whether each subquery in an expression has one value for all rows, which `cut` can wait for.
 pub(super) fn are_constants(expr: &Expr) -> bool {
     !any_node(expr, |node| {
-        matches!(node, Expr::InSubquery(_)) || subquery_of(node).is_some_and(|it| is_correlated(&it.subquery))
+        matches!(node, Expr::InSubquery(_))
+            || subquery_of(node).is_some_and(|it| is_correlated(&it.subquery))
     })
 }
 
@@ -72,7 +73,9 @@ pub(super) fn rewrite(placer: &mut Placer, step: LogicalPlan) -> Result<LogicalP
     }
     let step = match step {
         LogicalPlan::Join(_) => step,
-        _ => step.map_children(|it| placer.gather_if_small(it, CORRELATED).map(Transformed::yes)).data()?,
+        _ => step
+            .map_children(|it| placer.gather_if_small(it, CORRELATED).map(Transformed::yes))
+            .data()?,
     };
     with_subqueries(step, |node, _| at_gateway(placer, node, &schema))
 }
@@ -130,10 +133,14 @@ enum Needs {
 
 #[recursive::recursive]
 fn peel(plan: &LogicalPlan, needs: Needs) -> Result<Peeled> {
-    let whole = || Peeled { rows: plan.clone(), conditions: Vec::new(), values: columns_of(plan.schema()) };
+    let whole =
+        || Peeled { rows: plan.clone(), conditions: Vec::new(), values: columns_of(plan.schema()) };
     let can_peel = match plan {
         _ if !is_correlated(plan) => false,
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) => true,
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Sort(_) => true,
         LogicalPlan::Distinct(Distinct::All(_)) => needs != Needs::EachRow,
         LogicalPlan::Limit(limit) => {
             let skips_none = matches!(limit.get_skip_type()?, SkipType::Literal(0));
@@ -147,7 +154,8 @@ fn peel(plan: &LogicalPlan, needs: Needs) -> Result<Peeled> {
     }
     let input = plan.inputs()[0];
     let is_filter = matches!(plan, LogicalPlan::Filter(_));
-    let mut peeled = peel(input, if is_filter && needs == Needs::AnyRow { Needs::EachValue } else { needs })?;
+    let mut peeled =
+        peel(input, if is_filter && needs == Needs::AnyRow { Needs::EachValue } else { needs })?;
     let inlined = |expr: Expr| substitute(expr, input.schema(), &peeled.values);
     match plan {
         LogicalPlan::Projection(projection) => {
@@ -210,7 +218,8 @@ fn by_keys(above: &Peeled) -> Result<Option<ByKeys>> {
     if !matching.residual.is_empty() || measures.iter().any(Expr::contains_outer) {
         return Ok(None);
     }
-    let keys = matching.columns.iter().enumerate().map(|(at, key)| key.clone().alias(column_name(at)));
+    let keys =
+        matching.columns.iter().enumerate().map(|(at, key)| key.clone().alias(column_name(at)));
     let groups = Aggregate::try_new(Arc::new(below.rows), keys.collect(), measures)?;
     Ok(Some(ByKeys { matching, groups: LogicalPlan::Aggregate(groups), defaults }))
 }
@@ -225,7 +234,11 @@ impl ByKeys {
                 false => when(found.clone().is_null(), lit(default.clone())).otherwise(found),
             }
         });
-        substitute(above.values[0].clone(), above.rows.schema(), &measures.collect::<Result<Vec<_>>>()?)
+        substitute(
+            above.values[0].clone(),
+            above.rows.schema(),
+            &measures.collect::<Result<Vec<_>>>()?,
+        )
     }
 }
 
@@ -234,7 +247,12 @@ fn reads_only_this_row(subquery: &Subquery, outer: &DFSchema) -> bool {
 }
 
 /// A subquery over a table's rows as an expression that workers can compute, if it has such a form.
-fn as_lookup(placer: &mut Placer, node: &Expr, outer: &DFSchema, is_conjunct: bool) -> Result<Option<Expr>> {
+fn as_lookup(
+    placer: &mut Placer,
+    node: &Expr,
+    outer: &DFSchema,
+    is_conjunct: bool,
+) -> Result<Option<Expr>> {
     let subquery = subquery_of(node).expect("it is a subquery");
     let plan = &subquery.subquery;
     if !reads_only_this_row(subquery, outer) {
@@ -245,21 +263,32 @@ fn as_lookup(placer: &mut Placer, node: &Expr, outer: &DFSchema, is_conjunct: bo
         _ if !is_correlated(plan) => placed(placer, node.clone()).map(Some),
         Expr::Exists(exists) => {
             let peeled = peel(plan, Needs::AnyRow)?;
-            let any = peeled.is_separate().then(|| semi_join(placer, &peeled, None, Output::Exists));
+            let any =
+                peeled.is_separate().then(|| semi_join(placer, &peeled, None, Output::Exists));
             Ok(any.transpose()?.map(|any| if exists.negated { !any } else { any }))
         }
         _ => value_as_lookup(placer, &peel(plan, Needs::EachRow)?),
     }
 }
 
-fn semi_join(placer: &mut Placer, peeled: &Peeled, more: Option<Expr>, output: Output) -> Result<Expr> {
+fn semi_join(
+    placer: &mut Placer,
+    peeled: &Peeled,
+    more: Option<Expr>,
+    output: Output,
+) -> Result<Expr> {
     let matching = peeled.matching(more)?;
     let witnesses = placer.place(matching.witnesses(peeled.rows.clone())?)?;
     placer.steps.push(format!("BroadcastSemiJoin: send {}", placer.estimate(&witnesses)));
     matching.lookup(&placer.new_side(witnesses)?, output)
 }
 
-fn in_as_lookup(placer: &mut Placer, among: &InSubquery, outer: &DFSchema, is_conjunct: bool) -> Result<Option<Expr>> {
+fn in_as_lookup(
+    placer: &mut Placer,
+    among: &InSubquery,
+    outer: &DFSchema,
+    is_conjunct: bool,
+) -> Result<Option<Expr>> {
     let peeled = peel(&among.subquery.subquery, Needs::EachValue)?;
     if !peeled.is_separate() || !peeled.has_plain_values() {
         return Ok(None);
@@ -270,12 +299,16 @@ fn in_as_lookup(placer: &mut Placer, among: &InSubquery, outer: &DFSchema, is_co
     if is_conjunct && !among.negated {
         return semi_join(placer, &peeled, is_listed, Output::Exists).map(Some);
     }
-    let is_among = if peeled.conditions.is_empty() && peeled.matching(is_listed.clone())?.keys == 1 {
+    let is_among = if peeled.conditions.is_empty() && peeled.matching(is_listed.clone())?.keys == 1
+    {
         semi_join(placer, &peeled, is_listed, Output::In)?
     } else {
         let is_unknown = Some(listed.is_null().or(sought.is_null()));
         when(semi_join(placer, &peeled, is_listed, Output::Exists)?, lit(true))
-            .when(semi_join(placer, &peeled, is_unknown, Output::Exists)?, lit(ScalarValue::Boolean(None)))
+            .when(
+                semi_join(placer, &peeled, is_unknown, Output::Exists)?,
+                lit(ScalarValue::Boolean(None)),
+            )
             .otherwise(lit(false))?
     };
     Ok(Some(if among.negated { !is_among } else { is_among }))
@@ -289,11 +322,15 @@ fn value_as_lookup(placer: &mut Placer, peeled: &Peeled) -> Result<Option<Expr>>
     };
     if let Some(by_keys) = by_keys(peeled)? {
         let side = broadcast(by_keys.groups.clone())?;
-        let value = by_keys.value(peeled, |at| by_keys.matching.lookup(&side, Output::Column(at)))?;
+        let value =
+            by_keys.value(peeled, |at| by_keys.matching.lookup(&side, Output::Column(at)))?;
         return as_own(value).map(Some);
     }
     let value = &peeled.values[0];
-    if !peeled.is_separate() || !peeled.has_plain_values() || value.get_type(&**peeled.rows.schema())?.is_null() {
+    if !peeled.is_separate()
+        || !peeled.has_plain_values()
+        || value.get_type(&**peeled.rows.schema())?.is_null()
+    {
         return Ok(None);
     }
     let mut matching = peeled.matching(None)?;
@@ -343,7 +380,11 @@ fn reduced_value(peeled: &Peeled) -> Result<Option<LogicalPlan>> {
     let measures = (matching.keys..matching.keys + defaults.len())
         .map(|at| aggregate::min(ident(column_name(at))).alias(picked(at)));
     let matches = filtered(groups.clone(), matching.correlated_conditions()?)?;
-    let one = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(matches), Vec::new(), measures.collect())?);
+    let one = LogicalPlan::Aggregate(Aggregate::try_new(
+        Arc::new(matches),
+        Vec::new(),
+        measures.collect(),
+    )?);
     let value = by_keys.value(peeled, |at| Ok(ident(picked(at))))?;
     LogicalPlanBuilder::from(one).project([value.alias("\0value")])?.build().map(Some)
 }

@@ -27,8 +27,15 @@ pub(super) struct Index {
 enum Heads {
     /// There are no keys, so all rows are one chain.
     All(u32),
-    Dense { least: i64, heads: Vec<u32> },
-    Hashed { converter: RowConverter, keys: Rows, heads: HashTable<u32> },
+    Dense {
+        least: i64,
+        heads: Vec<u32>,
+    },
+    Hashed {
+        converter: RowConverter,
+        keys: Rows,
+        heads: HashTable<u32>,
+    },
 }
 
 impl Index {
@@ -49,7 +56,9 @@ impl Index {
             Heads::All(head)
         } else if let Some((integers, least, slots)) = dense(keys)? {
             let mut heads = vec![NONE; slots];
-            known.for_each(|row| link(&mut heads[integers.value(row).abs_diff(least) as usize], row));
+            known.for_each(|row| {
+                link(&mut heads[integers.value(row).abs_diff(least) as usize], row)
+            });
             Heads::Dense { least, heads }
         } else {
             let fields = keys.iter().map(|key| SortField::new(key.data_type().clone()));

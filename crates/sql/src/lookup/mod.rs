@@ -44,8 +44,13 @@ use crate::{Fragment, scalar, types::canonical};
 
 /// The error of a lookup that meets a row with more than one match. For a join, the gateway takes
 /// it as the sign to join by itself, so a client hears it only of a subquery.
-pub fn several_matches() -> Error {
+pub(crate) fn several_matches() -> Error {
     Error::new(Code::BadValue, "a subquery that stands for a value has several rows for some row")
+}
+
+/// Whether a query has failed since a lookup met a row with more than one match.
+pub fn is_several_matches(error: &Error) -> bool {
+    error.message.ends_with(&several_matches().message)
 }
 
 /// The function that a joined column is a call of.
@@ -112,7 +117,8 @@ impl Hash for PlannedSide {
 
 impl Side {
     pub(crate) fn planned(number: usize, plan: LogicalPlan) -> Self {
-        let types = plan.schema().fields().iter().map(|field| canonical(field.data_type())).collect();
+        let types =
+            plan.schema().fields().iter().map(|field| canonical(field.data_type())).collect();
         Self { name: SideName::Planned(PlannedSide { number, plan: Arc::new(plan) }), types }
     }
 }
@@ -146,9 +152,13 @@ impl Lookup {
     /// All that its residual may read: the arguments, and then the side's columns.
     pub(crate) fn pair_schema(&self, arguments: &[DataType]) -> Schema {
         let fields = |name: fn(usize) -> String, types: &[DataType]| {
-            Vec::from_iter(types.iter().enumerate().map(|(at, it)| Field::new(name(at), it.clone(), true)))
+            Vec::from_iter(
+                types.iter().enumerate().map(|(at, it)| Field::new(name(at), it.clone(), true)),
+            )
         };
-        Schema::new([fields(argument_name, arguments), fields(column_name, &self.side.types)].concat())
+        Schema::new(
+            [fields(argument_name, arguments), fields(column_name, &self.side.types)].concat(),
+        )
     }
 
     /// How `EXPLAIN` writes a call.
@@ -210,7 +220,12 @@ pub fn sides_of(fragment: &Fragment) -> Vec<SideUse> {
     let uses = calls.filter_map(|(lookup, arguments)| {
         let SideName::Known(version) = lookup.side.name else { return None };
         let first_argument = arguments[..lookup.keys].first().cloned();
-        Some(SideUse { version, types: lookup.side.types.clone(), keys: lookup.keys, first_argument })
+        Some(SideUse {
+            version,
+            types: lookup.side.types.clone(),
+            keys: lookup.keys,
+            first_argument,
+        })
     });
     uses.collect()
 }

@@ -15,13 +15,14 @@ use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     logical_expr::{Expr, ident},
 };
-use hashbrown::HashMap;
 use tallyfold_host::job;
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Lookup, Output, SideName, SideStore, SideVersion, SmallSide, index::NONE, several_matches,
-    side::each_row,
+    Lookup, Output, SideName, SideStore, SideVersion, SmallSide,
+    index::NONE,
+    several_matches,
+    side::{Distinct, distinct_rows, failed},
 };
 use crate::{Planner, Program, cut::position, error_of, program::abandoned, session::BATCH_ROWS};
 
@@ -52,19 +53,23 @@ fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<R
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
 }
 
-fn failed(error: arrow::error::ArrowError) -> Error {
-    error_of(error.into())
-}
-
 impl Probes {
     /// Takes the lookups out of some expressions, and leaves columns of [`Self::schema`] there.
-    pub(crate) fn extract(planner: &Planner, exprs: &mut [Expr], input: &SchemaRef) -> Result<Option<Self>> {
+    pub(crate) fn extract(
+        planner: &Planner,
+        exprs: &mut [Expr],
+        input: &SchemaRef,
+    ) -> Result<Option<Self>> {
         let name = |at: usize| format!("\0lookup {at}");
         let mut calls = Vec::new();
         for expr in exprs {
             let rest = std::mem::take(expr).transform_down(|node| {
                 Ok(match Lookup::of(&node) {
-                    Some(_) => Transformed::new(ident(name(position(&mut calls, node))), true, TreeNodeRecursion::Jump),
+                    Some(_) => Transformed::new(
+                        ident(name(position(&mut calls, node))),
+                        true,
+                        TreeNodeRecursion::Jump,
+                    ),
                     None => Transformed::no(node),
                 })
             });
@@ -73,7 +78,8 @@ impl Probes {
         if calls.is_empty() {
             return Ok(None);
         }
-        let mut fields = Vec::from_iter(input.fields().iter().map(|it| (**it).clone().with_nullable(true)));
+        let mut fields =
+            Vec::from_iter(input.fields().iter().map(|it| (**it).clone().with_nullable(true)));
         let mut probes = Vec::new();
         for (lookup, arguments) in calls.iter().filter_map(Lookup::of) {
             fields.push(Field::new(name(probes.len()), lookup.result_type(), true));
@@ -111,19 +117,31 @@ impl Probe {
         let pair = lookup.pair_schema(&arguments.types);
         let residual = lookup.residual.as_ref().map(|test| -> Result<_> {
             let read = test.column_refs();
-            let is_read = |at: &usize| read.iter().any(|column| column.name == *pair.field(*at).name());
+            let is_read =
+                |at: &usize| read.iter().any(|column| column.name == *pair.field(*at).name());
             let reads = Vec::from_iter((0..pair.fields().len()).filter(is_read));
             let schema = Arc::new(pair.project(&reads).map_err(failed)?);
-            Ok(Residual { test: planner.compile(std::slice::from_ref(test), &schema)?, reads, schema })
+            Ok(Residual {
+                test: planner.compile(std::slice::from_ref(test), &schema)?,
+                reads,
+                schema,
+            })
         });
         let residual = residual.transpose()?;
-        Ok(Self { sides: planner.sides().clone(), version, lookup: lookup.clone(), arguments, residual })
+        Ok(Self {
+            sides: planner.sides().clone(),
+            version,
+            lookup: lookup.clone(),
+            arguments,
+            residual,
+        })
     }
 
     /// The side, and for each row one of its matches there, or [`NONE`].
     fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
         let side = self.sides.get(self.version);
-        let side = side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
+        let side =
+            side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
         let types = side.rows().columns().iter().map(|column| column.data_type());
         if side.keys() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
             return Err(Error::corrupt("a lookup does not fit its side"));
@@ -131,7 +149,9 @@ impl Probe {
         let arguments = self.arguments.evaluate(rows)?;
         let heads = side.heads(&arguments[..self.lookup.keys], rows.num_rows())?;
         let matches = match &self.residual {
-            Some(residual) if side.has_duplicates() => self.once_for_each_value(&side, residual, &arguments, heads)?,
+            Some(residual) if side.has_duplicates() => {
+                self.once_for_each_value(&side, residual, &arguments, heads)?
+            }
             Some(residual) => self.tested(&side, residual, &arguments, &heads)?,
             None => {
                 let has_more = |&head: &u32| side.index.next(head) != NONE;
@@ -156,29 +176,32 @@ impl Probe {
         arguments: &[ArrayRef],
         heads: Vec<u32>,
     ) -> Result<Vec<u32>> {
-        let mut known: HashMap<Box<[u8]>, u32> = HashMap::new();
-        let mut first_rows = Vec::from_iter((arguments.is_empty() && !heads.is_empty()).then_some(0));
-        let mut codes = Vec::new();
-        each_row(arguments, |value| {
-            let code = *known.entry_ref(value).or_insert_with(|| {
-                first_rows.push(codes.len() as u32);
-                first_rows.len() as u32 - 1
-            });
-            codes.push(code);
-            true
-        })?;
-        codes.resize(heads.len(), 0);
+        // The heads are a column too, so that there is one even if there are no arguments.
+        let columns = [arguments, &[Arc::new(UInt32Array::from(heads.clone()))]].concat();
+        let distinct = distinct_rows(&columns, usize::MAX)?;
+        let Distinct { first_rows, codes } = distinct.expect("there is no limit");
         let heads = Vec::from_iter(first_rows.iter().map(|&row| heads[row as usize]));
-        let arguments = take_arrays(arguments, &UInt32Array::from(first_rows), None).map_err(failed)?;
+        let arguments =
+            take_arrays(arguments, &UInt32Array::from(first_rows), None).map_err(failed)?;
         let matches = self.tested(side, residual, &arguments, &heads)?;
         Ok(codes.into_iter().map(|code| matches[code as usize]).collect())
     }
 
     /// Tests each row against the chain of its candidates, a batch of pairs at a time.
-    fn tested(&self, side: &SmallSide, residual: &Residual, arguments: &[ArrayRef], heads: &[u32]) -> Result<Vec<u32>> {
+    fn tested(
+        &self,
+        side: &SmallSide,
+        residual: &Residual,
+        arguments: &[ArrayRef],
+        heads: &[u32],
+    ) -> Result<Vec<u32>> {
         let mut matches = vec![NONE; heads.len()];
-        let chain = |head| std::iter::successors(Some(head), |&row| Some(side.index.next(row))).take_while(|&row| row != NONE);
-        let mut pairs = (0..).zip(heads).flat_map(|(row, &head)| chain(head).map(move |other| (row, other)));
+        let chain = |head| {
+            std::iter::successors(Some(head), |&row| Some(side.index.next(row)))
+                .take_while(|&row| row != NONE)
+        };
+        let mut pairs =
+            (0..).zip(heads).flat_map(|(row, &head)| chain(head).map(move |other| (row, other)));
         loop {
             let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(BATCH_ROWS).unzip();
             if rows.is_empty() {
@@ -193,9 +216,12 @@ impl Probe {
             });
             let batch = batch_of(&residual.schema, columns.collect::<Result<_>>()?, rows.len())?;
             let truths = residual.test.evaluate(&batch)?.remove(0);
-            let truths = truths.as_boolean_opt().ok_or_else(|| Error::corrupt("a join's condition is no boolean"))?;
+            let truths = truths
+                .as_boolean_opt()
+                .ok_or_else(|| Error::corrupt("a join's condition is no boolean"))?;
             for pair in truths.values().set_indices().filter(|&pair| truths.is_valid(pair)) {
-                let earlier = std::mem::replace(&mut matches[rows.value(pair) as usize], others[pair]);
+                let earlier =
+                    std::mem::replace(&mut matches[rows.value(pair) as usize], others[pair]);
                 if earlier != NONE && self.needs_one() {
                     return Err(several_matches());
                 }

@@ -41,6 +41,8 @@ type Coverage = Box<dyn Fn(&dyn Array) -> bool + Send + Sync>;
 /// All the rows of a small side, or those with some of the first keys.
 pub struct SmallSide {
     version: SideVersion,
+    /// Tells it from other copies of that version on this node, whose rows may be in another order.
+    pub(super) edition: u64,
     rows: RecordBatch,
     keys: usize,
     pub(super) index: Index,
@@ -57,7 +59,7 @@ struct Dictionary {
     codes: Vec<u16>,
 }
 
-fn failed(error: arrow::error::ArrowError) -> Error {
+pub(super) fn failed(error: arrow::error::ArrowError) -> Error {
     error_of(error.into())
 }
 
@@ -81,6 +83,7 @@ impl SmallSide {
         }
         Ok(Self {
             version,
+            edition: 0,
             keys,
             index: Index::new(&rows.columns()[..keys], rows.num_rows()).map_err(failed)?,
             coverage: None,
@@ -98,6 +101,11 @@ impl SmallSide {
     /// Which side it is, or is a part of.
     pub fn version(&self) -> SideVersion {
         self.version
+    }
+
+    /// A number that no other copy in its [`super::SideStore`] has had.
+    pub fn edition(&self) -> u64 {
+        self.edition
     }
 
     /// Its rows, keys first.
@@ -144,14 +152,17 @@ impl SmallSide {
         let values = self.rows.column(column);
         let found = || rows.iter().filter(|&&row| row != NONE);
         if self.widest[column].saturating_mul(rows.len()) > MOST_TAKEN_BYTES
-            && found().map(|&row| total_bytes(&values.slice(row as usize, 1))).sum::<usize>() > MOST_TAKEN_BYTES
+            && found().map(|&row| total_bytes(&values.slice(row as usize, 1))).sum::<usize>()
+                > MOST_TAKEN_BYTES
         {
             return Err(Error::new(Code::TooLarge, "the values that a join repeats are too large"));
         }
         if values.is_empty() {
             return Ok(arrow::array::new_null_array(values.data_type(), rows.len()));
         }
-        let nulls = rows.contains(&NONE).then(|| NullBuffer::from_iter(rows.iter().map(|&row| row != NONE)));
+        let nulls = rows
+            .contains(&NONE)
+            .then(|| NullBuffer::from_iter(rows.iter().map(|&row| row != NONE)));
         let rows = rows.iter().map(|&row| if row == NONE { 0 } else { row });
         take(values, &UInt32Array::new(rows.collect(), nulls), None).map_err(failed)
     }
@@ -159,34 +170,51 @@ impl SmallSide {
     /// The same as a dictionary and a code for each row, if the column has fewer values than that.
     pub(super) fn take_coded(&self, column: usize, rows: &[u32]) -> Option<(ArrayRef, Vec<u32>)> {
         let dictionary = self.dictionaries[column].get_or_init(|| self.dictionary(column).ok()?);
-        let Dictionary { values, codes } = dictionary.as_ref().filter(|it| it.values.len() <= rows.len())?;
+        let Dictionary { values, codes } =
+            dictionary.as_ref().filter(|it| it.values.len() <= rows.len())?;
         let null = values.len() as u32 - 1;
         let code = |&row: &u32| codes.get(row as usize).map_or(null, |&code| code.into());
         Some((values.clone(), rows.iter().map(code).collect()))
     }
 
     fn dictionary(&self, column: usize) -> Result<Option<Dictionary>> {
-        let mut known: HashMap<Box<[u8]>, u16> = HashMap::new();
-        let mut first_rows = Vec::new();
-        let mut codes = Vec::new();
-        each_row(&self.rows.columns()[column..=column], |value| {
-            let code = *known.entry_ref(value).or_insert_with(|| {
-                first_rows.push(codes.len() as u32);
-                first_rows.len() as u16 - 1
-            });
-            codes.push(code);
-            known.len() <= MOST_CODES
-        })?;
-        if known.len() > MOST_CODES {
+        let column_alone = &self.rows.columns()[column..=column];
+        let Some(Distinct { mut first_rows, codes }) = distinct_rows(column_alone, MOST_CODES)?
+        else {
             return Ok(None);
-        }
+        };
+        let codes = codes.into_iter().map(|code| code as u16).collect();
         first_rows.push(NONE);
         Ok(Some(Dictionary { values: self.take(column, &first_rows)?, codes }))
     }
 }
 
+/// The different rows of some columns.
+pub(super) struct Distinct {
+    /// Where each is first found.
+    pub(super) first_rows: Vec<u32>,
+    /// For each row, its position among those.
+    pub(super) codes: Vec<u32>,
+}
+
+/// `None` if there are more than `most`.
+pub(super) fn distinct_rows(columns: &[ArrayRef], most: usize) -> Result<Option<Distinct>> {
+    let mut known: HashMap<Vec<u8>, u32> = HashMap::new();
+    let mut first_rows = Vec::new();
+    let mut codes = Vec::new();
+    each_row(columns, |value| {
+        let code = *known.entry_ref(value).or_insert_with(|| {
+            first_rows.push(codes.len() as u32);
+            first_rows.len() as u32 - 1
+        });
+        codes.push(code);
+        known.len() <= most
+    })?;
+    Ok((known.len() <= most).then_some(Distinct { first_rows, codes }))
+}
+
 /// Shows each row as bytes that are equal just if the values are, for as long as `visit` says true.
-pub(super) fn each_row(columns: &[ArrayRef], mut visit: impl FnMut(&[u8]) -> bool) -> Result<()> {
+fn each_row(columns: &[ArrayRef], mut visit: impl FnMut(&[u8]) -> bool) -> Result<()> {
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
     let converter = RowConverter::new(fields.collect()).map_err(failed)?;
     let count = columns.first().map_or(0, |column| column.len());
@@ -194,7 +222,8 @@ pub(super) fn each_row(columns: &[ArrayRef], mut visit: impl FnMut(&[u8]) -> boo
         if job::is_abandoned() {
             return Err(abandoned());
         }
-        let slice = Vec::from_iter(columns.iter().map(|it| it.slice(start, BATCH_ROWS.min(count - start))));
+        let slice =
+            Vec::from_iter(columns.iter().map(|it| it.slice(start, BATCH_ROWS.min(count - start))));
         if !converter.convert_columns(&slice).map_err(failed)?.iter().all(|row| visit(row.data())) {
             break;
         }

@@ -9,11 +9,14 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, Projection, ident, lit, utils::split_conjunction_owned, when},
+    logical_expr::{
+        Expr, LogicalPlan, Projection, ident, lit, utils::split_conjunction_owned, when,
+    },
 };
 
 use super::{
-    Lookup, Output, PlannedSide, Side, SideName, SideVersion, column_name, lookups_in, several_matches,
+    Lookup, Output, PlannedSide, Side, SideName, SideVersion, column_name, lookups_in,
+    several_matches,
 };
 use crate::{Fragment, error::carry, query::pruned, typing::fold};
 
@@ -46,7 +49,8 @@ impl Unstaged {
 
     pub(crate) fn plan(&self) -> Result<LogicalPlan> {
         let plan = self.side.plan.clone();
-        let column = |(new, &old)| Expr::from(plan.schema().qualified_field(old)).alias(format!("c{new}"));
+        let column =
+            |(new, &old)| Expr::from(plan.schema().qualified_field(old)).alias(format!("c{new}"));
         let columns = self.kept.iter().enumerate().map(column).collect();
         pruned(LogicalPlan::Projection(Projection::try_new(columns, plan)?))
     }
@@ -62,7 +66,8 @@ impl Unstaged {
             replace_lookups(expr, &name, |mut lookup, arguments| {
                 let types = self.kept.iter().map(|&at| lookup.side.types[at].clone()).collect();
                 lookup.side = Side { name: SideName::Staged(stage), types };
-                lookup.residual = lookup.residual.map(|it| it.transform_up(renumbered).data()).transpose()?;
+                lookup.residual =
+                    lookup.residual.map(|it| it.transform_up(renumbered).data()).transpose()?;
                 if let Output::Column(at) = &mut lookup.output {
                     *at = self.kept.partition_point(|kept| kept < at);
                 }
@@ -111,14 +116,19 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
 
     let mut filter = Vec::new();
     for conjunct in std::mem::take(&mut fragment.filter) {
-        let Some((lookup, arguments)) = Lookup::of(&conjunct).filter(|(it, _)| it.side.name == name) else {
+        let Some((lookup, arguments)) =
+            Lookup::of(&conjunct).filter(|(it, _)| it.side.name == name)
+        else {
             filter.push(conjunct);
             continue;
         };
-        let drops_unmatched = matches!(lookup.output, Output::Exists | Output::ExactlyOne | Output::In);
+        let drops_unmatched =
+            matches!(lookup.output, Output::Exists | Output::ExactlyOne | Output::In);
         let list = arguments[..lookup.keys].first().filter(|_| drops_unmatched).and_then(is_listed);
-        let is_certain = !facts.has_duplicates || matches!(lookup.output, Output::Exists | Output::In);
-        let list_decides = list.is_some() && lookup.keys == 1 && lookup.residual.is_none() && is_certain;
+        let is_certain =
+            !facts.has_duplicates || matches!(lookup.output, Output::Exists | Output::In);
+        let list_decides =
+            list.is_some() && lookup.keys == 1 && lookup.residual.is_none() && is_certain;
         filter.extend(list);
         if !list_decides {
             filter.push(conjunct);
@@ -131,7 +141,9 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
             lookup.side.name = SideName::Known(facts.version);
             let unknown = || lit(ScalarValue::Boolean(None));
             Ok(match lookup.output {
-                Output::ExactlyOne | Output::AtMostOne if facts.has_duplicates && lookup.residual.is_none() => {
+                Output::ExactlyOne | Output::AtMostOne
+                    if facts.has_duplicates && lookup.residual.is_none() =>
+                {
                     return Err(carry(several_matches()));
                 }
                 Output::AtMostOne if !facts.has_duplicates => lit(true),
@@ -149,7 +161,8 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
             })
         })?;
     }
-    let conjuncts = std::mem::take(&mut fragment.filter).into_iter().flat_map(split_conjunction_owned);
+    let conjuncts =
+        std::mem::take(&mut fragment.filter).into_iter().flat_map(split_conjunction_owned);
     fragment.filter = conjuncts.filter(|it| *it != lit(true)).collect();
     Ok(())
 }

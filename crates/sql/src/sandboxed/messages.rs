@@ -16,13 +16,15 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Error, Result, TableId};
 
-use crate::{Accuracy, Statement, Subject, System, pipeline::Pipeline};
+use crate::{
+    Accuracy, JoinStatistics, SideVersion, Statement, Subject, System, pipeline::Pipeline,
+};
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
 pub(super) const PIECE_BYTES: usize = 256 << 10;
 
 /// All that decides a plan.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Source {
     /// Names the plan among those that a sandbox keeps.
     pub(super) number: u64,
@@ -33,10 +35,12 @@ pub(super) struct Source {
     pub(super) now_micros: i64,
     /// Whether it may be made from a template, and be kept for more than one run.
     pub(super) may_cache: bool,
+    /// The sizes by which its joins are placed, once they are known.
+    pub(super) joins: Option<JoinStatistics>,
 }
 
 /// A [`System`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SystemRows {
     tables: Vec<(String, Bytes)>,
     settings: Vec<(String, String)>,
@@ -60,10 +64,16 @@ pub(super) enum Request {
         catalog: u64,
     },
     Plan(Arc<Source>),
+    /// Makes a plan from another, whose source is the same but for its statistics.
+    PlaceJoins {
+        plan: PlanRef,
+        source: Arc<Source>,
+        explains: bool,
+    },
     /// The fragments of the stage that follows those with these results.
     Fragments {
         plan: PlanRef,
-        supplied: Vec<Bytes>,
+        supplied: Vec<Supplied>,
     },
     /// Begins to finish a stage, with what is at hand of each fragment's result.
     Finish {
@@ -77,6 +87,28 @@ pub(super) enum Request {
         exprs: Bytes,
         rows: Bytes,
     },
+}
+
+/// The result of a stage, as far as the later ones depend on it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) enum Supplied {
+    Rows(Bytes),
+    /// See [`crate::lookup::stages::SideFacts`].
+    Side {
+        version: SideVersion,
+        has_duplicates: bool,
+        has_null_key: bool,
+        few_keys: Option<Bytes>,
+    },
+}
+
+/// A stage whose rows are the small side of a join.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SideOutline {
+    /// How many of its columns are keys.
+    pub keys: usize,
+    /// Two stages with equal fragments and an equal digest have the same rows.
+    pub digest_of_steps: u128,
 }
 
 /// The next rows of a fragment's result.
@@ -116,6 +148,12 @@ pub(super) struct Outline {
     pub(super) fragments: Vec<Bytes>,
     /// The tables that the other stages read.
     pub(super) later_tables: BTreeSet<TableId>,
+    /// For each prerequisite that is a small side, its outline and its encoded schema.
+    pub(super) sides: Vec<Option<(SideOutline, Bytes)>>,
+    /// The parts of each [`crate::JoinInput`].
+    pub(super) join_inputs: Vec<(Bytes, u64)>,
+    /// How each join is run, for `EXPLAIN`.
+    pub(super) join_steps: Vec<String>,
     /// Its readings of the clock, encoded.
     pub(super) readings: Bytes,
     /// The rest of the last stage, if the node may run that itself.

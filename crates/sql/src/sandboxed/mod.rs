@@ -32,7 +32,11 @@ use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
 use self::messages::{Reply, Request, Source, SystemRows};
-pub use self::{messages::Explanation, query::PlannedQuery, service::SqlService};
+pub use self::{
+    messages::{Explanation, SideOutline},
+    query::PlannedQuery,
+    service::SqlService,
+};
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 
 /// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.
@@ -120,6 +124,7 @@ impl Sandboxed {
             system: system.map(SystemRows::of).transpose()?,
             now_micros,
             may_cache,
+            joins: None,
         });
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
@@ -176,6 +181,11 @@ impl Sandboxed {
     /// the same budget, so this fails if they would be the greediest work on a full node.
     pub async fn reserve(&self, weight: Weight) -> Result<Option<Reservation>> {
         if weight.is_heavy() { self.pool.reserve(weight.compiled_bytes()).await } else { Ok(None) }
+    }
+
+    /// Sets memory aside, out of the same budget, for rows that the node collects.
+    pub async fn reserve_bytes(&self, bytes: usize) -> Result<Option<Reservation>> {
+        self.pool.reserve(bytes).await
     }
 
     /// A column for each of the encoded expressions.

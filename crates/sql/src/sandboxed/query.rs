@@ -1,6 +1,9 @@
 //! The node's handle on a query whose plan is in a sandbox.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use arrow::{
     array::RecordBatch,
@@ -11,26 +14,31 @@ use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use parking_lot::Mutex;
 use tallyfold_host::aside;
-use tallyfold_model::{Error, Result, TableId};
+use tallyfold_model::{ColumnType, Error, Result, TableId};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
     NumberedCatalog, Sandboxed, call, call_with,
     messages::{
-        Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, Source, read_rows, write_batch,
-        write_rows,
+        Explanation, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, SideOutline,
+        Source, Supplied, read_rows, write_batch, write_rows,
     },
 };
 use crate::{
-    Fragment, OutputColumn,
+    Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide, Weight,
     clock::{Readings, Validity},
     pipeline::Pipeline,
-    query::check_listed,
     session::BATCH_ROWS,
-    size::{batch_bytes, take_piece},
+    size::{take_piece, total_bytes},
     weight, wire,
 };
+
+/// A small side with no more keys than this is also written into the filter as a list.
+const MOST_LISTED_KEYS: usize = 100;
+/// A join whose small side has duplicates goes through two plans each time that it runs.
+const PLACEMENTS_KEPT: usize = 2;
 
 type Rows = BoxStream<'static, Result<RecordBatch>>;
 
@@ -54,7 +62,40 @@ pub struct PlannedQuery {
     pipeline: Option<Arc<Pipeline>>,
     schema: SchemaRef,
     /// The results of the stages so far.
-    supplied: Vec<Bytes>,
+    supplied: Vec<Supplied>,
+    /// Only if the query joins a table's rows.
+    joins: Option<Arc<Joins>>,
+}
+
+/// What all the copies of a query with joins share.
+struct Joins {
+    inputs: Vec<JoinInput>,
+    steps: Vec<String>,
+    /// For each stage that is a small side, its outline and its columns.
+    sides: Vec<Option<(SideOutline, SchemaRef)>>,
+    /// The last plans that were made from this one, and by which statistics.
+    placed: Mutex<VecDeque<(JoinStatistics, PlannedQuery)>>,
+    /// For a number of results supplied: what they last were, and the fragments that followed.
+    filled: Mutex<BTreeMap<usize, (Vec<Supplied>, Vec<Fragment>)>>,
+}
+
+impl Joins {
+    async fn of(outline: &Outline, catalog: &NumberedCatalog) -> Result<Option<Arc<Self>>> {
+        if outline.join_inputs.is_empty() {
+            return Ok(None);
+        }
+        let (counts, widths): (Vec<_>, Vec<_>) = outline.join_inputs.iter().cloned().unzip();
+        let inputs = decoded(&counts, catalog).await?.into_iter().zip(widths);
+        let side = |(outline, schema)| Ok((outline, read_rows(schema)?.0));
+        let sides = outline.sides.iter().cloned().map(|it| it.map(side).transpose());
+        Ok(Some(Arc::new(Self {
+            inputs: inputs.map(|(count, row_bytes)| JoinInput { count, row_bytes }).collect(),
+            steps: outline.join_steps.clone(),
+            sides: sides.collect::<Result<_>>()?,
+            placed: Mutex::default(),
+            filled: Mutex::default(),
+        })))
+    }
 }
 
 impl PlannedQuery {
@@ -66,6 +107,7 @@ impl PlannedQuery {
         outline: Outline,
         schema: Bytes,
     ) -> Result<Self> {
+        let joins = Joins::of(&outline, &catalog).await?;
         let (schema, _) = read_rows(schema)?;
         let columns = schema.fields().iter().zip(outline.bounds).map(|(field, bound)| {
             OutputColumn { name: field.name().clone(), data_type: field.data_type().clone(), bound }
@@ -84,6 +126,7 @@ impl PlannedQuery {
             pipeline: outline.pipeline.map(Arc::new),
             schema,
             supplied: Vec::new(),
+            joins,
         })
     }
 
@@ -107,29 +150,109 @@ impl PlannedQuery {
         self.supplied.len() == self.prerequisites
     }
 
-    /// Takes the rows of this stage, and moves on to the next.
-    pub async fn supply(&mut self, mut rows: Rows) -> Result<()> {
-        let mut batches = Vec::new();
-        let mut count = 0;
-        let mut bytes: usize = self.supplied.iter().map(Bytes::len).sum();
-        while let Some(batch) = rows.try_next().await? {
-            count += batch.num_rows();
-            check_listed(count)?;
-            bytes += batch_bytes(&batch);
-            if bytes > weight::MOST_BYTES {
-                return Err(weight::too_heavy());
-            }
-            batches.push(batch);
+    /// All the scans of a query that joins a table's rows, and none of any other.
+    pub fn join_inputs(&self) -> &[JoinInput] {
+        self.joins.as_ref().map_or(&[], |joins| &joins.inputs)
+    }
+
+    /// How each of its joins is run, for `EXPLAIN`.
+    pub fn join_steps(&self) -> &[String] {
+        self.joins.as_ref().map_or(&[], |joins| &joins.steps)
+    }
+
+    /// The same query at its first stage, with its joins placed by the sizes of their inputs.
+    pub async fn with_statistics(&self, statistics: JoinStatistics) -> Result<Self> {
+        let Some(Joins { placed, .. }) = self.joins.as_deref() else { return Ok(self.clone()) };
+        if let Some((_, query)) = placed.lock().iter().find(|(known, _)| *known == statistics) {
+            return Ok(query.clone());
         }
+        let (query, _) = self.place_joins(statistics.clone(), false).await?;
+        let mut placed = placed.lock();
+        placed.truncate(PLACEMENTS_KEPT - 1);
+        placed.push_front((statistics, query.clone()));
+        Ok(query)
+    }
+
+    /// As [`Self::with_statistics`], but anew, and with the plan's explanation if it `explains`.
+    pub async fn place_joins(
+        &self,
+        statistics: JoinStatistics,
+        explains: bool,
+    ) -> Result<(Self, Option<Explanation>)> {
+        let number = self.sandboxed.numbers.fetch_add(1, Relaxed);
+        let source =
+            Arc::new(Source { number, joins: Some(statistics), ..(*self.plan.source).clone() });
+        let request =
+            Request::PlaceJoins { plan: self.plan.clone(), source: source.clone(), explains };
+        let mut sandbox = self.lease().await?;
+        let (Reply::Query(outline, explanation), schema) =
+            call_with(&mut sandbox, &request, &self.catalog).await?
+        else {
+            return Err(Error::met_a_bug());
+        };
+        let slot = sandbox.slot();
+        drop(sandbox);
+        let query =
+            Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, outline, schema);
+        Ok((query.await?, explanation))
+    }
+
+    /// The outline and the columns of this stage, if its rows are for [`Self::supply_side`].
+    pub fn small_side(&self) -> Option<&(SideOutline, SchemaRef)> {
+        self.joins.as_ref()?.sides.get(self.supplied.len())?.as_ref()
+    }
+
+    /// Takes the rows of this stage, which stand for a value, and moves on to the next.
+    pub async fn supply(&mut self, rows: Rows) -> Result<()> {
+        let batches: Vec<_> = rows.try_collect().await?;
         let schema = batches.first().map_or_else(|| Arc::new(Schema::empty()), RecordBatch::schema);
-        self.supplied.push(write_rows(&schema, &batches)?.into());
+        self.advance(Supplied::Rows(write_rows(&schema, &batches)?.into())).await
+    }
+
+    /// The same for a small side. Only its name goes into the fragments.
+    pub async fn supply_side(&mut self, side: &SmallSide) -> Result<()> {
+        let key = side.rows().column(0);
+        let is_listable = side.keys() > 0
+            && key.len() <= MOST_LISTED_KEYS
+            && total_bytes(key) <= MOST_LISTED_KEYS * 64
+            && ColumnType::from_arrow(key.data_type()).is_some();
+        let few_keys =
+            is_listable.then(|| write_batch(&side.rows().project(&[0]).expect("it has a key")));
+        self.advance(Supplied::Side {
+            version: side.version(),
+            has_duplicates: side.has_duplicates(),
+            has_null_key: key.logical_null_count() > 0,
+            few_keys: few_keys.transpose()?.map(Bytes::from),
+        })
+        .await
+    }
+
+    async fn advance(&mut self, result: Supplied) -> Result<()> {
+        self.supplied.push(result);
+        let filled = self.joins.as_ref().map(|joins| &joins.filled);
+        if let Some(filled) = filled
+            && let Some((supplied, fragments)) = filled.lock().get(&self.supplied.len())
+            && *supplied == self.supplied
+        {
+            self.fragments = fragments.clone();
+            return Ok(());
+        }
+        let rows_bytes = |it: &Supplied| if let Supplied::Rows(rows) = it { rows.len() } else { 0 };
+        if self.supplied.iter().map(rows_bytes).sum::<usize>() > weight::MOST_BYTES {
+            return Err(weight::too_heavy());
+        }
         let request =
             Request::Fragments { plan: self.plan.clone(), supplied: self.supplied.clone() };
-        match call_with(&mut self.lease().await?, &request, &self.catalog).await? {
-            (Reply::Fragments(fragments), _) => {
-                self.fragments = decoded(&fragments, &self.catalog).await?
-            }
-            _ => return Err(Error::met_a_bug()),
+        let (Reply::Fragments(fragments), _) =
+            call_with(&mut self.lease().await?, &request, &self.catalog).await?
+        else {
+            return Err(Error::met_a_bug());
+        };
+        self.fragments = decoded(&fragments, &self.catalog).await?;
+        if let Some(filled) = filled.filter(|_| !Weight::of(&self.fragments).is_heavy()) {
+            filled
+                .lock()
+                .insert(self.supplied.len(), (self.supplied.clone(), self.fragments.clone()));
         }
         Ok(())
     }

@@ -23,13 +23,13 @@ use super::{
     MOST_CATALOGS,
     cursor::Cursor,
     messages::{
-        Explanation, Outline, Piece, PlanRef, Reply, Request, Source, read_batch, read_rows,
-        write_batch, write_rows,
+        Explanation, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source, Supplied,
+        read_batch, read_rows, write_batch, write_rows,
     },
 };
 use crate::{
-    Fragment, Planner, Query, Statement, Weight, error_of, program::Compiled, template::Templates,
-    wire,
+    Fragment, JoinInput, Planner, Query, Statement, Weight, error_of, lookup::stages::SideFacts,
+    program::Compiled, template::Templates, wire,
 };
 
 /// So many plans wait for their fragments, or for their next run. Older ones are forgotten, and made again if need be.
@@ -105,6 +105,13 @@ impl SqlService {
                 Some(catalog) => return self.outline(&source, catalog),
                 None => Reply::NeedsCatalog,
             },
+            Request::PlaceJoins { plan, source, explains } => match self.recall(&plan)? {
+                Some(plan) => {
+                    let plan = Plan::new(&source, plan.catalog.clone(), plan.query.clone())?;
+                    return self.describe(plan, explains.then_some(false));
+                }
+                None => Reply::NeedsCatalog,
+            },
             Request::Fragments { plan, supplied } => match self.recall(&plan)? {
                 Some(plan) => Reply::Fragments(plan.fragments_after(supplied)?),
                 None => Reply::NeedsCatalog,
@@ -154,7 +161,19 @@ impl SqlService {
             Statement::Explain { analyze, query } => (query, Some(analyze)),
             change => return Ok((Reply::Change(change), Vec::new())),
         };
-        let plan = Plan::new(source, catalog, query)?;
+        self.describe(Plan::new(source, catalog, query)?, analyze)
+    }
+
+    /// The outline of a plan, which is kept if the node will come back for it.
+    fn describe(&mut self, plan: Arc<Plan>, analyze: Option<bool>) -> Result<Answer> {
+        let side = |stage: &Query| -> Result<_> {
+            let Some(keys) = stage.side_keys else { return Ok(None) };
+            let outline = SideOutline { keys, digest_of_steps: stage.digest_of_steps() };
+            Ok(Some((outline, write_rows(&stage.schema(), &[])?.into())))
+        };
+        let input = |JoinInput { count, row_bytes }: &JoinInput| {
+            Ok((count.encode(&plan.catalog.tables[&count.table])?, *row_bytes))
+        };
         let later_fragments = plan.stages[1..].iter().flat_map(|stage| &stage.fragments);
         let outline = Outline {
             fingerprint: plan.fingerprint,
@@ -162,13 +181,19 @@ impl SqlService {
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
             later_tables: later_fragments.map(|fragment| fragment.table).collect(),
+            sides: plan.stages.iter().map(side).collect::<Result<_>>()?,
+            join_inputs: plan.query.joins.inputs.iter().map(input).collect::<Result<_>>()?,
+            join_steps: plan.query.joins.steps.clone(),
             readings: plan.query.readings.encode()?,
             pipeline: plan.query.pipeline(),
         };
         let explanation = analyze.map(|analyze| plan.explanation(analyze));
         let columns = write_rows(&plan.query.schema(), &[])?;
         // The node is unlikely to come back for a plan that it can finish by itself.
-        if outline.pipeline.is_none() || outline.prerequisites > 0 {
+        if outline.pipeline.is_none()
+            || outline.prerequisites > 0
+            || !outline.join_inputs.is_empty()
+        {
             self.keep(plan);
         }
         Ok((Reply::Query(outline, explanation), columns))
@@ -233,9 +258,14 @@ impl SqlService {
 
 impl Plan {
     fn new(source: &Source, catalog: Arc<Catalog>, query: Query) -> Result<Arc<Self>> {
+        let query = match &source.joins {
+            Some(statistics) => query.with_statistics(statistics)?,
+            None => query,
+        };
         let stages = query.clone().stages();
         let fragments = || stages.iter().flat_map(|stage| &stage.fragments);
         Weight::of(fragments()).check()?;
+        Weight::of(query.joins.inputs.iter().map(|input| &input.count)).check()?;
         let mut hasher = DefaultHasher::new();
         fragments().for_each(|fragment| fragment.hash(&mut hasher));
         let fingerprint = hasher.finish();
@@ -248,11 +278,23 @@ impl Plan {
         fragments.iter().map(|it| it.encode(&self.catalog.tables[&it.table])).collect()
     }
 
-    fn fragments_after(&self, supplied: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    fn fragments_after(&self, supplied: Vec<Supplied>) -> Result<Vec<Bytes>> {
         let mut query = self.query.clone();
-        for rows in supplied {
+        for result in supplied {
             query.take_prerequisite();
-            query.supply(&read_rows(rows)?.1)?;
+            match result {
+                Supplied::Rows(rows) => query.supply(&read_rows(rows)?.1)?,
+                Supplied::Side { version, has_duplicates, has_null_key, few_keys } => {
+                    let few_keys =
+                        few_keys.map(read_batch).transpose()?.map(|it| it.column(0).clone());
+                    query.supply_side(&SideFacts {
+                        version,
+                        has_duplicates,
+                        has_null_key,
+                        few_keys,
+                    })?;
+                }
+            }
         }
         let fragments = query.take_prerequisite().unwrap_or(query).fragments;
         Weight::of(&fragments).check()?;

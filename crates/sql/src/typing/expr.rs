@@ -19,7 +19,7 @@ use datafusion::{
         BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, binary_expr,
         expr::{Placeholder, ScalarFunction},
         expr_rewriter::NamePreserver,
-        lit, when,
+        lit,
     },
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
@@ -96,6 +96,24 @@ pub(crate) fn fold(expr: Expr) -> Expr {
         true => evaluate(&expr).unwrap_or(expr),
         false => expr,
     }
+}
+
+/// Whether a node is one that queries commonly keep from the values on which it fails.
+pub(crate) fn may_fail(node: &Expr) -> bool {
+    matches!(node, Expr::ScalarFunction(call) if match call.name() {
+        "/" | "%" => !matches!(call.args[1], Expr::Literal(..)),
+        name => ["sqrt", "ln", "log", "log2", "log10", "asin", "acos"].contains(&name),
+    })
+}
+
+/// `x <> 0 AND 1 / x > 2` must not divide by zero, though whole columns are worked out at once.
+pub(crate) fn guarded_logic(left: Expr, op: Operator, mut right: Expr) -> Expr {
+    if right.exists(|node| Ok(may_fail(node))).unwrap_or(true) {
+        let undecided =
+            binary_expr(left.clone(), Operator::IsDistinctFrom, lit(op == Operator::Or));
+        right = Expr::Case(Case::new(None, vec![(undecided.into(), right.into())], None));
+    }
+    binary_expr(left, op, right)
 }
 
 /// A quoted constant has no type until it meets one.
@@ -319,21 +337,8 @@ impl<'a> Typer<'a> {
         ours.data()
     }
 
-    /// `x <> 0 AND 1 / x > 2` must not divide by zero, though whole columns are worked out at once.
     fn logic(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
-        let (left, mut right) = (self.condition(left)?, self.condition(right)?);
-        let may_fail = |node: &Expr| {
-            Ok(matches!(node, Expr::ScalarFunction(call) if match call.name() {
-                "/" | "%" => !matches!(call.args[1], Expr::Literal(..)),
-                name => ["sqrt", "ln", "log", "log2", "log10", "asin", "acos"].contains(&name),
-            }))
-        };
-        if right.exists(may_fail)? {
-            let decides = lit(op == Operator::Or);
-            let undecided = binary_expr(left.clone(), Operator::IsDistinctFrom, decides);
-            right = when(undecided, right).end()?;
-        }
-        Ok(binary_expr(left, op, right))
+        Ok(guarded_logic(self.condition(left)?, op, self.condition(right)?))
     }
 
     fn case(&self, case: Case) -> Result<Expr> {

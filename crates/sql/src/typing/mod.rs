@@ -29,7 +29,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
-pub(crate) use expr::{Typer, compile, fold};
+pub(crate) use expr::{Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use time::{are_wall_clock, reads_clock};
 
 use crate::error::{bad_sql, unsupported};

@@ -3,6 +3,7 @@
 //! The same queries are asked again after each round of batches, so whatever a cluster remembers
 //! from one round is put to the test in the next. Some come while the rollups still lag.
 
+pub mod joins;
 pub mod nested;
 mod postgres;
 mod query;

@@ -47,7 +47,11 @@ impl Postgres {
     }
 
     pub fn copy(&self, csv: &str) -> Result<()> {
-        self.run(&format!("COPY t FROM STDIN (FORMAT csv, HEADER);\n{csv}\n\\.\n")).map(drop)
+        self.copy_into("t", csv)
+    }
+
+    pub fn copy_into(&self, table: &str, csv: &str) -> Result<()> {
+        self.run(&format!("COPY {table} FROM STDIN (FORMAT csv, HEADER);\n{csv}\n\\.\n")).map(drop)
     }
 
     fn program(&self, name: &str, arguments: &[&str], input: &str) -> Result<String> {

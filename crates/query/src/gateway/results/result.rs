@@ -76,10 +76,16 @@ impl CachedQuery {
             .iter()
             .map(|id| &catalog.tables[id])
             .map(|table| Footprint { table: table.clone(), region: Region::of(&[], &table.spec) });
+        let scans = plan
+            .join_inputs()
+            .iter()
+            .map(|it| Footprint::of(&catalog.tables[&it.count.table], &it.count));
+        let footprints =
+            if scans.len() > 0 { scans.collect() } else { first.chain(later).collect() };
         let column_bytes = |column: &OutputColumn| COLUMN_BYTES + 2 * column.name.len();
         let columns_bytes: usize = plan.columns.iter().map(column_bytes).sum();
         Self {
-            footprints: first.chain(later).collect(),
+            footprints,
             plan_bytes: columns_bytes + Weight::of(&plan.fragments).compiled_bytes(),
             state: Mutex::default(),
             plan,

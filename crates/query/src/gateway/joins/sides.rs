@@ -1,0 +1,178 @@
+//! Reads a small side once for each version of it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
+use tallyfold_sql::{Fragment, PlannedQuery, SideOutline, SideVersion, SmallSide, batch_bytes};
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    error::OrModelError,
+    gateway::{run::Run, shuffle::Rows, validity::Footprint},
+    messages::Edge,
+    recent::Recent,
+    tuning::joins::{LONGEST_SHARED_READ, MOST_SIDES},
+};
+
+/// The steps and the fragments of a stage, and the partitions that it does without.
+type StageKey = (u128, u128, BTreeSet<PartitionId>);
+
+/// What each stage's rows last were.
+pub struct SideVersions {
+    by_stage: Recent<StageKey, Arc<tokio::sync::Mutex<Option<Reading>>>>,
+    /// The calls by which workers have fetched each side, until a query takes them for its own.
+    unbilled: Recent<SideVersion, Vec<Edge>>,
+}
+
+#[derive(Clone)]
+struct Reading {
+    snapshot: Snapshot,
+    footprints: Vec<Footprint>,
+    version: SideVersion,
+}
+
+impl Default for SideVersions {
+    fn default() -> Self {
+        Self { by_stage: Recent::new(MOST_SIDES), unbilled: Recent::new(MOST_SIDES) }
+    }
+}
+
+impl SideVersions {
+    pub(super) fn note_fetch(&self, version: SideVersion, fetch: Edge) {
+        let mut edges = self.unbilled.take(&version).unwrap_or_default();
+        match edges.iter_mut().find(|edge| edge.child == fetch.child) {
+            Some(edge) => edge.bytes += fetch.bytes,
+            None => edges.push(fetch),
+        }
+        self.unbilled.put(version, edges, 1);
+    }
+
+    fn entry(&self, key: StageKey) -> Arc<tokio::sync::Mutex<Option<Reading>>> {
+        self.by_stage.get(&key).unwrap_or_else(|| {
+            let entry = Arc::default();
+            self.by_stage.put(key, Arc::clone(&entry), 1);
+            entry
+        })
+    }
+}
+
+/// A query's rows, which keep its sides in the gateway's store for as long as workers may fetch them.
+/// The query is charged with those fetches.
+pub fn holding(run: &Run, sides: Vec<Arc<SmallSide>>, rows: Rows) -> Rows {
+    if sides.is_empty() {
+        return rows;
+    }
+    let gateway = run.gateway.clone();
+    let stats = run.stats.clone();
+    let charge = move || {
+        let fetches = sides.iter().filter_map(|side| gateway.sides.unbilled.take(&side.version()));
+        stats.costs().edges.extend(fetches.flatten());
+    };
+    charge();
+    rows.inspect(move |_| charge()).boxed()
+}
+
+/// The rows of a query's current stage, which is a small side.
+pub async fn small_side(
+    run: &mut Run<'_>,
+    query: &PlannedQuery,
+    (outline, schema): &(SideOutline, SchemaRef),
+) -> Result<Arc<SmallSide>> {
+    let gateway = run.gateway;
+    let table_of = |fragment: &Fragment| &run.catalog.tables[&fragment.table];
+    let footprints =
+        Vec::from_iter(query.fragments.iter().map(|it| Footprint::of(table_of(it), it)));
+    let encoded =
+        query.fragments.iter().map(|it| it.encode(table_of(it))).collect::<Result<Vec<Bytes>>>()?;
+    let fragments = postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
+    let left_out = run.left_out.clone();
+    let entry =
+        gateway.sides.entry((outline.digest_of_steps, xxh3_128(&fragments), left_out.clone()));
+
+    // The query that is reading it may be willing to wait for a partition, and this one may not.
+    let patience =
+        LONGEST_SHARED_READ.min(run.deadline.saturating_duration_since(Instant::now()) / 2);
+    let mut last = timeout(patience, entry.lock()).await.ok();
+    let known = last.as_deref().and_then(Option::as_ref).filter(|it| it.footprints == footprints);
+    let was_pinned = run.is_pinned;
+    let side = match known.and_then(|known| unchanged(run, known)) {
+        Some(side) => {
+            drop(last);
+            query.fragments.iter().try_for_each(|fragment| run.note_reused(fragment))?;
+            side
+        }
+        None => {
+            let side = read(run, query, *outline, schema.clone()).await?;
+            let is_newer =
+                |last: &Option<Reading>| last.as_ref().is_none_or(|it| it.snapshot <= run.snapshot);
+            if let Some(last) =
+                last.as_mut().filter(|last| run.left_out == left_out && is_newer(last))
+            {
+                **last = Some(Reading {
+                    snapshot: run.snapshot,
+                    footprints: footprints.clone(),
+                    version: side.version(),
+                });
+            }
+            side
+        }
+    };
+    // The large side may be read at any later snapshot at which this one is the same.
+    run.is_pinned = was_pinned;
+    run.assumed_unchanged.extend(footprints);
+    Ok(side)
+}
+
+fn unchanged(run: &Run, known: &Reading) -> Option<Arc<SmallSide>> {
+    let is_unchanged =
+        |it| run.gateway.is_unchanged(it, known.snapshot, run.snapshot).unwrap_or(false);
+    known.footprints.iter().all(is_unchanged).then_some(())?;
+    run.gateway.planner.sides().get(known.version).filter(|side| side.is_whole())
+}
+
+async fn read(
+    run: &mut Run<'_>,
+    query: &PlannedQuery,
+    outline: SideOutline,
+    schema: SchemaRef,
+) -> Result<Arc<SmallSide>> {
+    let gateway = run.gateway;
+    let budget_bytes = gateway.tree.config.joins.budget_bytes as usize;
+    let mut rows = run.finish(query).await?;
+    let mut batches = Vec::new();
+    let mut reservations = Vec::new();
+    let mut bytes = 0;
+    while let Some(batch) = rows.try_next().await? {
+        bytes += batch_bytes(&batch);
+        if bytes > budget_bytes {
+            return Err(too_large(run, query, budget_bytes));
+        }
+        // For a moment there will be two copies of the rows.
+        reservations
+            .push(gateway.planner.sandboxed().reserve_bytes(2 * batch_bytes(&batch)).await?);
+        batches.push(copied(&schema, batch)?);
+    }
+    let build = move || SmallSide::new(concat_batches(&schema, &batches).or_model()?, outline.keys);
+    gateway.planner.sides().insert(gateway.tree.host.bulk_of(bytes, build).await?, budget_bytes)
+}
+
+/// A batch's own buffers may hold a far larger reservation in the sandboxes' budget.
+fn copied(schema: &SchemaRef, batch: RecordBatch) -> Result<RecordBatch> {
+    concat_batches(schema, &[RecordBatch::new_empty(schema.clone()), batch]).or_model()
+}
+
+fn too_large(run: &Run, query: &PlannedQuery, budget_bytes: usize) -> Error {
+    let names =
+        query.fragments.iter().map(|it| format!("{:?}", run.catalog.tables[&it.table].spec.name));
+    let names = Vec::from_iter(BTreeSet::from_iter(names)).join(", ");
+    let message = format!(
+        "the side of a join or subquery that reads {names} takes over {} MiB, which is too much to move; \
+         filter it, or match by fewer columns",
+        budget_bytes >> 20
+    );
+    Error::new(Code::TooLarge, message)
+}

@@ -1,0 +1,197 @@
+//! Fetches the small sides that a fragment looks things up in, once for each version.
+//!
+//! Of a long side, a worker asks only for the keys that its shard holds, which its key dictionary
+//! knows, and later for those that have come since. A lookup checks that its key was asked for, so a
+//! mistake here would fail a query, and never change an answer.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{
+    array::RecordBatch,
+    compute::concat_batches,
+    datatypes::{Field, Schema, SchemaRef},
+};
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tallyfold_codec::Reader;
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
+use tallyfold_sql::{SideUse, SideVersion, SmallSide, batch_bytes, sides_of};
+use tokio::{sync::Mutex, time::timeout};
+
+use super::piece::Folding;
+use crate::{
+    error::OrModelError,
+    fingerprint,
+    fold::identifying_column,
+    messages::{FetchSide, Origin},
+    recent::Recent,
+    tuning::{
+        hedge::STUCK,
+        joins::{MOST_SIDES, PAGE_TIMEOUT},
+    },
+};
+
+/// What a worker has asked for of each side. One fold at a time may fetch more of it.
+pub struct SideShares(Recent<SideVersion, Arc<Mutex<Share>>>);
+
+#[derive(Clone, Default)]
+struct Share {
+    /// The edition of the copy that the rest describes.
+    edition: Option<u64>,
+    /// The fingerprints of the first keys whose rows that copy has.
+    keys: RoaringBitmap,
+    /// They include all the values that each of these columns had at a snapshot.
+    through: BTreeMap<(Shard, usize), Snapshot>,
+}
+
+impl Default for SideShares {
+    fn default() -> Self {
+        Self(Recent::new(MOST_SIDES))
+    }
+}
+
+impl SideShares {
+    fn of(&self, version: SideVersion) -> Arc<Mutex<Share>> {
+        self.0.get(&version).unwrap_or_else(|| {
+            let share = Arc::default();
+            self.0.put(version, Arc::clone(&share), 1);
+            share
+        })
+    }
+}
+
+/// The sides of a fold's fragment, with all that its rows can look up. They stay while they are held.
+pub async fn sides_for(folding: &Folding<'_>, origin: Origin) -> Result<Vec<Arc<SmallSide>>> {
+    let mut sides = Vec::new();
+    for used in sides_of(&folding.plan.fragment) {
+        let mut fetching = std::pin::pin!(side_for(folding, origin, &used));
+        sides.push(loop {
+            match timeout(STUCK / 4, &mut fetching).await {
+                Ok(side) => break side?,
+                // Another replica would have to wait for the same gateway.
+                Err(_) => folding.worker.scanner.note_progress(),
+            }
+        });
+    }
+    Ok(sides)
+}
+
+async fn side_for(folding: &Folding<'_>, origin: Origin, used: &SideUse) -> Result<Arc<SmallSide>> {
+    let Folding { worker, plan, shard, reader, piece, .. } = folding;
+    let store = worker.planner.sides();
+    let limits = worker.tree.config.joins;
+    if let Some(whole) = store.get(used.version).filter(|side| side.is_whole()) {
+        return Ok(whole);
+    }
+    let column =
+        used.first_argument.as_ref().and_then(|it| identifying_column(it, &plan.table.spec));
+    let column = column.filter(|_| used.version.rows >= limits.own_keys_from_rows);
+    let own_keys = match column {
+        Some(column) => folding
+            .summaries
+            .dictionaries
+            .keys(&plan.table, column, reader)
+            .await?
+            .zip(Some(column)),
+        None => None,
+    };
+
+    let share = worker.side_shares.of(used.version);
+    let mut share = share.lock().await;
+    let held =
+        store.get(used.version).filter(|it| it.is_whole() || share.edition == Some(it.edition()));
+    if let Some(whole) = held.as_ref().filter(|side| side.is_whole()) {
+        return Ok(whole.clone());
+    } else if held.is_none() {
+        *share = Share::default();
+    }
+    let mut lacking = None;
+    if let Some((keys, column)) = own_keys {
+        let known = share.through.get(&(*shard, column)).copied();
+        if let Some(held) =
+            held.as_ref().filter(|_| known.is_some_and(|known| !keys.grew_after(known)))
+        {
+            return Ok(held.clone());
+        }
+        let census =
+            worker.tree.host.compute(move || keys.census(known.unwrap_or(Snapshot::EMPTY), false));
+        if let Some(values) = census.await? {
+            lacking = Some(
+                RoaringBitmap::from_iter(fingerprint::decode(&values.fingerprints)?) - &share.keys,
+            );
+        }
+    }
+
+    let side = match held {
+        Some(held) if lacking.as_ref().is_some_and(RoaringBitmap::is_empty) => held,
+        held => {
+            let asked = lacking.as_ref().map(|keys| fingerprint::encode(keys.iter()));
+            let mut rows = fetch(folding, origin, used, asked).await?;
+            rows.extend(held.filter(|_| lacking.is_some()).map(|held| held.rows().clone()));
+            let covered = lacking.as_ref().map(|lacking| lacking | &share.keys);
+            let used = used.clone();
+            let bytes = rows.iter().map(batch_bytes).sum();
+            let side =
+                worker.tree.host.bulk_of(bytes, move || assemble(&used, &rows, covered)).await?;
+            store.insert(side, limits.budget_bytes as usize)?
+        }
+    };
+    share.edition = Some(side.edition());
+    if let Some((lacking, column)) = lacking.zip(column) {
+        share.keys |= lacking;
+        share.through.insert((*shard, column), piece.span.through);
+    }
+    Ok(side)
+}
+
+async fn fetch(
+    folding: &Folding<'_>,
+    origin: Origin,
+    used: &SideUse,
+    keys: Option<Bytes>,
+) -> Result<Vec<RecordBatch>> {
+    let worker = folding.worker;
+    let mut request = FetchSide { origin, version: used.version, keys, from: None };
+    let mut pages: Vec<RecordBatch> = Vec::new();
+    loop {
+        let page = worker.net.call(origin.gateway, &request, PAGE_TIMEOUT).await?;
+        let schema = schema_of(used);
+        let decode = move || Reader::new(&page.rows).rows(&schema, None);
+        pages.push(worker.tree.host.compute(decode).await?);
+        if pages.iter().map(batch_bytes).sum::<usize>() as u64
+            > worker.tree.config.joins.budget_bytes
+        {
+            return Err(Error::new(
+                Code::TooLarge,
+                "the small side of a join does not fit a worker's memory",
+            ));
+        }
+        request.from = page.next;
+        if request.from.is_none() {
+            return Ok(pages);
+        }
+    }
+}
+
+fn schema_of(used: &SideUse) -> SchemaRef {
+    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+/// A side that has the rows for the `covered` keys, or else all of them.
+fn assemble(
+    used: &SideUse,
+    rows: &[RecordBatch],
+    covered: Option<RoaringBitmap>,
+) -> Result<SmallSide> {
+    let rows = concat_batches(&schema_of(used), rows).or_model()?;
+    let side = SmallSide::received(used.version, rows, used.keys)?;
+    Ok(match covered {
+        Some(covered) => side.covering(move |keys| {
+            let mut known =
+                (0..).zip(fingerprint::of_column(keys)).filter(|(row, _)| keys.is_valid(*row));
+            known.all(|(_, fingerprint)| covered.contains(fingerprint))
+        }),
+        None => side,
+    })
+}
