@@ -29,6 +29,7 @@ use crate::{
     error_of,
     expand::expand,
     joins::{JoinPlan, place_joins},
+    lists,
     lookup::stages::{self, SideFacts},
     pipeline::Pipeline,
     planner::guarded,
@@ -99,7 +100,7 @@ impl Query {
         readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let whole = expand(break_ties(typed)?)?;
+        let whole = expand(lists::as_statistics(break_ties(typed)?)?)?;
         let plan = without_unread_columns(whole.clone())?;
         let promised = promises(&plan, &[])?;
         let mut query = match place_joins(&whole, None)? {

@@ -24,6 +24,7 @@ use super::{
     subqueries,
 };
 use crate::{
+    cut::position,
     error::unsupported,
     lookup::{Output, Side},
     typing::renamed,
@@ -31,14 +32,15 @@ use crate::{
 
 pub(super) struct Placer<'a> {
     statistics: &'a JoinStatistics,
-    /// How many names and sides have been made.
-    made: usize,
+    names_made: usize,
+    /// The plan of each side, and its number of keys.
+    sides: Vec<(LogicalPlan, usize)>,
     pub(super) steps: Vec<String>,
 }
 
 impl<'a> Placer<'a> {
     pub(super) fn new(statistics: &'a JoinStatistics) -> Self {
-        Self { statistics, made: 0, steps: Vec::new() }
+        Self { statistics, names_made: 0, sides: Vec::new(), steps: Vec::new() }
     }
 
     /// A plan with the same rows and columns, whose joins have been placed.
@@ -80,14 +82,14 @@ impl<'a> Placer<'a> {
 
     /// A name that no other column has.
     pub(super) fn new_name(&mut self) -> String {
-        self.made += 1;
-        format!("\0joined {}", self.made)
+        self.names_made += 1;
+        format!("\0joined {}", self.names_made)
     }
 
-    /// A side to be broadcast, from a plan whose joins have been placed.
-    pub(super) fn new_side(&mut self, plan: LogicalPlan) -> Result<Side> {
-        self.made += 1;
-        Ok(Side::planned(self.made, gather(plan)?))
+    /// A side to be broadcast, from a plan whose joins have been placed. Equal plans share one.
+    pub(super) fn new_side(&mut self, plan: LogicalPlan, keys: usize) -> Result<Side> {
+        let plan = gather(plan)?;
+        Ok(Side::planned(position(&mut self.sides, (plan.clone(), keys)), plan))
     }
 
     /// Brings a table's rows to the gateway for a step that has no way to leave them, unless they are many.
@@ -187,7 +189,7 @@ impl<'a> Placer<'a> {
             has_values.then(|| Output::Column(matching.add_column(Expr::from(field))))
         });
         let outputs = Vec::from_iter(outputs);
-        let side = self.new_side(matching.each_row(side)?)?;
+        let side = self.new_side(matching.each_row(side)?, matching.keys)?;
 
         let mut columns = columns_of(rows.schema());
         for output in outputs {

@@ -280,7 +280,7 @@ fn semi_join(
     let matching = peeled.matching(more)?;
     let witnesses = placer.place(matching.witnesses(peeled.rows.clone())?)?;
     placer.steps.push(format!("BroadcastSemiJoin: send {}", placer.estimate(&witnesses)));
-    matching.lookup(&placer.new_side(witnesses)?, output)
+    matching.lookup(&placer.new_side(witnesses, matching.keys)?, output)
 }
 
 fn in_as_lookup(
@@ -315,13 +315,13 @@ fn in_as_lookup(
 }
 
 fn value_as_lookup(placer: &mut Placer, peeled: &Peeled) -> Result<Option<Expr>> {
-    let mut broadcast = |plan| {
+    let mut broadcast = |plan, keys| {
         let plan = placer.place(plan)?;
         placer.steps.push(format!("BroadcastJoin: send {}", placer.estimate(&plan)));
-        placer.new_side(plan)
+        placer.new_side(plan, keys)
     };
     if let Some(by_keys) = by_keys(peeled)? {
-        let side = broadcast(by_keys.groups.clone())?;
+        let side = broadcast(by_keys.groups.clone(), by_keys.matching.keys)?;
         let value =
             by_keys.value(peeled, |at| by_keys.matching.lookup(&side, Output::Column(at)))?;
         return as_own(value).map(Some);
@@ -335,7 +335,7 @@ fn value_as_lookup(placer: &mut Placer, peeled: &Peeled) -> Result<Option<Expr>>
     }
     let mut matching = peeled.matching(None)?;
     let output = Output::Column(matching.add_column(value.clone()));
-    let side = broadcast(matching.each_row(peeled.rows.clone())?)?;
+    let side = broadcast(matching.each_row(peeled.rows.clone())?, matching.keys)?;
     matching.lookup(&side, output).map(Some)
 }
 
