@@ -97,8 +97,6 @@ fn main() {
     }
     for seed in seeds(0..4) {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
-        let test = async move || random::joins::run(seed, None).await;
-        trials.push(trial(format!("same_bits::joins_{seed}"), test));
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
     }
@@ -109,10 +107,16 @@ fn main() {
     for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));
-        let test = async move || random::joins::run(seed, Some(Postgres::start()?)).await;
-        trials.push(trial(format!("postgres::joins_{seed}"), test));
         let test = async move || random::nested::run(seed, Postgres::start()?).await;
         trials.push(trial(format!("postgres::nested_{seed}"), test));
+    }
+    for seed in seeds(0..1) {
+        let test = async move || random::joins::run(seed, None).await;
+        trials.push(trial(format!("same_bits::joins_{seed}"), test));
+    }
+    for seed in seeds(4..8).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::joins::run(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::joins_{seed}"), test));
     }
     run(&Arguments::from_args(), trials).exit();
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array},
-    compute::{cast, filter_record_batch, take},
+    compute::{cast, concat_batches, filter_record_batch, take},
     row::{RowConverter, SortField},
     util::display::{ArrayFormatter, FormatOptions},
 };
@@ -14,7 +14,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tallyfold_model::{Catalog, Result, Snapshot, Table, TableId, View, ViewId};
-use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, Statement};
+use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, SmallSide, Statement};
 use tallyfold_summary::States;
 
 /// 2027-01-01 12:30 UTC.
@@ -101,7 +101,15 @@ impl Database {
 
     pub async fn rows_of(&self, mut query: PlannedQuery) -> Result<String> {
         while !query.is_at_last_stage() {
-            query.supply(self.run(&query).await?).await?;
+            let rows = self.run(&query).await?;
+            let Some((outline, schema)) = query.small_side() else {
+                query.supply(rows).await?;
+                continue;
+            };
+            let rows = concat_batches(schema, &rows.try_collect::<Vec<_>>().await?).unwrap();
+            let side =
+                self.planner.sides().insert(SmallSide::new(rows, outline.keys)?, usize::MAX)?;
+            query.supply_side(&side).await?;
         }
         let batches: Vec<_> = self.run(&query).await?.try_collect().await?;
         let (mut lines, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));

@@ -61,7 +61,7 @@ async fn bad_questions_are_refused_by_name() {
         ("SELECT count(*) FROM u", 404, "unknown_table"),
         ("SELECT sum(amount + 1) FROM t", 400, "overflow"),
         ("SELECT sum(1 / id) FROM t", 400, "bad_value"),
-        ("SELECT count(*) FROM t a JOIN t b ON a.id = b.id", 400, "unsupported"),
+        ("SELECT count(*) FROM t WHERE random() < 0.5", 400, "unsupported"),
         ("CREATE TABLE t (id INT)", 409, "already_exists"),
     ] {
         let refused = refusal(cluster.client(0).ask(&Question::new(sql)).await);

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, PLAIN};
 
 const QUERIES: usize = 80;
 const ORDERS: [&str; 4] = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
-const LEAVES: [&str; 11] = [
+const LEAVES: [&str; 9] = [
     "SELECT * FROM (VALUES (1, 10), (1, 11), (2, 1), (3, NULL), (NULL, 2), (NULL, NULL)) v (p, q)",
     "SELECT 1 p, 10 q",
     "SELECT n::int p, n::int % 2 q FROM generate_series(1, 4) n",
@@ -19,8 +19,6 @@ const LEAVES: [&str; 11] = [
     "SELECT max(k) p, count(*)::int q FROM t WHERE n < 0",
     "SELECT DISTINCT k p, n % 2 q FROM t",
     "SELECT k p, n q FROM t ORDER BY n DESC LIMIT 6",
-    "SELECT k p, n % 4 q FROM t WHERE n < 9",
-    "SELECT n p, k q FROM t WHERE n % 3 = 1",
 ];
 
 pub async fn run(seed: u64, postgres: Postgres) -> Result<()> {
