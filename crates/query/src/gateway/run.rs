@@ -7,18 +7,18 @@ use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
-use tallyfold_sql::{Fragment, JoinSite, JoinStatistics, PlannedQuery, Weight, is_several_matches};
+use tallyfold_sql::{Fragment, JoinSite, JoinStatistics, PlannedQuery, Shape, Weight, is_several_matches, may_match_several};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Missing, OnUnreachable, Question, Shared, Stats,
     joins::{holding, join_statistics, small_side},
     session::Session,
-    shuffle::Rows,
     validity::Footprint,
 };
 use crate::{
     plan::Plan,
+    stream::Rows,
     tuning::gateway::{RETRY, TEXT_BYTES},
 };
 
@@ -178,6 +178,11 @@ impl<'a> Run<'a> {
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
         for fragment in &query.fragments {
+            // A stream would meet a row with several matches only when it is too late for another plan.
+            if matches!(fragment.shape, Shape::Stream(_)) && may_match_several(fragment) {
+                let count = Fragment::count(fragment.table, fragment.filter.clone());
+                drop(aside(weight.is_heavy(), Box::pin(self.fragment(&count))).await?);
+            }
             inputs.push(aside(weight.is_heavy(), self.fragment(fragment)).await?);
         }
         query.finish(inputs).await

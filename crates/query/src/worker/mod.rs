@@ -4,6 +4,7 @@
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! cached partial at any point.
 
+mod cursors;
 mod dictionary;
 mod export;
 mod focus;
@@ -35,12 +36,13 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
 use self::{
+    cursors::Cursors,
     memo::Memo,
     parked::{Lot, Room},
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
-    sides::{SideShares, sides_for},
+    sides::{ShardScan, SideShares, sides_for},
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
@@ -49,8 +51,8 @@ use crate::{
     Memory, QueryConfig,
     log::Log,
     messages::{
-        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse,
-        Recall, Task, Values, Wording,
+        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Park, Piece,
+        Probe, Pulse, Recall, Task, Values, Wording,
     },
     plan::Plan,
     recent::Recent,
@@ -72,6 +74,7 @@ pub struct Worker {
     strays: StrayLists,
     side_shares: SideShares,
     lot: Lot,
+    cursors: Cursors,
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
@@ -104,6 +107,7 @@ impl Worker {
             strays: StrayLists::new(net.clone()),
             side_shares: SideShares::default(),
             lot: Lot::default(),
+            cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
@@ -132,10 +136,17 @@ impl Worker {
         });
         net.serve(move |_, request| {
             keeper.lot.keep(request);
+            keeper.cursors.keep(request);
             std::future::ready(Ok(()))
         });
         net.serve(move |_, request| server.clone().pull(request));
         net.serve(move |_, request| slicer.clone().merge_slice(request));
+        let [opener, reader] = [(); 2].map(|()| worker.clone());
+        net.serve(move |_, request: OpenRows| {
+            let mut line = opener.log.begin(request.task.query(), "sort", None);
+            opener.clone().open_rows(request).map(move |page| line.note(page))
+        });
+        net.serve(move |_, request| reader.clone().next_rows(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }
 
@@ -148,6 +159,7 @@ impl Worker {
             self.strays.forget_idle();
             self.planner.sides().forget_idle();
             self.lot.forget_idle();
+            self.cursors.forget_idle();
         }
     }
 
@@ -257,9 +269,11 @@ impl Worker {
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
-        let folding = Folding {
+        let through = piece.span.through;
+        let scan = ShardScan { worker: self, origin: task.origin, plan: &plan, shard, reader: &reader, through };
+        Ok(Folding {
             worker: self,
-            sides: Vec::new(),
+            sides: sides_for(&scan).await?,
             plan,
             strays,
             shard,
@@ -271,8 +285,7 @@ impl Worker {
             rows_scanned: 0,
             is_unregistered: false,
             may_decline: false,
-        };
-        Ok(Folding { sides: sides_for(&folding, task.origin).await?, ..folding })
+        })
     }
 
     async fn merge_slice(self: Arc<Self>, request: MergeSlice) -> Result<Merged> {

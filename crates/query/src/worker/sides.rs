@@ -16,14 +16,16 @@ use roaring::RoaringBitmap;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
 use tallyfold_sql::{SideUse, SideVersion, SmallSide, batch_bytes, sides_of};
+use tallyfold_store::ShardReader;
 use tokio::{sync::Mutex, time::timeout};
 
-use super::piece::Folding;
+use super::Worker;
 use crate::{
     error::OrModelError,
     fingerprint,
     fold::identifying_column,
     messages::{FetchSide, Origin},
+    plan::Plan,
     recent::Recent,
     tuning::{
         hedge::STUCK,
@@ -60,24 +62,35 @@ impl SideShares {
     }
 }
 
-/// The sides of a fold's fragment, with all that its rows can look up. They stay while they are held.
+/// A scan that is about to begin.
+pub struct ShardScan<'a> {
+    pub worker: &'a Worker,
+    /// The gateway that has the sides.
+    pub origin: Origin,
+    pub plan: &'a Plan,
+    pub shard: Shard,
+    pub reader: &'a ShardReader,
+    pub through: Snapshot,
+}
+
+/// The sides of a scan's fragment, with all that its rows can look up. They stay while they are held.
 pub async fn sides_for(folding: &Folding<'_>, origin: Origin) -> Result<Vec<Arc<SmallSide>>> {
     let mut sides = Vec::new();
-    for used in sides_of(&folding.plan.fragment) {
-        let mut fetching = std::pin::pin!(side_for(folding, origin, &used));
+    for used in sides_of(&scan.plan.fragment) {
+        let mut fetching = std::pin::pin!(side_for(scan, &used));
         sides.push(loop {
             match timeout(STUCK / 4, &mut fetching).await {
                 Ok(side) => break side?,
                 // Another replica would have to wait for the same gateway.
-                Err(_) => folding.worker.scanner.note_progress(),
+                Err(_) => scan.worker.scanner.note_progress(),
             }
         });
     }
     Ok(sides)
 }
 
-async fn side_for(folding: &Folding<'_>, origin: Origin, used: &SideUse) -> Result<Arc<SmallSide>> {
-    let Folding { worker, plan, shard, reader, piece, .. } = folding;
+async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>> {
+    let ShardScan { worker, plan, shard, reader, through, .. } = scan;
     let store = worker.planner.sides();
     let limits = worker.tree.config.joins;
     if let Some(whole) = store.get(used.version).filter(|side| side.is_whole()) {
@@ -87,9 +100,7 @@ async fn side_for(folding: &Folding<'_>, origin: Origin, used: &SideUse) -> Resu
         used.first_argument.as_ref().and_then(|it| identifying_column(it, &plan.table.spec));
     let column = column.filter(|_| used.version.rows >= limits.own_keys_from_rows);
     let own_keys = match column {
-        Some(column) => folding
-            .summaries
-            .dictionaries
+        Some(column) => worker.summaries(*shard, reader).await?.dictionaries
             .keys(&plan.table, column, reader)
             .await?
             .zip(Some(column)),
@@ -126,7 +137,7 @@ async fn side_for(folding: &Folding<'_>, origin: Origin, used: &SideUse) -> Resu
         Some(held) if lacking.as_ref().is_some_and(RoaringBitmap::is_empty) => held,
         held => {
             let asked = lacking.as_ref().map(|keys| fingerprint::encode(keys.iter()));
-            let mut rows = fetch(folding, origin, used, asked).await?;
+            let mut rows = fetch(scan, used, asked).await?;
             rows.extend(held.filter(|_| lacking.is_some()).map(|held| held.rows().clone()));
             let covered = lacking.as_ref().map(|lacking| lacking | &share.keys);
             let used = used.clone();
@@ -139,18 +150,17 @@ async fn side_for(folding: &Folding<'_>, origin: Origin, used: &SideUse) -> Resu
     share.edition = Some(side.edition());
     if let Some((lacking, column)) = lacking.zip(column) {
         share.keys |= lacking;
-        share.through.insert((*shard, column), piece.span.through);
+        share.through.insert((*shard, column), *through);
     }
     Ok(side)
 }
 
 async fn fetch(
-    folding: &Folding<'_>,
-    origin: Origin,
+    scan: &ShardScan<'_>,
     used: &SideUse,
     keys: Option<Bytes>,
 ) -> Result<Vec<RecordBatch>> {
-    let worker = folding.worker;
+    let ShardScan { worker, origin, .. } = *scan;
     let mut request = FetchSide { origin, version: used.version, keys, from: None };
     let mut pages: Vec<RecordBatch> = Vec::new();
     loop {

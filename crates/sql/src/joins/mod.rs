@@ -103,13 +103,23 @@ fn is_rows(plan: &LogicalPlan) -> bool {
     }
 }
 
+/// The same, but they may have gained the results of window functions, which no lookup can read.
+#[recursive::recursive]
+fn is_in_place(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias, Window};
+    match plan {
+        Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Window(_) => is_in_place(plan.inputs()[0]),
+        _ => is_table(plan),
+    }
+}
+
 /// Whether some table's rows reach the top of the plan without being aggregated or limited.
 #[recursive::recursive]
 fn has_rows(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Filter, Join, Projection, Sort, Subquery, SubqueryAlias, Union};
+    use LogicalPlan::{Filter, Join, Projection, Sort, SubqueryAlias, Subquery, Union, Window};
     match plan {
         Subquery(lateral) => has_rows(&lateral.subquery),
-        Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Join(_) | Union(_) => {
+        Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Join(_) | Union(_) | Window(_) => {
             plan.inputs().into_iter().any(has_rows)
         }
         _ => is_table(plan) || gathered_rows(plan).is_some(),
@@ -118,7 +128,7 @@ fn has_rows(plan: &LogicalPlan) -> bool {
 
 /// Has a table's rows brought to the gateway. The step that says so is a `LIMIT` that no table reaches.
 fn gather(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !is_rows(&plan) {
+    if !is_in_place(&plan) {
         return Ok(plan);
     }
     // Pruning narrows this projection to the columns that the gateway needs.
@@ -133,5 +143,5 @@ pub(crate) fn gathered_rows(step: &LogicalPlan) -> Option<&LogicalPlan> {
     let LogicalPlan::Limit(Limit { skip: None, fetch: Some(fetch), input }) = step else {
         return None;
     };
-    (fetch.as_literal() == Some(&ScalarValue::from(i64::MAX)) && is_rows(input)).then_some(input)
+    (fetch.as_literal() == Some(&ScalarValue::from(i64::MAX)) && is_in_place(input)).then_some(input)
 }

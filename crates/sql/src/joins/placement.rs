@@ -16,7 +16,7 @@ use datafusion::{
 use super::{
     JoinSite, JoinStatistics,
     expressions::{as_correlated, columns_of, conjuncts, filtered, has_subquery, reads_only},
-    gather, has_rows, is_rows,
+    gather, has_rows, is_in_place, is_rows,
     matching::Matching,
     preaggregation::preaggregate,
     pushdown::{is_plain, join_of, padded_sides},
@@ -98,7 +98,7 @@ impl<'a> Placer<'a> {
         plan: LogicalPlan,
         reader: &str,
     ) -> Result<LogicalPlan> {
-        if !is_rows(&plan) {
+        if !is_in_place(&plan) {
             return Ok(plan);
         }
         let estimate = self.estimate(&plan);
@@ -203,7 +203,7 @@ impl<'a> Placer<'a> {
 
     /// Leaves a lateral join or a set operation to the gateway, as it is.
     fn as_written(&mut self, mut join: Join) -> Result<LogicalPlan> {
-        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_rows(&join.right)
+        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_in_place(&join.right)
         {
             join.right = Arc::new(LogicalPlan::Distinct(Distinct::All(join.right)));
         }

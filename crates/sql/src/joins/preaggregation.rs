@@ -23,7 +23,7 @@ use super::{
         any_node, columns_of, conjuncts, filtered, has_subquery, hoist, is_correlated, is_null,
         may_fail, reads_only, subquery_of, substitute, when_padded,
     },
-    gathered_rows, has_rows, is_rows,
+    gathered_rows, has_rows, is_in_place,
     placement::Placer,
     pushdown::{is_plain, join_of, padded_sides},
 };
@@ -52,7 +52,7 @@ pub(super) fn preaggregate(placer: &mut Placer, step: LogicalPlan) -> Result<Log
     let has_sets = keys.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
     let is_mergeable =
         measures.iter().all(|it| statistic_and_argument(&it.clone().unalias()).is_some());
-    if is_rows(input) || !has_rows(input) || has_sets || !is_mergeable || is_correlated(&step) {
+    if is_in_place(input) || !has_rows(input) || has_sets || !is_mergeable || is_correlated(&step) {
         return Ok(step);
     }
     let wanted = keys.iter().chain(measures).map(|it| it.clone().unalias()).collect();

@@ -20,7 +20,6 @@ use datafusion::{
     },
 };
 use tallyfold_model::{Table, TableId};
-use tallyfold_summary::Statistic;
 
 use super::{
     JoinInput, JoinStatistics,
@@ -30,7 +29,7 @@ use super::{
     },
     has_rows,
 };
-use crate::{Fragment, Measure, Shape, Sieve, names::with_size, table_of, typing::renamed, wire};
+use crate::{Fragment, names::with_size, table_of, typing::renamed, wire};
 
 /// What a text is taken to weigh.
 const TEXT_BYTES: u64 = 16;
@@ -283,7 +282,5 @@ fn count_of(table: &Table, scanned: &DFSchema, conditions: &[Expr]) -> Result<Fr
             has_left_out = true;
         }
     }
-    let measures = vec![Measure { statistic: Statistic::Count, argument: lit(true) }];
-    let shape = Shape::Groups { keys: Vec::new(), measures };
-    Ok(Fragment { table: table.id, filter, shape, sieve: Sieve::default() })
+    Ok(Fragment::count(table.id, filter))
 }

@@ -29,7 +29,7 @@ use super::{
         any_node, as_correlated, as_own, columns_of, conjoin, conjuncts, filtered, has_subquery,
         is_correlated, outer_columns, subquery_of, substitute,
     },
-    gather, has_rows, is_rows,
+    gather, has_rows, is_in_place, is_rows,
     matching::Matching,
     placement::Placer,
     reads_table,
@@ -58,6 +58,9 @@ pub(super) fn rewrite(placer: &mut Placer, step: LogicalPlan) -> Result<LogicalP
     }
     let schema = merge_schema(&step.inputs());
     let reads_outer_row = exprs.iter().any(Expr::contains_outer);
+    if !reads_outer_row && exprs.iter().all(are_constants) {
+        return with_subqueries(step, |node, _| placed(placer, node));
+    }
     if matches!(step.inputs()[..], [input] if is_rows(input)) && !reads_outer_row {
         let steps_before = placer.steps.len();
         let mut is_complete = true;
@@ -403,7 +406,7 @@ fn with_plan(node: Expr, plan: LogicalPlan) -> Expr {
 fn placed(placer: &mut Placer, node: Expr) -> Result<Expr> {
     let plan = subquery_of(&node).expect("it is a subquery").subquery.as_ref().clone();
     let mut plan = placer.place(plan)?;
-    if is_rows(&plan) && !matches!(node, Expr::InSubquery(_)) {
+    if is_in_place(&plan) && !matches!(node, Expr::InSubquery(_)) {
         // A second row shows that a subquery has too many to stand for a value.
         plan = LogicalPlanBuilder::from(plan).limit(0, Some(2))?.build()?;
     }

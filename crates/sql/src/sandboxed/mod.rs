@@ -9,6 +9,7 @@
 
 mod cursor;
 mod messages;
+mod pass;
 mod query;
 mod service;
 
@@ -36,6 +37,7 @@ pub use self::{
     messages::{Explanation, SideOutline},
     query::PlannedQuery,
     service::SqlService,
+pass::SandboxedPass,
 };
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 

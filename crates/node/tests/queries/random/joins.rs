@@ -34,7 +34,8 @@ const SMALL: [&str; 9] = [
     "(SELECT k, max(j) j, min(s) s, sum(d) d, avg(x) x, max(ts) ts FROM facts GROUP BY k)",
     "both_small",
 ];
-const LARGE: [&str; 6] = [
+const LARGE: [&str; 7] = [
+    "(SELECT k, count(j) OVER (PARTITION BY k)::int j, s, d, x, ts FROM facts)",
     "facts",
     "facts",
     "facts",
@@ -316,9 +317,10 @@ impl Draw {
         let [key, second_key] = [(); 2].map(|()| self.form(&keys, &tables, &tables));
         let [first, second] = [(); 2].map(|()| self.form(&measures, &tables, &tables));
         let exact = self.form(&measures[..12], &tables, &tables);
-        match self.0.random_range(0..8) {
+        match self.0.random_range(0..9) {
             0 => format!("SELECT {first} c0, {second} c1 {source}"),
-            1 => format!("SELECT {key} c0, {second_key} c1 {source} ORDER BY c0, c1 LIMIT 1000000"),
+            1 => format!("SELECT {key} c0, {second_key} c1 {source} ORDER BY c0, c1 {}", self.of(&["", "", "LIMIT 5"])),
+            5 => format!("SELECT {key} c0, count({second_key}) OVER (PARTITION BY a.k) c1 {source} ORDER BY c0, c1"),
             2 => format!("SELECT DISTINCT {key} c0, {second_key} c1 {source} ORDER BY c0, c1"),
             3 => format!(
                 "SELECT {key} c0, {exact} c1 {source} GROUP BY 1 HAVING count(*) > 1 ORDER BY c1 DESC, c0 LIMIT 3"

@@ -12,9 +12,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     error::OrModelError,
-    gateway::{run::Run, shuffle::Rows, validity::Footprint},
+    gateway::{run::Run, validity::Footprint},
     messages::Edge,
     recent::Recent,
+    stream::Rows,
     tuning::joins::{LONGEST_SHARED_READ, MOST_SIDES},
 };
 
