@@ -32,7 +32,8 @@ use crate::{
     expand::call_of,
     lookup::stages::Unstaged,
     session,
-    sieve::{Sieve, Trail},
+    shared_scans::share_scans,
+    sieve::Trail,
     statistic_of,
     stream::{
         cut::{can_rank_at_gateway, stream_of},
@@ -160,7 +161,7 @@ impl Cutter {
             self.earlier.push(Stage { side_keys: Some(side.keys), ..stage });
             side.stage(&mut fragments, self.earlier.len())?;
         }
-        Ok(Stage { plan, fragments, side_keys: None })
+        share_scans(Stage { plan, fragments, side_keys: None })
     }
 
     fn results(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -485,8 +486,7 @@ impl Cutter {
                 "a query may pass over tables {MOST_FRAGMENTS} times at most"
             )));
         }
-        let fragment =
-            Fragment { table: rows.table.id, filter: rows.filter, shape, sieve: Sieve::default() };
+        let fragment = Fragment::new(rows.table.id, rows.filter, shape);
         let slot = session::slot(
             self.fragments.len(),
             fragment.output_schema(&rows.table).map_err(carry)?,

@@ -11,7 +11,7 @@
 //! 5. `accuracy` works out what each output column promises, and `joins` decides which side of each
 //!    join moves. The columns of a side that is broadcast become `lookup`s.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
-//!    of its groups are needed. `subquery` refuses what DataFusion would get wrong in the rest.
+//!    of its groups are needed. `shared_scans` makes one fragment of all grouping sets. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
 //!    with a `seal` between each step and the next.
 //!
@@ -52,6 +52,7 @@ mod scalar;
 mod seal;
 mod series;
 mod session;
+mod shared_scans;
 mod sieve;
 mod size;
 mod steps;
@@ -70,7 +71,7 @@ mod wire;
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use error::error_of;
-pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
     SideStore, SideUse, SideVersion, SmallSide, is_several_matches, may_match_several, sides_of,
@@ -79,7 +80,9 @@ pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
 pub use query::{OutputColumn, Query};
-pub use sandboxed::{Explanation, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline, SqlService};
+pub use sandboxed::{
+    Explanation, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline, SqlService,
+};
 pub use scalar::{as_text, date_bin, output_text};
 pub use sieve::Sieve;
 pub use size::batch_bytes;

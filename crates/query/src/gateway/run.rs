@@ -7,7 +7,10 @@ use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
-use tallyfold_sql::{Fragment, JoinSite, JoinStatistics, PlannedQuery, Shape, Weight, is_several_matches, may_match_several};
+use tallyfold_sql::{
+    Fragment, JoinSite, JoinStatistics, PlannedQuery, Shape, Weight, is_several_matches,
+    may_match_several,
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::{

@@ -135,7 +135,8 @@ impl Worker {
             _ => None,
         };
         let through = piece.span.through;
-        let scan = ShardScan { worker: self, origin: task.origin, plan, shard, reader: &reader, through };
+        let scan =
+            ShardScan { worker: self, origin: task.origin, plan, shard, reader: &reader, through };
         let _sides = sides_for(&scan).await?;
         let _admitted = self.admit_scan(false)?;
         let input = stream.input().clone();

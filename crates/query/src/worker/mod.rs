@@ -270,7 +270,14 @@ impl Worker {
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
         let through = piece.span.through;
-        let scan = ShardScan { worker: self, origin: task.origin, plan: &plan, shard, reader: &reader, through };
+        let scan = ShardScan {
+            worker: self,
+            origin: task.origin,
+            plan: &plan,
+            shard,
+            reader: &reader,
+            through,
+        };
         Ok(Folding {
             worker: self,
             sides: sides_for(&scan).await?,

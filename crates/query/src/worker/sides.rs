@@ -100,7 +100,10 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
         used.first_argument.as_ref().and_then(|it| identifying_column(it, &plan.table.spec));
     let column = column.filter(|_| used.version.rows >= limits.own_keys_from_rows);
     let own_keys = match column {
-        Some(column) => worker.summaries(*shard, reader).await?.dictionaries
+        Some(column) => worker
+            .summaries(*shard, reader)
+            .await?
+            .dictionaries
             .keys(&plan.table, column, reader)
             .await?
             .zip(Some(column)),

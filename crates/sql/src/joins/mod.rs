@@ -108,7 +108,9 @@ fn is_rows(plan: &LogicalPlan) -> bool {
 fn is_in_place(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias, Window};
     match plan {
-        Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Window(_) => is_in_place(plan.inputs()[0]),
+        Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Window(_) => {
+            is_in_place(plan.inputs()[0])
+        }
         _ => is_table(plan),
     }
 }
@@ -116,7 +118,7 @@ fn is_in_place(plan: &LogicalPlan) -> bool {
 /// Whether some table's rows reach the top of the plan without being aggregated or limited.
 #[recursive::recursive]
 fn has_rows(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Filter, Join, Projection, Sort, SubqueryAlias, Subquery, Union, Window};
+    use LogicalPlan::{Filter, Join, Projection, Sort, Subquery, SubqueryAlias, Union, Window};
     match plan {
         Subquery(lateral) => has_rows(&lateral.subquery),
         Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Join(_) | Union(_) | Window(_) => {
@@ -143,5 +145,6 @@ pub(crate) fn gathered_rows(step: &LogicalPlan) -> Option<&LogicalPlan> {
     let LogicalPlan::Limit(Limit { skip: None, fetch: Some(fetch), input }) = step else {
         return None;
     };
-    (fetch.as_literal() == Some(&ScalarValue::from(i64::MAX)) && is_in_place(input)).then_some(input)
+    (fetch.as_literal() == Some(&ScalarValue::from(i64::MAX)) && is_in_place(input))
+        .then_some(input)
 }

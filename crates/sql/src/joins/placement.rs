@@ -203,7 +203,8 @@ impl<'a> Placer<'a> {
 
     /// Leaves a lateral join or a set operation to the gateway, as it is.
     fn as_written(&mut self, mut join: Join) -> Result<LogicalPlan> {
-        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) && is_in_place(&join.right)
+        if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
+            && is_in_place(&join.right)
         {
             join.right = Arc::new(LogicalPlan::Distinct(Distinct::All(join.right)));
         }

@@ -35,9 +35,9 @@ use tokio::runtime::Handle;
 use self::messages::{Reply, Request, Source, SystemRows};
 pub use self::{
     messages::{Explanation, SideOutline},
+    pass::SandboxedPass,
     query::PlannedQuery,
     service::SqlService,
-pass::SandboxedPass,
 };
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 

@@ -29,8 +29,7 @@ use super::{
 };
 use crate::{
     Fragment, JoinInput, Planner, Query, Statement, Weight, error_of, lookup::stages::SideFacts,
-    program::Compiled, template::Templates, wire,
-stream,
+    program::Compiled, stream, template::Templates, wire,
 };
 
 /// So many plans wait for their fragments, or for their next run. Older ones are forgotten, and made again if need be.

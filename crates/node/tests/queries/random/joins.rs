@@ -319,8 +319,13 @@ impl Draw {
         let exact = self.form(&measures[..12], &tables, &tables);
         match self.0.random_range(0..9) {
             0 => format!("SELECT {first} c0, {second} c1 {source}"),
-            1 => format!("SELECT {key} c0, {second_key} c1 {source} ORDER BY c0, c1 {}", self.of(&["", "", "LIMIT 5"])),
-            5 => format!("SELECT {key} c0, count({second_key}) OVER (PARTITION BY a.k) c1 {source} ORDER BY c0, c1"),
+            1 => format!(
+                "SELECT {key} c0, {second_key} c1 {source} ORDER BY c0, c1 {}",
+                self.of(&["", "", "LIMIT 5"])
+            ),
+            5 => format!(
+                "SELECT {key} c0, count({second_key}) OVER (PARTITION BY a.k) c1 {source} ORDER BY c0, c1"
+            ),
             2 => format!("SELECT DISTINCT {key} c0, {second_key} c1 {source} ORDER BY c0, c1"),
             3 => format!(
                 "SELECT {key} c0, {exact} c1 {source} GROUP BY 1 HAVING count(*) > 1 ORDER BY c1 DESC, c0 LIMIT 3"

@@ -1,0 +1,242 @@
+//! What joins move, what they refuse, and what they do when nodes are lost.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, TryStreamExt};
+use tallyfold_model::{Code, NodeId};
+use tallyfold_net::Purpose;
+use tallyfold_query::{OnUnreachable, Question};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, catch_up, text},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_side_travels_once_for_each_version", || once_for_each_version().boxed_local()),
+    ("a_partition_gets_only_its_own_keys", || own_keys().boxed_local()),
+    ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
+    ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
+    ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
+    ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
+];
+
+const WHOLE: Setup =
+    Setup { name: "whole", nodes: 8, sites: 1, tune: |it| it.query.joins.small_bytes = 200_000 };
+const OWN_KEYS: Setup = Setup {
+    name: "own_keys",
+    nodes: 8,
+    sites: 1,
+    tune: |it| {
+        (WHOLE.tune)(it);
+        it.query.joins.own_keys_from_rows = 1000;
+    },
+};
+
+const COLLECTORS: u64 = 16;
+const METERS_EACH: u64 = 250;
+const METERS: u64 = COLLECTORS * METERS_EACH;
+const HOURS: u64 = 8;
+
+const BY_TARIFF: &str = "SELECT tariff, count(*), sum(wh) FROM readings GROUP BY 1 ORDER BY 1";
+/// A customer's segment is its meter's tariff, so this has the same answer.
+const BY_SEGMENT: &str = "SELECT segment, count(*), sum(wh) FROM readings JOIN customers USING (meter) GROUP BY 1 ORDER BY 1";
+
+/// A number below 5 that does not follow from its neighbours', and so cannot be compressed away.
+fn tariff(meter: u64) -> u64 {
+    let mixed = meter.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) % 5
+}
+
+struct Utility(Cluster);
+
+impl Utility {
+    async fn start(setup: &'static Setup) -> Result<Self> {
+        let utility = Self(Cluster::start(setup).await);
+        for create in [
+            "readings (meter BIGINT, tariff INT, ts TIMESTAMP, wh INT) WITH (time_column = 'ts')",
+            "customers (meter BIGINT, segment INT)",
+        ] {
+            utility.0.ask(&format!("CREATE TABLE {create}"), None).await?;
+        }
+        for collector in 0..COLLECTORS {
+            utility.sign_up(collector * METERS_EACH..(collector + 1) * METERS_EACH).await?;
+        }
+        for hour in 0..HOURS {
+            utility.read_all(hour).await?;
+        }
+        catch_up().await;
+        Ok(utility)
+    }
+
+    async fn sign_up(&self, meters: Range<u64>) -> Result<()> {
+        let producer = format!("office{}", meters.start);
+        let csv = String::from_iter(meters.map(|meter| format!("\n{meter},{}", tariff(meter))));
+        self.0.save("customers", &producer, 0, &format!("meter,segment{csv}")).await?;
+        Ok(())
+    }
+
+    async fn read_all(&self, hour: u64) -> Result<()> {
+        for collector in 0..COLLECTORS {
+            self.read(collector, hour, collector * METERS_EACH..(collector + 1) * METERS_EACH)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, collector: u64, hour: u64, meters: Range<u64>) -> Result<()> {
+        let row = |meter| {
+            format!("\n{meter},{},2026-12-31 {hour:02}:00:00,{}", tariff(meter), meter % 97 + hour)
+        };
+        let csv = format!("meter,tariff,ts,wh{}", String::from_iter(meters.map(row)));
+        self.0.save("readings", &format!("c{collector}"), hour, &csv).await?;
+        Ok(())
+    }
+
+    /// The rows, and the bytes that went between nodes for them.
+    async fn ask(&self, sql: &str) -> Result<(Vec<Vec<String>>, u64)> {
+        let before = self.0.wires.sent_bytes(Purpose::Query);
+        let reply = self.0.put_at(0, Question::new(sql)).await?;
+        let rows = reply.rows.iter().map(|row| row.iter().map(text).collect()).collect();
+        Ok((rows, self.0.wires.sent_bytes(Purpose::Query) - before))
+    }
+
+    /// The bytes of the join, and those of the same answer without one.
+    async fn compare(&self) -> Result<(u64, u64)> {
+        let (joined, joined_bytes) = self.ask(BY_SEGMENT).await?;
+        let (plain, plain_bytes) = self.ask(BY_TARIFF).await?;
+        ensure!(joined == plain, "{joined:?} is not {plain:?}");
+        Ok((joined_bytes, plain_bytes))
+    }
+}
+
+async fn once_for_each_version() -> Result<()> {
+    let utility = Utility::start(&WHOLE).await?;
+    let (plan, _) = utility.ask(&format!("EXPLAIN {BY_SEGMENT}")).await?;
+    ensure!(
+        plan[0][0].starts_with("BroadcastJoin: send \"customers\" (about 4000 rows"),
+        "{plan:?}"
+    );
+    let (first, _) = utility.compare().await?;
+    for hour in HOURS..HOURS + 2 {
+        utility.read_all(hour).await?;
+        let (again, plain) = utility.compare().await?;
+        ensure!(again <= 2 * plain, "{again} bytes, against {plain} without a join");
+    }
+    let (_, other) = utility.ask(&BY_SEGMENT.replace("sum(wh)", "max(wh)")).await?;
+    ensure!(
+        other < first / 4,
+        "another query of the same side moved {other} bytes, and the first {first}"
+    );
+
+    // The readings come first, so that a stale side would lose them.
+    utility.read(0, 20, METERS..METERS + 10).await?;
+    utility.ask(BY_SEGMENT).await?;
+    utility.sign_up(METERS..METERS + 10).await?;
+    utility.compare().await.map(drop)
+}
+
+async fn own_keys() -> Result<()> {
+    let (whole, _) = Utility::start(&WHOLE).await?.compare().await?;
+    let utility = Utility::start(&OWN_KEYS).await?;
+    let (own, _) = utility.compare().await?;
+    ensure!(own < whole * 2 / 3, "{own} bytes, against {whole} for the whole side");
+
+    // Some meters move to another partition, which has yet to be sent their customers.
+    for collector in 0..4 {
+        utility.read(collector, 20, METERS - 5..METERS).await?;
+    }
+    let (again, _) = utility.compare().await?;
+    ensure!(again < own / 4, "{again} bytes for a few more keys, and {own} at first");
+    Ok(())
+}
+
+async fn two_large_tables() -> Result<()> {
+    let utility = Utility::start(&WHOLE).await?;
+    let pairs = "SELECT count(*) FROM readings a JOIN readings b USING (meter)";
+    let refusal = utility.0.ask(pairs, None).await.err().context("it is not refused")?;
+    let sizes = refusal.message.matches("\"readings\" (about 32000 rows, 250 KiB)").count();
+    ensure!(refusal.code == Code::Unsupported && sizes == 2, "{refusal}");
+
+    // The ledger cannot tell that this filter makes one of them small.
+    let (rows, _) = utility.ask(&format!("{pairs} WHERE b.meter = 7 AND b.wh = 7")).await?;
+    ensure!(rows == [[HOURS.to_string()]], "{rows:?}");
+    Ok(())
+}
+
+async fn aggregated_first() -> Result<()> {
+    let utility = Utility::start(&WHOLE).await?;
+    let (plain, plain_bytes) = utility.ask(BY_TARIFF).await?;
+    for source in [
+        "(VALUES (0), (1), (2), (3), (4)) t (tariff) LEFT JOIN readings USING (tariff)",
+        "(SELECT * FROM readings WHERE meter < 9 UNION ALL SELECT * FROM readings WHERE meter >= 9) u",
+    ] {
+        let sql = format!("SELECT tariff, count(*), sum(wh) FROM {source} GROUP BY 1 ORDER BY 1");
+        let (rows, bytes) = utility.ask(&sql).await?;
+        ensure!(
+            rows == plain && bytes < 3 * plain_bytes,
+            "{rows:?} for {bytes} bytes against {plain_bytes}: {sql}"
+        );
+    }
+    let silent = "SELECT count(*) FROM customers c LEFT JOIN readings r ON r.meter = c.meter AND r.wh > 100 WHERE r.meter IS NULL";
+    let (rows, _) = utility.ask(silent).await?;
+    let expected = (0..METERS).filter(|meter| meter % 97 + HOURS - 1 <= 100).count();
+    ensure!(rows == [[expected.to_string()]], "{rows:?}, and not {expected}");
+    Ok(())
+}
+
+async fn a_partial_answer() -> Result<()> {
+    let utility = Utility::start(&WHOLE).await?;
+    let cluster = &utility.0;
+    utility.compare().await?;
+    let readings = cluster.partitions_of("readings").await?;
+    let customers = cluster.partitions_of("customers").await?;
+    let layout = cluster.layout();
+    let replicas = |partition| &layout.partitions[partition].replicas;
+    let has_both = |it: &&_| customers.values().any(|other| other == *it);
+    let dark =
+        readings.values().filter(has_both).find(|it| replicas(it).iter().all(|node| node.0 > 2));
+    let dark = dark.context("no partition away from the gateways has both tables")?;
+    replicas(dark).iter().for_each(|&node| cluster.wires.isolate(node));
+
+    let sql = "SELECT count(*) FROM readings JOIN customers USING (meter)";
+    let question = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(sql) };
+    let reply = cluster.put_at(0, question).await?;
+    let lacks = |table: &str, partition: u64| {
+        reply.missing.iter().any(|it| it["table"] == table && it["partition"] == partition)
+    };
+    ensure!(
+        lacks("readings", dark.0.into()) && lacks("customers", dark.0.into()),
+        "{:?}",
+        reply.missing
+    );
+    let mut expected = 0;
+    for collector in 0..COLLECTORS {
+        let office = customers[&(format!("office{}", collector * METERS_EACH), 0)];
+        let is_covered =
+            |hour: &u64| !lacks("readings", readings[&(format!("c{collector}"), *hour)].0.into());
+        if !lacks("customers", office.0.into()) {
+            expected += METERS_EACH * (0..HOURS).filter(is_covered).count() as u64;
+        }
+    }
+    ensure!(reply.rows[0][0] == expected, "{:?}, and not {expected}", reply.rows);
+    Ok(())
+}
+
+async fn restarts() -> Result<()> {
+    let mut utility = Utility::start(&OWN_KEYS).await?;
+    utility.compare().await?;
+    let sql = "SELECT wh, segment FROM readings JOIN customers USING (meter)";
+    let mut stream = utility.0.gateway(0).ask(Question::new(sql)).await?.rows;
+    let mut streamed = stream.try_next().await?.map_or(0, |batch| batch.num_rows());
+    for node in 3..OWN_KEYS.nodes {
+        utility.0.restart(NodeId(node)).await;
+    }
+    while let Some(batch) = stream.try_next().await? {
+        streamed += batch.num_rows();
+    }
+    ensure!(streamed as u64 == METERS * HOURS, "{streamed} rows");
+    utility.read_all(HOURS).await?;
+    utility.compare().await.map(drop)
+}
