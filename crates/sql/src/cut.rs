@@ -161,7 +161,7 @@ impl Cutter {
             self.earlier.push(Stage { side_keys: Some(side.keys), ..stage });
             side.stage(&mut fragments, self.earlier.len())?;
         }
-        share_scans(Stage { plan, fragments, side_keys: None })
+        share_scans(plan, fragments)
     }
 
     fn results(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {

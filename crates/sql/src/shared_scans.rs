@@ -34,7 +34,7 @@ struct Branch {
     columns: Vec<Expr>,
 }
 
-pub(crate) fn share_scans(Stage { plan, mut fragments }: Stage) -> Result<Stage> {
+pub(crate) fn share_scans(plan: LogicalPlan, mut fragments: Vec<Fragment>) -> Result<Stage> {
     let count = fragments.len();
     let shared = plan.transform_up_with_subqueries(|step| {
         let LogicalPlan::Union(union) = &step else { return Ok(Transformed::no(step)) };
@@ -45,7 +45,7 @@ pub(crate) fn share_scans(Stage { plan, mut fragments }: Stage) -> Result<Stage>
     });
     let plan = shared.data()?;
     if fragments.len() == count {
-        Ok(Stage { plan, fragments })
+        Ok(Stage { plan, fragments, side_keys: None })
     } else {
         renumbered(plan, fragments)
     }
@@ -176,5 +176,5 @@ fn renumbered(plan: LogicalPlan, all: Vec<Fragment>) -> Result<Stage> {
         }
         Ok(Transformed::yes(step))
     });
-    Ok(Stage { plan: renumbered.data()?, fragments })
+    Ok(Stage { plan: renumbered.data()?, fragments, side_keys: None })
 }

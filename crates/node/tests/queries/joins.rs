@@ -96,10 +96,10 @@ impl Utility {
 
     /// The rows, and the bytes that went between nodes for them.
     async fn ask(&self, sql: &str) -> Result<(Vec<Vec<String>>, u64)> {
-        let before = self.0.wires.sent_bytes(Purpose::Query);
+        let before = self.0.wires.traffic().bytes_for(Purpose::Query);
         let reply = self.0.put_at(0, Question::new(sql)).await?;
         let rows = reply.rows.iter().map(|row| row.iter().map(text).collect()).collect();
-        Ok((rows, self.0.wires.sent_bytes(Purpose::Query) - before))
+        Ok((rows, self.0.wires.traffic().bytes_for(Purpose::Query) - before))
     }
 
     /// The bytes of the join, and those of the same answer without one.
