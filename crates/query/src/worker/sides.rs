@@ -74,7 +74,7 @@ pub struct ShardScan<'a> {
 }
 
 /// The sides of a scan's fragment, with all that its rows can look up. They stay while they are held.
-pub async fn sides_for(folding: &Folding<'_>, origin: Origin) -> Result<Vec<Arc<SmallSide>>> {
+pub async fn sides_for(scan: &ShardScan<'_>) -> Result<Vec<Arc<SmallSide>>> {
     let mut sides = Vec::new();
     for used in sides_of(&scan.plan.fragment) {
         let mut fetching = std::pin::pin!(side_for(scan, &used));
