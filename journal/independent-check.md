@@ -302,3 +302,34 @@ Not checked: power losses, the network, full disks, clocks, latency during fault
 | a rollup larger than memory | a window that cuts a bucket | it is asked again |
 
 The budgets of density were raised on purpose, and [tiles.md](tiles.md#what-it-costs) says why. The other changes were as strict as before, or stricter.
+
+## The tenth check
+
+This one followed sealing, saving at a producer's home, and the new planner and caches. It was made on `fe48a9c` by someone who had written none of it, with the client and checker of the ninth.
+Those now also cut links, follow `Tallyfold-Home`, send one batch to two nodes at once, replay and list old batches, ask over PostgreSQL's wire, and ask for windows that slide past late rows. An epoch had 24 batches.
+
+**In 10 clusters and 286 faults, no value was wrong and no batch was lost or counted twice.** There were 356,415 batches, of which 27,721 were acknowledged by two nodes at once, and 35,518 replays or rivals, most of them of sealed batches.
+Of 136,991 answers, 1,150 were partial and 37,235 had a sliding window. All 3,012 listings were exact, and none of 1.2 million estimates missed its bound. One cluster was carried over from `54f7501` under load.
+
+**The check failed in four ways.**
+
+1. **An answer left out batches without saying so.** A query that was under way while batches were given up began again without them, and its answer did not name them in `given_up`. This happened 24 times, around nine such commands.
+2. **A gateway that was cut from the leader alone often got no service at all**, where a pause of about 3 s is promised. Under steady writes, the next quick append cancelled the voter's offer to take over. The fault run never cuts a single link.
+3. **A table could not be listed after a partition was rolled back and its losses were given up.** An epoch is closed some time after its last batch, so a backup often has its rows and no manifest. The limit was documented, but it was met in both runs that tried, and no command ends it.
+4. **A worker named a home in another site** while its own site's gateway was down.
+
+With 30 ms between sites, the longest wait at another gateway was 0.33 s after the leader was killed, and 0.51 s after it was frozen or cut off. Within seconds of earlier cuts it was up to 1.2 s, and 1.5 s for a leader that could not hear.
+
+The check was wrong twice: it misread the list of lost batches, and it once waited for health without giving up one of its own tables. The first run of the leader's faults printed only 59 of its 163 failures, all of the fourth kind, so it was run again with that kind counted apart.
+
+### Changes to our own tests
+
+**No fault test became looser** between `b942746` and `fe48a9c`.
+
+| test | what changed | judgement |
+| --- | --- | --- |
+| the fault run's relay | It can delay bytes, and a cut now holds back a reset too. | It is as strict. Without a delay it passes on the same bytes, and a cut is more silent than before. |
+| the fault run's check of service | A request that is sent to the struck worker may fail. | It is as strict, since only batches go to a worker, and none did before. |
+| `check_gaps` | The count of missing batches may leave out those that have expired. | The fault run still demands the exact count. The fuzzer accepts a range, but only for `as_of` on a table with retention, as the reference now says. |
+| the oracle's `/` | A quotient of a numeric and an integer keeps 16 places. | The old oracle was wrong. On 20,000 last microseconds of a bucket it disagreed with exact division 4,629 times, and the new one never does. No other type's division changed. |
+| `crowds.rs` | It no longer demands that a wide query be tried and given up. | That mechanism is gone. The budget's factor is the same, but its baseline now has one more condition in each query, and so may be a few bytes larger. |
