@@ -30,7 +30,7 @@ pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
 pub use rules::{
-    Advance, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus, Step,
-    Transaction, too_old,
+    Advance, AlterTable, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus,
+    Staged, Step, Transaction, too_old,
 };
 pub use sealing::{Inventory, Lost};

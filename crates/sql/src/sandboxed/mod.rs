@@ -33,6 +33,7 @@ use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
 use self::messages::{Reply, Request, Source, SystemRows};
+pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
     messages::{Explanation, SideOutline},
     pass::SandboxedPass,

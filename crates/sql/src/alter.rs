@@ -1,0 +1,171 @@
+//! `ALTER TABLE`: the table's new declaration, and the new text of each of its materialized views.
+//!
+//! A view is kept as text, which a new name can break and a new column can give another meaning. So
+//! each view is planned over the altered table, and must yield the same fragment and columns as before.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use bytes::Bytes;
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{
+        self, AlterTableOperation as Operation, Ident, RenameTableNameKind, TableFactor, VisitMut,
+        VisitorMut,
+    },
+};
+use tallyfold_model::{Catalog, Code, Error, Table, TableSpec, View};
+
+use crate::{
+    Statement,
+    ddl::{self, checked_name, relation_name},
+    error::{bad_sql, carry, unsupported},
+    planner::typed,
+    quoted_name,
+    syntax::{self, name_of},
+};
+
+const WHAT_CAN_BE_DONE: &str =
+    "ALTER TABLE can ADD COLUMN, RENAME COLUMN, RENAME TO, and SET (retention = '...')";
+
+pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog) -> Result<Statement> {
+    if alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some() {
+        return Err(unsupported(WHAT_CAN_BE_DONE));
+    }
+    let table = match catalog.table(&relation_name(&alter.name)?) {
+        Err(_) if alter.if_exists => return Ok(Statement::Nothing),
+        found => found.map_err(carry)?,
+    };
+    let mut spec = table.spec.clone();
+    for operation in &alter.operations {
+        apply(operation, &mut spec, catalog)?;
+    }
+    if spec == table.spec {
+        return Ok(Statement::Nothing);
+    }
+    let altered = Table { spec, ..Table::clone(table) };
+    let rewrite = |view: &Arc<View>| {
+        Ok((view.name.clone(), view.select.clone(), rewritten(view, table, &altered)?))
+    };
+    Ok(Statement::AlterTable {
+        id: table.id,
+        alterations: table.history.alterations.len(),
+        views: catalog.views_of(table.id).map(rewrite).collect::<Result<_>>()?,
+        spec: altered.spec,
+    })
+}
+
+fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Result<()> {
+    let is_taken = |name: &str| spec.columns.iter().any(|column| column.name == name);
+    let taken = |name: &str| {
+        carry(Error::new(Code::AlreadyExists, format!("the column \"{name}\" already exists")))
+    };
+    match operation {
+        Operation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+            let column = ddl::column(column_def)?;
+            if is_taken(&column.name) {
+                return if *if_not_exists { Ok(()) } else { Err(taken(&column.name)) };
+            }
+            if !column.nullable {
+                let why = "the rows that are already saved have NULL there";
+                return Err(unsupported(format!("\"{}\" cannot be NOT NULL: {why}", column.name)));
+            }
+            spec.columns.push(column);
+            ddl::check_width(spec.columns.len())?;
+        }
+        Operation::RenameColumn { old_column_name, new_column_name } => {
+            let at = ddl::column_position(spec, &name_of(old_column_name))?;
+            let name = checked_name(&name_of(new_column_name))?;
+            if is_taken(&name) {
+                return Err(taken(&name));
+            }
+            spec.columns[at].name = name;
+        }
+        Operation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
+            spec.name = relation_name(name)?;
+            if catalog.has_name(&spec.name) {
+                let message = format!("{:?} already exists", spec.name);
+                return Err(carry(Error::new(Code::AlreadyExists, message)));
+            }
+        }
+        Operation::SetOptionsParens { options } => {
+            for option in options {
+                match ddl::key_and_value(option)? {
+                    (key, value) if key == "retention" => ddl::set_option(spec, &key, &value)?,
+                    (key, _) => {
+                        return Err(unsupported(format!(
+                            "\"{key}\" cannot be changed: {WHAT_CAN_BE_DONE}"
+                        )));
+                    }
+                }
+            }
+            ddl::check_retention(spec)?;
+        }
+        _ => return Err(unsupported(WHAT_CAN_BE_DONE)),
+    }
+    Ok(())
+}
+
+/// The plainest text that means over the altered table what the view meant over the former one.
+fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
+    let name = quoted_name(&altered.spec.name);
+    let pairs = former.spec.columns.iter().zip(&altered.spec.columns);
+    let columns = pairs.map(|(former, altered)| match former.name == altered.name {
+        true => quoted_name(&former.name),
+        false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
+    });
+    let as_before = format!("(SELECT {} FROM {name})", Vec::from_iter(columns).join(", "));
+
+    let meant = meaning(&view.select, former)?;
+    let candidates = [
+        view.select.clone(),
+        reading_from(&view.select, &former.spec.name, &name)?,
+        reading_from(&view.select, &former.spec.name, &as_before)?,
+    ];
+    let means_the_same = |select: &String| meaning(select, altered).is_ok_and(|it| it == meant);
+    candidates.into_iter().find(means_the_same).ok_or_else(|| {
+        bad_sql(format!("the view \"{}\" cannot follow this change; drop it first", view.name))
+    })
+}
+
+/// A view's fragment, in which columns go by their positions, and the names of its own columns.
+fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
+    let tables = [(table.id, Arc::new(table.clone()))].into();
+    let catalog = Catalog { tables, ..Catalog::default() };
+    let plan = typed(syntax::parse_query(select)?, &catalog, None)?;
+    let names = plan.schema().fields().iter().map(|field| field.name().clone()).collect();
+    Ok((ddl::view_fragment(plan)?.encode(table).map_err(carry)?, names))
+}
+
+/// A query with another source in the place of a table, under that table's name.
+fn reading_from(select: &str, table: &str, source: &str) -> Result<String> {
+    let mut query = syntax::parse_query(select)?;
+    let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
+    let source = &sample.body.as_select().expect("it was written as a SELECT").from[0].relation;
+    let _ = query.visit(&mut Substitution { table, source });
+    Ok(syntax::sql_of(&query))
+}
+
+struct Substitution<'a> {
+    table: &'a str,
+    source: &'a TableFactor,
+}
+
+impl VisitorMut for Substitution<'_> {
+    type Break = ();
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, alias: given, .. } = factor
+            && relation_name(name).is_ok_and(|name| name == self.table)
+        {
+            let given = given.take();
+            *factor = self.source.clone();
+            if let TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. } = factor
+            {
+                alias.name = Ident::with_quote('"', self.table);
+                *alias = given.unwrap_or_else(|| alias.clone());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
