@@ -76,9 +76,12 @@ struct Joins {
     sides: Vec<Option<(SideOutline, SchemaRef)>>,
     /// The last plans that were made from this one, and by which statistics.
     placed: Mutex<VecDeque<(JoinStatistics, PlannedQuery)>>,
-    /// For a number of results supplied: what they last were, and the fragments that followed.
-    filled: Mutex<BTreeMap<usize, (Vec<Supplied>, Vec<Fragment>)>>,
+    /// What each stage after the first last came to.
+    filled: Mutex<BTreeMap<usize, FilledStage>>,
 }
+
+/// The results of the earlier stages, and the fragments that they gave.
+type FilledStage = (Vec<Supplied>, Vec<Fragment>);
 
 impl Joins {
     async fn of(outline: &Outline, catalog: &NumberedCatalog) -> Result<Option<Arc<Self>>> {
