@@ -184,6 +184,7 @@ impl Tally {
             (&Mode { descending }, _) => self.mode(descending),
             (&Regression(statistic), _) => self.regression(statistic)?,
             (ApproxTopK(_) | ArrayAgg | ArrayAggDistinct, _) => bail!("a list is not one value"),
+            (State(_), _) => bail!("no query as written asks for a state"),
         })
     }
 

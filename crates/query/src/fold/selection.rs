@@ -63,6 +63,11 @@ impl Selection {
         Ok(Selected { columns: self.outputs.evaluate(passed)?, rows: passed.num_rows() })
     }
 
+    /// As [`Program::evaluate_coded`], for a selection without a filter.
+    pub fn first_coded(&self, batch: &RecordBatch) -> Result<(ArrayRef, Option<Vec<u32>>)> {
+        self.outputs.evaluate_coded(batch)
+    }
+
     /// Applies it to at most so many of a tile's rows, which are taken from the tile.
     pub fn take_from(&self, tile: &mut Tile, most_rows: usize) -> Result<Selected> {
         let slice = tile.next_slice(most_rows)?;
