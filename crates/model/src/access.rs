@@ -4,7 +4,11 @@
 //! statement is planned against [the part of the catalog](Rights::visible) that its token may see,
 //! so no plan, listing or error message can mention any other table.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -126,7 +130,13 @@ impl Rights {
         let mut plain_views = catalog.plain_views.clone();
         plain_views.retain(|name, _| scope.contains(name));
         // Each field is named, so that a new one is not shown to every token by oversight.
-        Arc::new(Catalog { version: catalog.version, tables, views, plain_views })
+        Arc::new(Catalog {
+            version: catalog.version,
+            tables,
+            views,
+            plain_views,
+            uncommitted: BTreeMap::new(),
+        })
     }
 }
 

@@ -155,6 +155,17 @@ pub struct Catalog {
     pub views: BTreeMap<ViewId, Arc<View>>,
     /// The plain views, by name.
     pub plain_views: BTreeMap<String, Arc<PlainView>>,
+    /// Empty, except in the catalog under which a transaction reads its own writes.
+    pub uncommitted: BTreeMap<TableId, Arc<Uncommitted>>,
+}
+
+/// What an open transaction has added to a table, which no worker knows of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uncommitted {
+    /// How many of the table's columns are committed.
+    pub committed_width: usize,
+    /// The transaction's rows, as an Arrow stream.
+    pub rows: Vec<u8>,
 }
 
 impl Catalog {

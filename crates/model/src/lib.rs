@@ -16,7 +16,7 @@ mod schema;
 
 pub use access::{Right, Rights, TableScope, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Digest, Entry, Extent, KeySet, TimeSpan};
-pub use catalog::{Catalog, PlainView, Table, View};
+pub use catalog::{Catalog, PlainView, Table, Uncommitted, View};
 pub use coverage::{Coverage, Overlap, Span};
 pub use error::{Code, Error, Result};
 pub use floor::Floor;

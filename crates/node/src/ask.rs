@@ -15,7 +15,7 @@ use tallyfold_sql::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Facts, Front, Writes, system};
+use crate::{Facts, Front, Writes, system, writes::RowsSoFar};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
@@ -94,7 +94,10 @@ impl Front {
         question: Question,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        let question = Question { transaction: Some(writes.steps().clone()), ..question };
+        let so_far =
+            || Arc::new(RowsSoFar { writes: writes.clone(), intake: self.intake.clone() }) as _;
+        let own_rows = (!writes.is_empty()).then(so_far);
+        let question = Question { transaction: Some(writes.steps().clone()), own_rows, ..question };
         self.answer(Some(writes), question, caller).await
     }
 

@@ -195,6 +195,24 @@ class Transactions(Writing):
         self.assertEqual(self.count(), 0)
         self.assertRaises(errors.UndefinedTable, self.count, f"{self.t}_new")
 
+    def test_it_reads_its_own_rows_and_columns(self):
+        self.db.execute(f"CREATE MATERIALIZED VIEW {self.t}_v AS SELECT count(*), sum(n) FROM {self.t}")
+        self.db.execute(f"INSERT INTO {self.t} (n, name) VALUES (4, 'old'), (5, 'old')")
+        mine = functools.partial(self.one, db=self.db)
+        with self.db.transaction(force_rollback=True):
+            self.fill()
+            self.assertEqual(self.db.execute(f"SELECT * FROM {self.t} ORDER BY n").fetchall()[:3], ROWS)
+            self.assertEqual((self.rows(f"{self.t}_v", self.db), self.count()), ([(5, 15)], 2))
+            self.assertEqual(mine(f"""SELECT count(DISTINCT name), percentile_disc(0.5) WITHIN GROUP (ORDER BY n),
+                avg(n), approx_count_distinct(n) FROM {self.t}"""), (3, 3, 3, 5))
+            self.db.execute(f"ALTER TABLE {self.t} ADD extra INT, RENAME name TO label")
+            self.db.execute(f"INSERT INTO {self.t} (n, extra) SELECT a.n, g FROM {self.t} a, generate_series(1, 10000) g")
+            self.assertEqual(mine(f"SELECT count(*), count(extra), max(label) FROM {self.t} WHERE n > 3"), (20002, 20000, "old"))
+            self.db.execute(f"CREATE TABLE {self.t}_new (n INT); INSERT INTO {self.t}_new VALUES (1), (4)")
+            self.assertEqual(mine(f"SELECT count(*) FROM {self.t} JOIN {self.t}_new USING (n)"), (20002,))
+            self.db.execute(f"INSERT INTO {self.t} (n, label) SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n")
+            self.assertRaisesRegex(errors.FeatureNotSupported, "commit first", self.count, db=self.db)
+
     def test_a_rollback_takes_back_rows_that_were_staged(self):
         with self.db.transaction():
             self.db.execute(f"INSERT INTO {self.t} (n) VALUES (1)")

@@ -38,7 +38,7 @@ mod tuning;
 mod worker;
 
 pub use gateway::{
-    Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+    Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Question, Stats,
     authorize_step,
 };
 pub use log::QueryId;

@@ -76,7 +76,7 @@ pub use aggregate::statistic_of;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
-pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
+pub use insert::{Insert, InsertSource, encode_rows, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
     SideStore, SideUse, SideVersion, SmallSide, is_several_matches, may_match_several, sides_of,

@@ -35,6 +35,7 @@ use tallyfold_model::{Catalog, Code, Error, Table};
 use crate::{
     InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
+    insert::with_uncommitted,
     scalar,
     seal::in_batches,
     series::series,
@@ -214,11 +215,15 @@ impl ContextProvider for Names<'_> {
             let nullable =
                 |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
             let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
-            return Ok(Arc::new(Stored {
+            let stored = Arc::new(Stored {
                 table: table.clone(),
                 schema: Arc::new(schema),
                 size: InputSize::default(),
-            }));
+            });
+            return match self.catalog.uncommitted.get(&table.id) {
+                Some(uncommitted) => Ok(Arc::new(Expanded(with_uncommitted(stored, uncommitted)?))),
+                None => Ok(stored),
+            };
         }
         if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
             return self.view(&view.select);

@@ -290,6 +290,33 @@ mod tests {
     }
 
     #[test]
+    fn batches_from_before_and_after_a_new_column_share_a_block() {
+        let outlines = [BatchOutline { rows: 3, times: None }; 3];
+        let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
+        let nulls: ArrayRef = Arc::new(Int64Array::new_null(3));
+        let copy = |columns: &[&ArrayRef]| {
+            let mut out = Writer::new();
+            out.columns(3, &Vec::from_iter(columns.iter().copied().cloned())).unwrap();
+            Bytes::from(out.into_bytes())
+        };
+        let block_of = |inputs: &[Input]| {
+            let Block { head, body, .. } =
+                Block::write(&decode(&outlines, inputs).unwrap(), 1000).unwrap();
+            BlockReader::untyped(&head, Arc::new(body)).unwrap()
+        };
+        let narrow = block_of(&[(); 3].map(|()| Input::Copy(copy(&[&ids]))));
+        let wide = copy(&[&ids, &ids]);
+        let mixed = block_of(&[
+            Input::InBlock(narrow, 1),
+            Input::Copy(copy(&[&ids])),
+            Input::Copy(wide.clone()),
+        ]);
+        let back = copies_of(&outlines, &[0, 1, 2].map(|at| Input::InBlock(mixed.clone(), at)));
+        let padded = copy(&[&ids, &nulls]);
+        assert_eq!(back.unwrap(), [padded.clone(), padded, wide]);
+    }
+
+    #[test]
     fn a_block_is_decoded_once_when_its_batches_become_copies_again() {
         let outlines = [BatchOutline { rows: 10, times: None }; 50];
         let copies = Vec::from_iter((0..50i64).map(|batch| {

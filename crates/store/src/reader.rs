@@ -104,8 +104,15 @@ impl ShardReader {
         let projected = schema.project(&columns).expect("the columns are the table's").into();
         let mut morsels = Some(self.scan_where(scan, schema, Vec::new()));
         iter::from_fn(move || {
-            let tile = morsels.as_ref()?.next_tile().transpose()?;
-            let rows = tile.and_then(|tile| rows_of(tile, &columns, &projected));
+            let left = morsels.as_ref()?;
+            let rows = left.next_tile().transpose()?.and_then(|mut tile| {
+                let rows = rows_of(&mut tile, &columns, &projected)?;
+                // A tile with long texts comes in several slices.
+                if !tile.is_finished() {
+                    left.put_back(tile);
+                }
+                Ok(rows)
+            });
             morsels.take_if(|_| rows.is_err());
             Some(rows)
         })
@@ -137,7 +144,7 @@ impl ShardReader {
     }
 }
 
-fn rows_of(mut tile: Tile, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
+fn rows_of(tile: &mut Tile, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
     let slice = tile.next_slice(usize::MAX)?;
     let arrays = columns.iter().map(|&column| slice.column(column, None)).collect::<Result<_>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(slice.rows()));

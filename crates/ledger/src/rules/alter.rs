@@ -21,7 +21,12 @@ pub struct AlterTable {
 }
 
 impl State {
-    pub(super) fn alter_table(&mut self, at: Snapshot, alter: AlterTable, now_micros: Option<i64>) -> Result<()> {
+    pub(super) fn alter_table(
+        &mut self,
+        at: Snapshot,
+        alter: AlterTable,
+        now_micros: Option<i64>,
+    ) -> Result<()> {
         let AlterTable { id, alterations, spec, views } = alter;
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());

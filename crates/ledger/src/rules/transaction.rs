@@ -110,7 +110,9 @@ impl Step {
     /// Whether the commit has to know the time.
     pub(crate) fn needs_clock(&self) -> bool {
         match self {
-            Self::CreateTable(spec) | Self::AlterTable(AlterTable { spec, .. }) => spec.retention.is_some(),
+            Self::CreateTable(spec) | Self::AlterTable(AlterTable { spec, .. }) => {
+                spec.retention.is_some()
+            }
             other => matches!(other, Self::SoftDropTable { .. }),
         }
     }
@@ -165,7 +167,7 @@ impl Transaction {
     }
 
     /// Whether it has added rows to a table.
-    pub fn has_written(&self, table: TableId) -> bool {
+    pub fn has_inserted(&self, table: TableId) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Insert { id, .. } if *id == table))
     }
 
@@ -250,7 +252,7 @@ impl State {
                 Step::UndropTable { id, name } => self.undrop(at, TableId(resolve(id.0)), &name)?,
                 Step::AlterTable(alter) => {
                     let id = TableId(resolve(alter.id.0));
-self.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
+                    self.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
                 }
                 Step::Unchanged { id, name, since } => {
                     if self.has_changed(id, since) {

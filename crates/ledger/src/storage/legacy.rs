@@ -38,6 +38,7 @@ pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
         (id, Arc::new(Table { floor, ..Table::new(id, created, spec) }))
     });
     let catalog = Catalog {
+        uncommitted: BTreeMap::new(),
         version: old.catalog_version,
         tables: tables.collect(),
         views: old.views,

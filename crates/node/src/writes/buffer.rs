@@ -70,7 +70,8 @@ impl Buffer {
     }
 }
 
-fn joined<'a>(
+/// Some rows of a table as one batch, with all the columns that it has by now.
+pub(super) fn joined<'a>(
     table: &TableSpec,
     pieces: impl IntoIterator<Item = &'a RecordBatch>,
 ) -> Result<RecordBatch> {

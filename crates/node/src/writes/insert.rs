@@ -67,6 +67,7 @@ impl Front {
                 let checked =
                     self.host.bulk_of(bytes, move || conform(&owned.spec, &slice, count)).await?;
                 count += checked.num_rows();
+                pending.bytes += batch_bytes(&checked);
                 pending.buffer.push(checked, &table.spec, &self.intake)?;
             }
             let is_too_large_to_keep = is_last && pending.buffer.bytes() > IDLE_BUFFER_BYTES;

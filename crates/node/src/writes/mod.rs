@@ -11,6 +11,7 @@
 mod buffer;
 mod commit;
 mod insert;
+mod own_rows;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,6 +22,7 @@ use tallyfold_query::{Answer, Question};
 use tokio::time::Instant;
 
 use self::buffer::Buffer;
+pub(crate) use self::own_rows::RowsSoFar;
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
@@ -42,6 +44,8 @@ struct PendingRows {
     table: Arc<Table>,
     buffer: Buffer,
     staged: Vec<Arc<StagedBatch>>,
+    /// What all of them would take in memory.
+    bytes: usize,
 }
 
 impl Writes {
@@ -94,7 +98,7 @@ impl Front {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self { table, buffer: Buffer::default(), staged: Vec::new() }
+        Self { table, buffer: Buffer::default(), staged: Vec::new(), bytes: 0 }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.

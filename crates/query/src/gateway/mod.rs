@@ -10,6 +10,7 @@ mod explain;
 mod floors;
 mod gathering;
 mod joins;
+mod own_writes;
 mod planner;
 mod question;
 mod results;
@@ -31,6 +32,7 @@ use tallyfold_sql::Planner;
 use tokio::sync::{Semaphore, watch};
 
 pub use self::access::authorize_step;
+pub use self::own_writes::OwnRows;
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{

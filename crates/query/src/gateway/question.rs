@@ -11,7 +11,7 @@ use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights,
 use tallyfold_sql::{Insert, OutputColumn};
 use tokio::time::Instant;
 
-use super::CachedRows;
+use super::{CachedRows, OwnRows};
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -42,6 +42,8 @@ pub struct Question {
     pub rights: Rights,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
     pub transaction: Option<Transaction>,
+    /// The rows that this transaction has inserted, once it has changed anything.
+    pub own_rows: Option<Arc<dyn OwnRows>>,
 }
 
 impl Question {
@@ -83,6 +85,7 @@ impl Question {
             is_looping: false,
             rights: Rights::ALL,
             transaction: None,
+            own_rows: None,
         }
     }
 }

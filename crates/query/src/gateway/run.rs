@@ -173,13 +173,6 @@ impl<'a> Run<'a> {
             let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
             return Err(Error::new(Code::UnknownTable, message));
         }
-        if self.transaction.as_ref().is_some_and(|it| it.has_written(table.id)) {
-            let message = format!(
-                "a transaction cannot read {:?} after writing to it; commit first",
-                table.spec.name
-            );
-            return Err(Error::new(Code::Unsupported, message));
-        }
         Ok(table)
     }
 

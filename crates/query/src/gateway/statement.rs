@@ -109,7 +109,16 @@ impl<'a> Statement<'a> {
         match self.gateway.results.entry(self.question) {
             Some(entry) => entry.answer(self).await,
             None => {
-                let planned = self.plan().await?;
+                let mut planned = self.plan().await?;
+                if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
+                    let reading = timeout_at(self.deadline, self.catalog_with_own_writes(query));
+                    if let Some(catalog) =
+                        Box::pin(reading).await.map_err(|_| self.question.too_late())??
+                    {
+                        self.catalog = catalog;
+                        planned = self.plan().await?;
+                    }
+                }
                 self.execute(planned).await
             }
         }

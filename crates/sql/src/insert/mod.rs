@@ -1,6 +1,7 @@
 //! `INSERT`: which columns it fills, and where its rows come from.
 
 mod constants;
+mod uncommitted;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -16,6 +17,8 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, TableId};
 
+pub use self::uncommitted::encode_rows;
+pub(crate) use self::uncommitted::with_uncommitted;
 use crate::{
     Planner, Statement,
     ddl::{column_position, relation_name},

@@ -1,6 +1,7 @@
 //! Faults in segments whose batches are coded together, and in the merging of segments.
 
 use tallyfold_model::Span;
+use tallyfold_store::Scan;
 
 use crate::world::*;
 
@@ -108,5 +109,16 @@ fn a_scan_outlives_the_segments_that_it_began_on() {
         rest().await;
         assert_eq!(world.files(".segment").len(), 1);
         assert_eq!(begun.map(|rows| rows.unwrap().num_rows() as u64).sum::<u64>(), 16 * ROWS);
+    });
+}
+
+#[test]
+fn a_scan_gives_all_the_slices_of_a_tile_with_long_texts() {
+    WORDY.for_seeds(1, async |mut world| {
+        fill(&mut world).await;
+        rest().await;
+        let reader = world.store.local_reader(SHARD).unwrap();
+        let scan = Scan { columns: vec![0, 1], ..everything(Span::through(world.newest)) };
+        assert_eq!(scanned(&reader, scan).unwrap(), ids(0..16));
     });
 }

@@ -42,6 +42,9 @@ pub const PAGED: Setup = Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Co
 /// As that, with many batches to a tile.
 const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS, ..PAGED };
 
+/// As that, with one text so long that a tile is read in several slices.
+pub const WORDY: Setup = Setup { block_rows: 1 << 20, copy: Copy::wordy, ..CROWDED };
+
 pub fn table() -> TableSpec {
     let column =
         |name: &str, column_type| Column { name: name.into(), column_type, nullable: true };
@@ -76,6 +79,14 @@ impl Copy {
     fn repeating(serial: u64) -> Self {
         let districts = (0..ROWS).map(|row| format!("d{}{row}", serial % 2));
         Self::with(serial, StringArray::from_iter_values(districts))
+    }
+
+    fn wordy(serial: u64) -> Self {
+        let length = |row| if serial + row == 0 { 4 << 20 } else { 1 };
+        Self::with(
+            serial,
+            StringArray::from_iter_values((0..ROWS).map(|row| "d".repeat(length(row)))),
+        )
     }
 
     fn with(serial: u64, districts: StringArray) -> Self {

@@ -77,7 +77,7 @@ pub struct Transfer {
 /// Something that a transfer does between its debits and its credits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Extra {
-    /// Its first debit is so large that it is staged at once.
+    /// Its first debit is so large that it is staged at once, and it reads that back.
     Padding,
     /// It adds rows and takes them back.
     Savepoint,
@@ -116,7 +116,11 @@ impl Transfer {
             statements.push(format!("INSERT INTO debits SELECT {row}"));
         }
         statements.extend(match extra {
-            None | Some(Extra::Padding) => Vec::new(),
+            None => Vec::new(),
+            // This fails unless the transaction sees its own rows.
+            Some(Extra::Padding) => vec![format!(
+                "SELECT 1 / (count(*) = {parts})::INT FROM debits WHERE transfer = {number}"
+            )],
             Some(Extra::Savepoint) => vec![
                 "SAVEPOINT s".into(),
                 format!("INSERT INTO credits VALUES ({number}, 1000)"),

@@ -1,0 +1,50 @@
+//! A transaction's rows, for its own statements to read.
+
+use arrow::array::RecordBatch;
+use futures::{FutureExt, future::BoxFuture};
+use tallyfold_ingest::Intake;
+use tallyfold_model::{Code, Error, Result, Table};
+use tallyfold_query::OwnRows;
+
+use super::{PendingRows, Writes, buffer::joined};
+
+/// They are read into memory, and sent whole to the sandbox that plans the statement.
+const MOST_READ_BYTES: usize = 16 << 20;
+
+/// A transaction's rows as they were when one of its statements began.
+pub(crate) struct RowsSoFar {
+    pub writes: Writes,
+    pub intake: Intake,
+}
+
+impl OwnRows for RowsSoFar {
+    fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>> {
+        let reading = async {
+            match self.writes.rows.get(&table.id) {
+                Some(pending) => pending.read(table, &self.intake).await,
+                None => joined(&table.spec, []),
+            }
+        };
+        reading.boxed()
+    }
+}
+
+impl PendingRows {
+    /// All of them, in order, with the columns that the table has by now.
+    pub(super) async fn read(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+        if self.bytes > MOST_READ_BYTES {
+            let message = format!(
+                "a transaction can read back {} MiB of the rows that it has added to {:?}; commit first",
+                MOST_READ_BYTES >> 20,
+                table.spec.name
+            );
+            return Err(Error::new(Code::Unsupported, message));
+        }
+        let mut pieces = Vec::new();
+        for staged in &self.staged {
+            pieces.push(intake.staged_rows(staged).await?);
+        }
+        pieces.push(self.buffer.rows(&table.spec)?);
+        joined(&table.spec, &pieces)
+    }
+}

@@ -1,0 +1,44 @@
+//! A table as the transaction sees it that has added rows or columns to it.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource, ident, lit},
+};
+use tallyfold_model::Uncommitted;
+
+use crate::{
+    error::carry,
+    names::in_memory,
+    sandboxed::{read_batch, write_batch},
+};
+
+/// Some rows in the form of [`Uncommitted::rows`].
+pub fn encode_rows(rows: &RecordBatch) -> tallyfold_model::Result<Vec<u8>> {
+    write_batch(rows)
+}
+
+/// The committed rows, with NULL in the columns that are not, and then the transaction's own.
+pub(crate) fn with_uncommitted(
+    stored: Arc<dyn TableSource>,
+    uncommitted: &Uncommitted,
+) -> Result<LogicalPlan> {
+    let schema = stored.schema();
+    let columns = schema.fields().iter().enumerate().map(|(at, field)| {
+        Ok(match at < uncommitted.committed_width {
+            true => ident(field.name()),
+            false => lit(ScalarValue::try_from(field.data_type())?).alias(field.name()),
+        })
+    });
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let committed = LogicalPlanBuilder::scan("committed", stored, None)?.project(columns)?;
+    let rows = read_batch(uncommitted.rows.clone().into()).map_err(carry)?;
+    if rows.num_rows() == 0 {
+        return committed.build();
+    }
+    let rows = in_memory(RecordBatch::try_new(schema, rows.columns().to_vec())?)?;
+    committed.union(LogicalPlanBuilder::scan("uncommitted", rows, None)?.build()?)?.build()
+}
