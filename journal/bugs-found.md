@@ -333,6 +333,7 @@ With a cached plan the query came first, the worker asked for the page, and the 
 
 **A manifest's draft stayed on the disk** (seed 256). A write failed at the sync of its folder, the next failed at the sync of its draft, and the third found the first one's file good. Drafts were cleared only when the catalog or the layout changed.
 No test had two failures in a row at different steps. The simulation's audit, which compares the replicas' manifests byte for byte, found it. A failed write now brings on a clearing.
+
 ## While rebuilding the planner
 
 **A window on a `DATE` time column lost its rows** (by reading). A scan turns the window into a range for the zone maps, and that range was in microseconds where a date is stored in days. `WHERE day >= '2026-12-31'` found nothing.
@@ -340,3 +341,14 @@ No test or fuzzer filtered on a `time_column` that was a `DATE`. The range is no
 
 **The edge of a window reached outside the window** (by the differential fuzzer, before it was released). Where a query and a cached partial have the same start, the test of fit leaves that start out, and so reports an edge from the beginning of the bucket.
 The old code added the edge to the query's filter, and the new planner put it in the window's place. It needs a cached edge whose start a later query shares, which no story had. A [plan as text](../crates/query/src/gateway/planner/plans.txt) now does.
+
+## By the independent check of sealing
+
+**A query that waited through a give-up did not say so.** It began again at the new snapshot and rightly left the batches out, but the result cache took the tables for `given_up` from the catalog of the statement's start.
+The bug came from a merge of two changes, and the stories asked only after the give-up. A result now keeps the tables that its run saw.
+
+**A gateway that was cut from a busy leader got no other.** A voter's offer to lead was noted in the score that compares disks, and the next quick append took it back. The test of it had no load. The offer now has a field of its own.
+
+**An epoch that had its rows and no manifest could not be given up.** After all of a partition's disks were rolled back, the table could never be listed again, and the cluster was never healthy. The stories destroyed rows, or rows and manifests, but never a manifest alone.
+
+**A worker named a home in another site** while its own site had no gateway, and the producer never came back. It now names itself.

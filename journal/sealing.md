@@ -91,7 +91,8 @@ MEASURED
 ## Not done
 
 - A listing, like a replay, now needs the partitions of the sealed epochs that it covers.
-- A manifest that is lost on every holder while the rows survive leaves queries right, but its batches cannot be listed or replayed, and the cluster is not `healthy` until they expire. A cluster of one has only one copy.
+- A manifest that is lost on every holder while the rows survive leaves queries right, but its batches cannot be listed or replayed, and the cluster is not `healthy` until they expire or are given up.
+  Segments know all of an entry but its seq, so a holder could be taught to rebuild the manifest. A cluster of one has only one copy.
 - After a loss, `as_of` an earlier snapshot that held a lost batch is refused whatever the question.
 - Losses are tested by stories, and not by the simulation.
 - A worker keeps about 200 B of memory and one file for each of its epochs.

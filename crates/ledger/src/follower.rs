@@ -154,6 +154,11 @@ impl Follower {
         self.0.archive.lacking(partition)
     }
 
+    /// The snapshot through which this worker has every manifest of a shard.
+    pub fn manifested(&self, shard: Shard) -> Snapshot {
+        self.0.archive.manifested(shard)
+    }
+
     /// Returns only if this node can never take part, with the reason.
     pub async fn refused(&self) -> Error {
         self.0.cluster.refusal.wait().await.clone()

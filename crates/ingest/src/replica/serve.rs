@@ -36,13 +36,14 @@ impl Replica {
             let store = store.clone();
             async move { Ok(store.read(shard, wanted, Fetch::PAGE_BYTES).await) }
         });
-        let store = self.store.clone();
+        let replica = self.clone();
         self.net.serve(move |_, TakeInventory(shard, span)| {
-            let store = store.clone();
+            let store = replica.store.clone();
+            let manifested = replica.follower.manifested(shard);
             async move {
                 let followed = store.followed(shard);
                 let rest = Span { after: span.after.max(followed), ..span };
-                Ok(Inventory { followed, attempts: store.attempts(shard, rest).await? })
+                Ok(Inventory { followed, manifested, attempts: store.attempts(shard, rest).await? })
             }
         });
     }

@@ -33,6 +33,8 @@ const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// overlap count as one, since a single late sync holds up all that are in flight.
 const SLOW_APPENDS: u8 = 8;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A voter's offer to lead lapses after this long. A gateway that is still cut off has it renewed.
+const OFFER_LASTS: Duration = Duration::from_secs(3);
 
 /// From a leader to the voters.
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,8 @@ struct Rival {
     score: u8,
     /// When the last append that counted had been synced here.
     counted_until: Option<Instant>,
+    /// When it last offered to lead, for a gateway that cannot reach this leader.
+    volunteered: Option<Instant>,
 }
 
 impl Rivals {
@@ -65,7 +69,7 @@ impl Rivals {
     /// now for the peer and its disk.
     pub(super) fn compare(&self, peer: NodeId, start: Instant, sent: Instant) {
         let mut rivals = self.0.lock();
-        let Rival { score, counted_until } = rivals.entry(peer).or_default();
+        let Rival { score, counted_until, .. } = rivals.entry(peer).or_default();
         if Some(start) < *counted_until {
             return;
         }
@@ -75,7 +79,10 @@ impl Rivals {
     }
 
     pub(super) fn is_better(&self, peer: NodeId) -> bool {
-        self.0.lock().get(&peer).is_some_and(|rival| rival.score == SLOW_APPENDS)
+        self.0.lock().get(&peer).is_some_and(|rival| {
+            let has_offered = rival.volunteered.is_some_and(|at| at.elapsed() < OFFER_LASTS);
+            has_offered || rival.score == SLOW_APPENDS
+        })
     }
 
     pub(super) fn forget(&self) {
@@ -100,7 +107,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
     });
     node.serve(|node, voter, Volunteer| async move {
-        node.rivals.0.lock().entry(voter).or_default().score = SLOW_APPENDS;
+        node.rivals.0.lock().entry(voter).or_default().volunteered = Some(Instant::now());
         Ok(())
     });
 }

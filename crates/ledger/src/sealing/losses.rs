@@ -28,7 +28,9 @@ const MOST_LISTED: usize = 100_000;
 pub struct Inventory {
     /// It has every batch through this snapshot.
     pub followed: Snapshot,
-    /// If that is not the whole span, the attempts of which it has a good copy. Some may lie outside.
+    /// It has every manifest through this snapshot.
+    pub manifested: Snapshot,
+    /// If it has not followed the whole span, the attempts of which it has a good copy. Some may lie outside.
     pub attempts: BTreeSet<Attempt>,
 }
 
@@ -69,8 +71,11 @@ impl Node {
                 }
             }
             let followed = inventories.iter().map(|it| it.followed).max().unwrap_or_default();
-            rest.after = span.through.max(followed);
-            if span.through <= followed {
+            // Rows whose manifest is lost can never be listed, verified or replayed, so they are lost too.
+            let manifested = inventories.iter().map(|it| it.manifested).max().unwrap_or_default();
+            let intact = followed.min(manifested);
+            rest.after = span.through.max(intact);
+            if span.through <= intact {
                 continue;
             }
             let Some(mut entries) =

@@ -66,6 +66,27 @@ async fn a_gateway_that_is_cut_from_the_leader_gets_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_is_cut_from_a_busy_leader_gets_another() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, 3, 3, |_| {}).await;
+        let leader = cluster.leader(0).await;
+        let stranded = (leader + 1) % 3;
+        let writer = Writer::open(cluster.ledger(stranded)).await;
+        let busy = Writer::open(cluster.ledger(leader)).await;
+        let load = async {
+            for seq in 1.. {
+                busy.save(seq).await.unwrap();
+            }
+        };
+        cluster.network.cut(NodeId(leader), NodeId(stranded));
+        tokio::select! {
+            took = time_to_save(&writer, 0) => assert!(took < ms(6000), "seed {seed}: {took:?}"),
+            () = load => unreachable!("the load has no end"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_with_a_slow_disk_makes_way_unless_all_are_as_slow() {
     for (seed, delay) in (0..6).zip([ms(150), ms(500), ms(1500)].into_iter().cycle()) {
         let mut cluster = Cluster::new(seed, 3, 3, |_| {}).await;

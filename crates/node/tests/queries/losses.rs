@@ -20,6 +20,8 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("rotten_batches_are_listed_and_leave_every_summary", || rot().boxed_local()),
     ("wiped_replicas_lose_their_manifests_too", || wipe().boxed_local()),
+    ("an_epoch_that_has_lost_only_its_manifest", || lost_manifest().boxed_local()),
+    ("a_query_that_waited_names_what_was_given_up", || waiting_query().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -180,5 +182,52 @@ async fn wipe() -> Result<()> {
     ensure!(scene.save(0..200).await? == doomed.len());
     scene.expect(0..200).await?;
     ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
+    Ok(())
+}
+
+async fn lost_manifest() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..120).await?;
+    scene.becomes_healthy().await?;
+    for replica in scene.replicas.clone() {
+        let disk = &scene.cluster.machines[replica.0 as usize];
+        let manifest = disk.image().files.into_keys().find(|it| it.starts_with("manifests/"));
+        disk.remove(&manifest.context("nothing was sealed")?)?;
+    }
+    for replica in scene.replicas.clone() {
+        scene.cluster.restart(replica).await;
+    }
+    catch_up().await;
+    ensure!(scene.expect(0..120).await?.is_empty());
+    ensure!(scene.cluster.partitions_of("t").await.is_err(), "the epoch cannot be listed");
+
+    let (table, lost) = scene.cluster.steward().lost("t").await?;
+    let [lost] = &lost[..] else { anyhow::bail!("{lost:?}") };
+    ensure!(lost.entries.is_empty() && lost.unlisted.len() == 1, "{lost:?}");
+    let batches = lost.loss.amount(table.floor).batches;
+    scene.cluster.steward().give_up("t", batches).await?;
+    scene.becomes_healthy().await?;
+    let left = scene.cluster.partitions_of("t").await?;
+    ensure!(left.len() as u64 == 120 - batches);
+    scene.expect(left.keys().map(|(_, seq)| *seq)).await.map(drop)
+}
+
+async fn waiting_query() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..120).await?;
+    for replica in scene.replicas.clone() {
+        scene.cluster.restart_from(replica, DiskImage::default()).await;
+    }
+    catch_up().await;
+    let give_up = async {
+        sleep(Duration::from_secs(2)).await;
+        let (table, lost) = scene.cluster.steward().lost("t").await?;
+        let batches = lost[0].loss.amount(table.floor).batches;
+        scene.cluster.steward().give_up("t", batches).await?;
+        anyhow::Ok(batches)
+    };
+    let (reply, batches) = tokio::join!(scene.cluster.ask(SUMS, None), give_up);
+    let given_up = reply?.given_up;
+    ensure!(given_up.len() == 1 && given_up[0]["batches"] == batches?, "{given_up:?}");
     Ok(())
 }

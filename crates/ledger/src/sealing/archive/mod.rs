@@ -164,6 +164,13 @@ impl Archive {
         shelves.map(|(_, shelf)| (!shelf.is_cut).then(|| lacking(shelf))).sum()
     }
 
+    /// The snapshot through which a shard's epochs are known, and all their manifests are held.
+    pub fn manifested(&self, shard: Shard) -> Snapshot {
+        let known = self.known.lock();
+        let Some(shelf) = known.shelves.get(&shard) else { return Snapshot::EMPTY };
+        shelf.lacking.values().next().map_or(shelf.listed, |first| first.span.after)
+    }
+
     /// See [`crate::Follower::replay`].
     pub async fn replay(
         self: &Arc<Self>,

@@ -4,12 +4,12 @@
 //! changed, and runs the plan if so. The others wait for that. So a text runs once at a time, at the
 //! newest snapshot, and the more clients ask it, the more each run answers.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Catalog, Result, Snapshot};
+use tallyfold_model::{Catalog, Result, Snapshot, Table};
 use tallyfold_sql::{OutputColumn, PlannedQuery, Weight, batch_bytes};
 use tokio::{
     sync::watch,
@@ -48,6 +48,8 @@ struct State {
 struct Version {
     snapshot: Snapshot,
     rows: Arc<RecordBatch>,
+    /// The tables as the run last saw them. It may have met a loss after its statement began.
+    tables: Vec<Arc<Table>>,
     rows_covered: u64,
     row_bytes: u64,
 }
@@ -180,6 +182,7 @@ impl CachedQuery {
         let version = Version {
             snapshot: answer.snapshot,
             rows: Arc::new(concat_batches(self.plan.schema(), &batches).or_model()?),
+            tables: answer.tables,
             rows_covered: answer.stats.rows_covered(),
             row_bytes: answer.stats.row_bytes(),
         };
@@ -204,15 +207,13 @@ impl CachedQuery {
     }
 
     fn serve(&self, entry: &Arc<Entry>, version: Version, statement: &Statement) -> Answer {
-        let Version { snapshot, rows, rows_covered, row_bytes } = version;
+        let Version { snapshot, rows, tables, rows_covered, row_bytes } = version;
         let stats = statement.stats.clone();
         stats.costs().rows_covered = rows_covered;
         stats.costs().row_bytes = row_bytes;
         let batch = (rows.num_rows() > 0).then(|| rows.clone());
-        let ids = BTreeSet::from_iter(self.footprints.iter().map(|it| it.table.id));
-        let tables = ids.iter().filter_map(|id| statement.catalog.tables.get(id).cloned());
         Answer {
-            tables: tables.collect(),
+            tables,
             columns: self.plan.columns.clone(),
             rows: stream::iter(batch).map(|rows| Ok(RecordBatch::clone(&rows))).boxed(),
             cached: Some(CachedRows { entry: entry.clone(), rows }),
