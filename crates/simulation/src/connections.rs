@@ -36,7 +36,7 @@ impl Connections for World {
     }
 
     async fn run(connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
-        parsed(&while_alive(&connection.node.clone(), connection.run(sql)).await?)
+        parsed(&while_alive(&connection.node.clone(), Box::pin(connection.run(sql))).await?)
     }
 }
 

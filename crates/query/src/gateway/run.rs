@@ -32,7 +32,6 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
-    pub transaction: Option<Transaction>,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -69,7 +68,6 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: question.may_cache(),
-            transaction: question.transaction.clone(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
