@@ -1,12 +1,10 @@
-//! What a node says on standard error: a line of JSON for each event, or text for a person.
+//! What a node or a consumer says on standard error: a line of JSON for each event, or text for a person.
 
 use std::io::{self, IsTerminal};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
-
-use crate::settings::Settings;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -17,13 +15,14 @@ pub enum Format {
     Text,
 }
 
-pub fn start(settings: &Settings) -> Result<()> {
-    let levels = std::env::var("TALLYFOLD_LOG").unwrap_or_else(|_| settings.log.clone());
+/// `TALLYFOLD_LOG` overrides the levels.
+pub fn start(levels: &str, format: Format) -> Result<()> {
+    let levels = std::env::var("TALLYFOLD_LOG").unwrap_or_else(|_| levels.into());
     let filter = EnvFilter::try_new(&levels).with_context(|| format!("log levels {levels:?}"))?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // A full disk must not turn a line that cannot be written into a panic.
     let log = log.log_internal_errors(false);
-    match (settings.log_format, io::stderr().is_terminal()) {
+    match (format, io::stderr().is_terminal()) {
         (Format::Json, _) | (Format::Auto, false) => {
             log.json().flatten_event(true).with_span_list(false).init();
         }

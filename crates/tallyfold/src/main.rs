@@ -7,6 +7,7 @@ mod cluster;
 mod connect;
 mod demo;
 mod http;
+mod kafka;
 mod load;
 mod log;
 mod memory;
@@ -49,6 +50,8 @@ enum Command {
     Sql(shell::Args),
     /// Add the rows of files to a table
     Load(load::Args),
+    /// Save each record of a Kafka topic in a table, exactly once
+    Kafka(Box<kafka::Args>),
     /// Ask a question, and check the answer by recomputing it here from its rows
     Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Token(args) => on_all_cores(security::tokens::run(args)),
         Command::Sql(args) => return exit_code(on_all_cores(shell::run(args))),
         Command::Load(args) => on_all_cores(load::run(args)),
+        Command::Kafka(args) => on_all_cores(kafka::run(*args)),
         Command::Sandbox(args) => sandbox::run(args),
         Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),

@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.check {
         return Ok(());
     }
-    crate::log::start(&settings)?;
+    crate::log::start(&settings.log, settings.log_format)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
         .thread_stack_size(STACK_BYTES)

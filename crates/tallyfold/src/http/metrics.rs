@@ -61,9 +61,13 @@ pub async fn page(State(app): Shared) -> impl IntoResponse {
     traffic(ours, &app.metrics.net.traffic());
     let help = "Time from a request's headers to its response's";
     ours.register("http_request_seconds", help, app.metrics.request_seconds.clone());
+    exposition(&registry)
+}
 
+/// The reply to a scraper.
+pub fn exposition(registry: &Registry) -> impl IntoResponse + use<> {
     let mut page = String::new();
-    prometheus_client::encoding::text::encode(&mut page, &registry).expect("a String takes all");
+    prometheus_client::encoding::text::encode(&mut page, registry).expect("a String takes all");
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], classic(&page))
 }
 

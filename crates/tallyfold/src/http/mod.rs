@@ -30,6 +30,7 @@ use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
 
 pub use cluster::Identity;
+pub use metrics::exposition;
 pub use server::Server;
 
 use self::{body::Uploads, failure::Failure, metrics::Metrics};

@@ -1,0 +1,107 @@
+//! The Tallyfold cluster, as a consumer uses it. Every request is safe to repeat, and is repeated
+//! until the cluster gives a verdict.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tallyfold_model::TableSpec;
+use tallyfold_workload::{
+    client::{Client, Failure, Format, Question},
+    gateways::Gateways,
+};
+
+use super::persist;
+use crate::connect::{self, Connection};
+
+pub struct Cluster {
+    gateways: Gateways,
+}
+
+/// What became of a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Appended {
+    /// It counts, and its producer's offset has passed its end.
+    Saved,
+    /// Its producer's offset was not at its start. Another consumer has most likely been faster.
+    Overtaken,
+}
+
+impl Cluster {
+    pub fn new(args: &connect::Args) -> Self {
+        Self { gateways: Gateways::new(Connection::new(args).clients) }
+    }
+
+    /// The columns that a table has now, if it exists.
+    pub async fn table(&self, name: &str) -> Result<Option<TableSpec>> {
+        let tables = self.request(|client| async move { client.tables().await }).await?;
+        tables.iter().find(|table| table.name == name).map(connect::spec_of).transpose()
+    }
+
+    pub async fn execute(&self, sql: &str) -> Result<()> {
+        let question = &Question::new(sql);
+        self.request(|client| async move { client.ask(question).await }).await?;
+        Ok(())
+    }
+
+    /// The offsets of all of a table's producers.
+    pub async fn offsets(&self, table: &str) -> Result<BTreeMap<String, u64>> {
+        let all = self.request(|client| async move { client.offsets(table, None).await }).await?;
+        Ok(all.into_iter().map(|listed| (listed.producer, listed.offset)).collect())
+    }
+
+    pub async fn offset(&self, table: &str, producer: &str) -> Result<u64> {
+        let list = |client: Client| async move { client.offsets(table, Some(producer)).await };
+        Ok(self.request(list).await?.first().map_or(0, |listed| listed.offset))
+    }
+
+    /// Saves the rows of a range of offsets, given as an Arrow stream.
+    pub async fn append(
+        &self,
+        table: &str,
+        producer: &str,
+        offsets: &Range<u64>,
+        body: &Bytes,
+    ) -> Result<Appended, Failure> {
+        let attempt = |client: &Client| {
+            let client = client.clone();
+            async move {
+                client.append(table, producer, offsets.clone(), Format::Arrow, body.clone()).await
+            }
+        };
+        let save = || async { self.gateways.save(table, producer, attempt).await.outcome };
+        verdict(persist("saving a batch", save, Failure::is_retryable).await)
+    }
+
+    /// Passes over a range of offsets that has no rows to save.
+    pub async fn advance(
+        &self,
+        table: &str,
+        producer: &str,
+        offsets: &Range<u64>,
+    ) -> Result<Appended, Failure> {
+        let advance =
+            |client: Client| async move { client.advance(table, producer, offsets.clone()).await };
+        verdict(self.request(advance).await)
+    }
+
+    async fn request<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn(Client) -> Attempt,
+    ) -> Result<T, Failure> {
+        let request = || async { self.gateways.request(|it| attempt(it.clone())).await.outcome };
+        persist("asking Tallyfold", request, Failure::is_retryable).await
+    }
+}
+
+fn verdict<T>(outcome: Result<T, Failure>) -> Result<Appended, Failure> {
+    match outcome {
+        Ok(_) => Ok(Appended::Saved),
+        Err(failure) if is_refusal(&failure, "conflict") => Ok(Appended::Overtaken),
+        Err(failure) => Err(failure),
+    }
+}
+
+pub fn is_refusal(failure: &Failure, code: &str) -> bool {
+    matches!(failure, Failure::Refused(refusal) if refusal.code == code)
+}

@@ -1,0 +1,220 @@
+//! From the values of records to a table's rows, by the rules that the cluster has for any batch.
+//!
+//! A record is good or bad by itself, whatever its neighbours are, since another consumer will cut the
+//! log elsewhere. Records of one line each are read as one body, which is much faster. If that fails,
+//! they are split until each bad record stands alone.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result, ensure};
+use arrow::{array::RecordBatch, compute::concat_batches};
+use krafka::ConsumerRecord;
+use serde::de::IgnoredAny;
+use tallyfold_ingest::{Format, check};
+use tallyfold_model::{Error, TableSpec};
+
+/// Some records that do not read as one body are split into so many parts.
+const PARTS: usize = 16;
+/// The memory that the rows of one body may take.
+const LARGEST_ROWS_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RecordFormat {
+    /// An object, or several with one on each line
+    Json,
+    /// One or more rows, with no header
+    Csv,
+}
+
+#[derive(PartialEq)]
+pub struct Decoder {
+    table: TableSpec,
+    format: RecordFormat,
+    /// What stands before the records in a body.
+    header: String,
+}
+
+pub struct Decoded {
+    pub rows: RecordBatch,
+    pub rejects: Vec<Reject>,
+}
+
+/// A record that gives no rows, because some part of it does not fit the table.
+pub struct Reject {
+    pub record: ConsumerRecord,
+    pub why: String,
+}
+
+impl Decoder {
+    pub fn new(
+        table: TableSpec,
+        format: RecordFormat,
+        columns: Option<Vec<String>>,
+    ) -> Result<Self> {
+        ensure!(columns.is_none() || format == RecordFormat::Csv, "--columns is only for CSV");
+        let all = || table.columns.iter().map(|column| column.name.clone()).collect();
+        let quoted = |name: String| format!("\"{}\"", name.replace('"', "\"\""));
+        let header = match format {
+            RecordFormat::Json => String::new(),
+            RecordFormat::Csv => {
+                Vec::from_iter(columns.unwrap_or_else(all).into_iter().map(quoted)).join(",") + "\n"
+            }
+        };
+        Self { table, format, header }.checked()
+    }
+
+    /// The same for a table whose columns may have changed.
+    pub fn for_table(&self, table: TableSpec) -> Result<Self> {
+        Self { table, format: self.format, header: self.header.clone() }.checked()
+    }
+
+    /// A header that does not fit is no record's fault.
+    fn checked(self) -> Result<Self> {
+        self.read([]).context("the columns of the records do not fit the table")?;
+        Ok(self)
+    }
+
+    /// Two decoders with the same fingerprint reject the same records.
+    pub fn fingerprint(&self) -> String {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(format!("{:?} {}", self.table.name, self.header).as_bytes());
+        for column in &self.table.columns {
+            let described = format!("{:?} {} {}", column.name, column.column_type, column.nullable);
+            hasher.update(described.as_bytes());
+        }
+        hex::encode(&hasher.finalize().as_bytes()[..6])
+    }
+
+    /// Every record must have a value.
+    pub fn decode(&self, records: &[ConsumerRecord]) -> Result<Decoded> {
+        let mut rejects = Vec::new();
+        let rows = self.rows_of(records, &mut rejects)?;
+        Ok(Decoded { rows, rejects })
+    }
+
+    fn rows_of(
+        &self,
+        records: &[ConsumerRecord],
+        rejects: &mut Vec<Reject>,
+    ) -> Result<RecordBatch> {
+        let schema = self.table.arrow_schema();
+        if let [record] = records {
+            return Ok(self.read_alone(text_of(record)).unwrap_or_else(|why| {
+                rejects.push(Reject { record: record.clone(), why });
+                RecordBatch::new_empty(schema)
+            }));
+        }
+        // A line gives at most one row, and fewer if an open quote has swallowed its neighbour.
+        if !records.iter().any(|record| text_of(record).contains(&b'\n'))
+            && let Ok(rows) = self.read(records.iter().map(text_of))
+            && rows.num_rows() == records.len()
+        {
+            return Ok(rows);
+        }
+        let parts = records.chunks(records.len().div_ceil(PARTS));
+        let parts = parts.map(|part| self.rows_of(part, rejects)).collect::<Result<Vec<_>>>()?;
+        Ok(concat_batches(&schema, &parts)?)
+    }
+
+    fn read_alone(&self, text: &[u8]) -> Result<RecordBatch, String> {
+        let text = self.with_object_on_one_line(text);
+        self.read([&*text]).map_err(|Error { message, .. }| match message.split_once("): ") {
+            Some((_row_and_line, why)) if !text.contains(&b'\n') => why.into(),
+            _ => message,
+        })
+    }
+
+    /// In valid JSON a line break can only be white space.
+    fn with_object_on_one_line<'a>(&self, text: &'a [u8]) -> Cow<'a, [u8]> {
+        let is_indented = self.format == RecordFormat::Json
+            && text.contains(&b'\n')
+            && serde_json::from_slice::<IgnoredAny>(text).is_ok();
+        match is_indented {
+            true => text.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).collect(),
+            false => text.into(),
+        }
+    }
+
+    fn read<'a>(&self, texts: impl IntoIterator<Item = &'a [u8]>) -> Result<RecordBatch, Error> {
+        let mut body = self.header.clone().into_bytes();
+        for text in texts {
+            body.extend_from_slice(text);
+            body.push(b'\n');
+        }
+        let format = match self.format {
+            RecordFormat::Json => Format::Ndjson,
+            RecordFormat::Csv => Format::Csv,
+        };
+        check(&self.table, format, &body.into(), LARGEST_ROWS_BYTES)
+    }
+}
+
+/// A record's value, without the line break that many producers put at its end.
+fn text_of(record: &ConsumerRecord) -> &[u8] {
+    let value = record.value.as_deref().unwrap_or_default();
+    value.strip_suffix(b"\n").unwrap_or(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{array::AsArray, datatypes::Int32Type};
+    use tallyfold_model::{Column, ColumnType};
+
+    use super::*;
+    use crate::connect::plain_table;
+
+    fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
+        let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
+        let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
+        Decoder::new(plain_table("t", vec![n, note]), format, columns)
+    }
+
+    /// Decodes the values with every length of batch, and expects the same rows and rejects of each.
+    fn check_every_cut(format: RecordFormat, values: &[&str], numbers: &[i32], bad: &[i64]) {
+        let decoder = decoder(format, None).unwrap();
+        let record = |(offset, value): (i64, &&str)| {
+            ConsumerRecord::new("topic", 0, offset, None, Some(value.to_string().into()))
+        };
+        let records = Vec::from_iter((0..).zip(values).map(record));
+        for length in 1..=records.len() {
+            let mut saved: Vec<i32> = Vec::new();
+            let mut rejected = Vec::new();
+            for batch in records.chunks(length) {
+                let Decoded { rows, rejects } = decoder.decode(batch).unwrap();
+                saved.extend(rows.column(0).as_primitive::<Int32Type>().values());
+                rejected.extend(rejects.iter().map(|reject| reject.record.offset));
+            }
+            assert_eq!((&saved[..], &rejected[..]), (numbers, bad), "in batches of {length}");
+        }
+    }
+
+    #[test]
+    fn a_json_record_is_judged_by_itself() {
+        let values = [
+            "{\"n\": 1}",
+            "{\"n\":",
+            "2}",
+            "{\n  \"n\": 3\n}\n",
+            "{\"n\": 4}\n{\"n\": 5}",
+            "{\"n\": 6}\n{\"n\": null}",
+            "{\"n\": 7, \"note\": \"raw\nbreak\"}",
+            " ",
+            "{\"n\": 8}\r\n",
+        ];
+        check_every_cut(RecordFormat::Json, &values, &[1, 3, 4, 5, 8], &[1, 2, 5, 6]);
+    }
+
+    #[test]
+    fn an_open_quote_does_not_reach_into_the_next_record() {
+        let values = ["1,\"open", "2,shut\"", "3,\"a\nb\"", "4,\n5,\n", "6", "7,\"x\"\r\n"];
+        check_every_cut(RecordFormat::Csv, &values, &[2, 3, 4, 5, 7], &[0, 4]);
+    }
+
+    #[test]
+    fn columns_that_no_record_could_satisfy_are_refused_at_once() {
+        for columns in ["note", "n,nothing"] {
+            let columns = columns.split(',').map(String::from).collect();
+            assert!(decoder(RecordFormat::Csv, Some(columns)).is_err());
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What the brokers say about a topic: its identity, its partitions, and where their logs begin and end.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use krafka::{
+    Kafka, KrafkaError,
+    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetSpec},
+    auth::AuthConfig,
+    consumer::TopicPartition,
+    error::ErrorCode,
+};
+use tokio::time::Instant;
+
+use super::{Partition, persist};
+
+/// A partition's new leader, and a new partition, are found within this time.
+const METADATA_AGE: Duration = Duration::from_secs(2);
+/// A broker that has just started may say for a moment that it does not know a topic.
+const UNKNOWN_TOPIC_PATIENCE: Duration = Duration::from_secs(10);
+/// All partitions wait while a fetch from a frozen broker does.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Topic {
+    pub kafka: Kafka,
+    pub name: String,
+    /// A topic that is deleted and made again has another id, and its offsets mean other records.
+    id: [u8; 16],
+    /// How the names of its producers begin.
+    consumer_name: String,
+}
+
+impl Topic {
+    pub async fn connect(
+        brokers: &str,
+        security: AuthConfig,
+        name: String,
+        consumer_name: String,
+    ) -> Result<Self> {
+        let connect = || {
+            Kafka::builder(brokers)
+                .client_id("tallyfold")
+                .security(security.clone())
+                .metadata_max_age(METADATA_AGE)
+                .request_timeout(REQUEST_TIMEOUT)
+                .connect()
+        };
+        let what = format!("connecting to {brokers}");
+        let kafka = persist(&what, connect, KrafkaError::is_retriable).await.context(what)?;
+
+        let began = Instant::now();
+        let describe = || async {
+            let options = DescribeTopicsOptions::default();
+            let mut described = kafka.admin().describe_topics([&name], options).await?;
+            described.remove(&name).unwrap_or_else(|| Err(KrafkaError::unknown_topic(&name)))
+        };
+        let may_pass = |error: &KrafkaError| match is_unknown_topic(error) {
+            true => began.elapsed() < UNKNOWN_TOPIC_PATIENCE,
+            false => error.is_retriable(),
+        };
+        let what = format!("topic {name:?}");
+        let id = persist(&what, describe, may_pass).await.context(what)?.topic_id;
+        Ok(Self { kafka, name, id, consumer_name })
+    }
+
+    /// The producer under which a table keeps the batches and the offset of one partition.
+    pub fn producer(&self, partition: Partition) -> String {
+        format!("{}{partition}", self.producer_prefix())
+    }
+
+    /// Fails if these producers have read only an earlier topic of this name, or one of another cluster.
+    pub fn check_is_topic_of<'a>(&self, producers: impl Iterator<Item = &'a String>) -> Result<()> {
+        let consumer_of = |producer: &'a str| producer.rsplitn(3, ':').nth(2);
+        let namesakes = producers.filter(|it| consumer_of(it) == Some(&self.consumer_name));
+        let namesakes = Vec::from_iter(namesakes);
+        let prefix = self.producer_prefix();
+        ensure!(
+            namesakes.is_empty() || namesakes.iter().any(|it| it.starts_with(&prefix)),
+            "the table's offsets under the name {:?} are those of another topic. Either {:?} has been \
+             deleted and made again, or this is another Kafka cluster. To add all of its records, \
+             give a new --name",
+            self.consumer_name,
+            self.name,
+        );
+        Ok(())
+    }
+
+    /// Fails if the brokers now have another topic under this name.
+    pub fn check_id(&self, id: [u8; 16]) -> Result<()> {
+        let is_same = id == self.id || id == [0; 16];
+        ensure!(is_same, "the topic {:?} has been deleted and made again", self.name);
+        Ok(())
+    }
+
+    /// The first offset of each partition that Kafka has not deleted.
+    pub async fn starts(&self, partitions: &[Partition]) -> Result<BTreeMap<Partition, u64>> {
+        self.all_offsets(partitions, OffsetSpec::Earliest, false).await
+    }
+
+    /// The offset after the last record of each partition, whether or not its transaction has ended.
+    pub async fn ends(&self, partitions: &[Partition]) -> Result<BTreeMap<Partition, u64>> {
+        self.all_offsets(partitions, OffsetSpec::Latest, false).await
+    }
+
+    /// How far each partition can be read, which is up to its oldest open transaction.
+    pub async fn stable_ends(&self, partitions: &[Partition]) -> Result<BTreeMap<Partition, u64>> {
+        self.all_offsets(partitions, OffsetSpec::Latest, true).await
+    }
+
+    async fn all_offsets(
+        &self,
+        partitions: &[Partition],
+        spec: OffsetSpec,
+        read_committed: bool,
+    ) -> Result<BTreeMap<Partition, u64>> {
+        let list = || async {
+            let wanted = partitions.iter().map(|&it| (TopicPartition::new(&self.name, it), spec));
+            let options = ListOffsetsOptions::default().read_committed(read_committed);
+            let listed = self.kafka.admin().list_offsets(Vec::from_iter(wanted), options).await?;
+            listed.into_iter().map(|(key, at)| Ok((key.partition, at?.offset as u64))).collect()
+        };
+        let what = format!("listing the offsets of {:?}", self.name);
+        let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
+        persist(&what, list, may_pass).await.context(what)
+    }
+
+    /// The name is in the ledger's record of every batch, so it has only part of the random id.
+    fn producer_prefix(&self) -> String {
+        format!("{}:{}:", self.consumer_name, hex::encode(&self.id[..4]))
+    }
+}
+
+fn is_unknown_topic(error: &KrafkaError) -> bool {
+    matches!(
+        error,
+        KrafkaError::UnknownTopic { .. }
+            | KrafkaError::Broker { code: ErrorCode::UnknownTopicOrPartition, .. }
+    )
+}
