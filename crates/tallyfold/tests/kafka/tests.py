@@ -1,0 +1,280 @@
+"""`tallyfold kafka` between three brokers and three nodes. Name some tests to run only those."""
+
+import json, os, random, signal, sys, threading, time, traceback
+from concurrent.futures import ThreadPoolExecutor
+
+from brokers import PASSWORD, USER, Brokers
+from cluster import Cluster
+from confluent_kafka import Consumer as Librdkafka, TopicPartition
+from confluent_kafka.admin import NewPartitions
+from harness import Consumer, Pipe, eventually
+
+
+def pipe(name, *arguments, **options):
+    return Pipe(brokers, cluster, name, *arguments, **options)
+
+
+def same(actual, expected):
+    assert actual == expected, f"expected {expected!r:.2000}, not {actual!r:.2000}"
+
+
+def says(error, words):
+    assert words in (error or ""), f"expected an error with {words!r}, not {error!r}"
+
+
+def json_in_every_compression():
+    it = pipe("codecs")
+    for at, codec in enumerate(["none", "gzip", "snappy", "lz4", "zstd"]):
+        it.send(range(1000 * at, 1000 * at + 1000), producer=it.producer(**{"compression.type": codec}))
+    for _ in range(2):
+        same(it.drain(), None)
+        same(it.numbers(), list(range(5000)))
+
+
+def csv():
+    it = pipe("csv")
+    it.send(['a,1', '"b,\n""c""",2\n', ',3\n"",4'])
+    same(it.drain("--format=csv", "--columns=note,n"), None)
+    same(it.rows("SELECT note FROM csv ORDER BY n LIMIT 9"), [["a"], ['b,\n"c"'], [None], [""]])
+    says(it.drain("--format=csv", "--columns=note"), "NOT NULL")
+
+
+def a_bad_record_stops_the_consumer_or_is_put_aside():
+    it = pipe("bad", 2)
+    it.send([0, 1, '{"n": "two"}', 3, b"\xff\x00", None, 6], partition=1, key=lambda _: "k")
+    for _ in range(2):
+        says(it.drain(), 'partition 1: offset 2: column "n"')
+        same(it.numbers(), [0, 1])
+    same(it.drain("--dead-letter-table=bad_letters"), None)
+    same(it.numbers(), [0, 1, 3, 6])
+    letters = it.rows("SELECT kafka_partition, kafka_offset, key, value FROM bad_letters ORDER BY 2 LIMIT 9")
+    same(letters, [[1, 2, "k", '{"n": "two"}'], [1, 4, "k", "\\xff00"]])
+
+
+def only_committed_transactions_count():
+    it = pipe("transactions")
+    producer = it.producer(**{"transactional.id": "a"})
+    producer.init_transactions(60)
+    for numbers, end in [([1, 2], producer.commit_transaction), ([3], producer.abort_transaction),
+                         ([4], producer.commit_transaction), ([5], lambda: None)]:
+        producer.begin_transaction()
+        it.send(numbers, producer=producer)
+        end()
+    it.send([6])
+    consumer = Consumer(it, "--linger-ms=50")
+    eventually("the offset of the open transaction", lambda: consumer.metric("offset"), 7)
+    same(it.numbers(), [1, 2, 4])
+    producer.abort_transaction()
+    eventually("the offset after the last marker", lambda: consumer.metric("offset"), 10)
+    eventually("the lag", lambda: consumer.metric("lag"), 0)
+    same(it.numbers(), [1, 2, 4, 6])
+    consumer.kill()
+
+
+def a_compacted_topic_has_gaps():
+    it = pipe("compacted", **{"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"})
+    it.send(range(5), key=str)
+    same(it.drain(), None)
+    it.send(range(5, 100), key=lambda n: str(n % 10))
+    time.sleep(0.3)
+    it.send([100], key=str)
+
+    def first_offset_from_five():
+        reader = Librdkafka({"bootstrap.servers": brokers.addresses(), "group.id": "none", "log_level": 0,
+                             "enable.auto.commit": False})
+        reader.assign([TopicPartition(it.name, 0, 5)])
+        record = reader.poll(30)
+        reader.close()
+        return record.offset()
+    eventually("the first record that compaction has left", first_offset_from_five, 90)
+    same(it.drain(), None)
+    same(it.numbers(), [*range(5), *range(90, 101)])
+
+
+def a_partition_that_is_added_is_read_from_its_start():
+    it = pipe("growing")
+    consumer = Consumer(it, "--linger-ms=50")
+    it.send([0])
+    eventually("the rows", it.numbers, [0])
+    brokers.admin.create_partitions([NewPartitions(it.name, 2)])[it.name].result()
+    eventually("the partitions", lambda: len(brokers.admin.list_topics(it.name).topics[it.name].partitions), 2)
+    time.sleep(0.5)
+    it.send([1, 2], partition=1)
+    eventually("the rows", it.numbers, [0, 1, 2])
+    consumer.kill()
+
+
+def records_that_kafka_has_deleted_are_never_passed_over_in_silence():
+    it = pipe("deleted")
+    def delete_below(offset):
+        for future in brokers.admin.delete_records([TopicPartition(it.name, 0, offset)]).values():
+            future.result()
+    it.send(range(5))
+    delete_below(2)
+    same(it.drain(), None)
+    it.send(range(5, 10))
+    delete_below(8)
+    says(it.drain(), "partition 0: Kafka has deleted offsets 5 to 7")
+    same(it.drain("--skip-deleted"), None)
+    same(it.drain(), None)
+    same(it.numbers(), [2, 3, 4, 8, 9])
+
+
+def a_topic_that_is_made_again_is_another_topic():
+    it = pipe("remade")
+    it.send(range(3))
+    consumer = Consumer(it, "--linger-ms=50")
+    eventually("the rows", it.numbers, [0, 1, 2])
+    brokers.admin.delete_topics([it.name])[it.name].result()
+    it.create_topic()
+    time.sleep(1)
+    it.send(range(3, 9))
+    consumer.process.wait(60)
+    says(consumer.said(), "deleted and made again")
+    says(it.drain(), "give a new --name")
+    same(it.drain("--name=second"), None)
+    same(it.numbers(), list(range(9)))
+
+
+def an_idle_partition_keeps_its_offset_when_its_batches_expire():
+    it = pipe("fading", 2, "(n INT, ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')")
+    def row(n, when):
+        return json.dumps({"n": n, "ts": it.rows(f"SELECT {when}")[0][0]})
+    it.send([row(0, "now() + interval '5 seconds'")])
+    it.send([row(1, "'9999-01-01'")], partition=1)
+    same(it.drain(), None)
+    eventually("the rows that are retained", it.numbers, [1])
+    # If record 0 were read again, it would share a batch with record 2, and so come back.
+    it.send([row(2, "'9999-01-01'")])
+    it.send([row(3, "'2000-01-01'")], partition=1)
+    same(it.drain(), None)
+    same(it.numbers(), [1, 2])
+
+
+def tls_and_sasl():
+    it = pipe("secure")
+    trust = ["--kafka-ca", brokers.ca]
+    def login(mechanism, password=PASSWORD):
+        return [*trust, "--kafka-sasl", mechanism, "--kafka-user", USER, "--kafka-password", password]
+    ways = [("SASL_SSL", login(mechanism)) for mechanism in ["PLAIN", "SCRAM-SHA-256", "scram-sha-512"]]
+    ways.append(("SSL", [*trust, "--kafka-cert", brokers.client_cert, "--kafka-key", brokers.client_key]))
+    for n, (listener, options) in enumerate(ways):
+        it.send([n])
+        same(it.drain(*options, listener=listener), None)
+        same(it.numbers(), list(range(n + 1)))
+    says(it.drain(*login("scram-sha-512", "guess"), listener="SASL_SSL"), "uthentication")
+    says(it.drain("--kafka-tls", listener="SSL"), "certificate")
+
+
+def each_record_counts_once_while_everything_is_killed_under_load():
+    """Two consumers read the same partitions with different cuts. One record in 97 is bad."""
+    it = pipe("storm", 4)
+    stop = threading.Event()
+    def produce():
+        producer = it.producer(**{"linger.ms": 20, "message.timeout.ms": 0, "reconnect.backoff.max.ms": 500})
+        errors = []
+        count = 0
+        while not stop.wait(0.02):
+            for n in range(count, count + 100):
+                value = json.dumps({"n": n}) if n % 97 else str(n)
+                producer.produce(it.name, value, partition=n % 4, on_delivery=lambda error, _: errors.append(error))
+            count += 100
+            producer.poll(0)
+        assert producer.flush(120) == 0 and not any(errors), [error for error in errors if error][:1]
+        return count
+
+    chance = random.Random(1)
+    def new_consumer():
+        return Consumer(it, f"--linger-ms={chance.randrange(10, 300)}", "--dead-letter-table=storm_letters")
+    consumers = [new_consumer(), new_consumer()]
+    def harass_consumers(seconds):
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            time.sleep(chance.uniform(0.2, 0.9))
+            at = chance.randrange(2)
+            consumers[at].check_is_running()
+            if chance.random() < 0.5:
+                consumers[at].kill()
+                consumers[at] = new_consumer()
+            else:
+                consumers[at].process.send_signal(signal.SIGSTOP)
+                time.sleep(chance.uniform(0.1, 1))
+                consumers[at].process.send_signal(signal.SIGCONT)
+    def saved():
+        for consumer in consumers:
+            consumer.check_is_running()
+        return it.rows("SELECT count(*) FROM storm")[0][0]
+    def check_goes_on(what):
+        before = saved()
+        eventually(what, lambda: saved() > before)
+
+    with ThreadPoolExecutor() as pool:
+        produced = pool.submit(produce)
+        try:
+            harass_consumers(5)
+            brokers.kill(0)
+            harass_consumers(5)
+            check_goes_on("rows are saved without one broker")
+            brokers.start(0)
+            node = cluster.nodes[1]
+            os.kill(node["pid"], signal.SIGKILL)
+            harass_consumers(4)
+            same(cluster.command("start", "--node", node["id"]).returncode, 0)
+            # These consumers are left alone, and so have to find the brokers again by themselves.
+            check_goes_on("rows are saved before all brokers die")
+            for broker in range(3):
+                brokers.kill(broker)
+            for broker in range(3):
+                brokers.start(broker)
+            brokers.wait_until_all_serve()
+            check_goes_on("rows are saved after all brokers have died")
+            harass_consumers(4)
+        finally:
+            stop.set()
+    count = produced.result()
+
+    good = [n for n in range(count) if n % 97]
+    eventually("all rows are saved", lambda: saved() >= len(good))
+    for consumer in consumers:
+        eventually("the lag", lambda: consumer.metric("lag"), 0)
+        consumer.kill()
+    same(it.rows("SELECT count(*), count(DISTINCT n), sum(n)::BIGINT FROM storm"), [[len(good), len(good), sum(good)]])
+    letters = it.rows("SELECT value::INT FROM storm_letters ORDER BY 1 LIMIT 1000000")
+    same([n for n, in letters], list(range(0, count, 97)))
+
+
+def passes(test):
+    began = time.monotonic()
+    try:
+        test()
+    except Exception:
+        print(f"{test.__name__} FAILED\n{traceback.format_exc()}", flush=True)
+        return False
+    print(f"{test.__name__} passed in {time.monotonic() - began:.0f} s", flush=True)
+    return True
+
+
+SIDE_BY_SIDE = [
+    json_in_every_compression,
+    csv,
+    a_bad_record_stops_the_consumer_or_is_put_aside,
+    only_committed_transactions_count,
+    a_compacted_topic_has_gaps,
+    a_partition_that_is_added_is_read_from_its_start,
+    records_that_kafka_has_deleted_are_never_passed_over_in_silence,
+    a_topic_that_is_made_again_is_another_topic,
+    an_idle_partition_keeps_its_offset_when_its_batches_expire,
+    tls_and_sasl,
+]
+ALONE = [each_record_counts_once_while_everything_is_killed_under_load]
+
+if __name__ == "__main__":
+    def is_wanted(test):
+        return not sys.argv[1:] or any(word in test.__name__ for word in sys.argv[1:])
+    cluster = Cluster()
+    brokers = Brokers(3)
+    with ThreadPoolExecutor(len(SIDE_BY_SIDE)) as pool:
+        outcomes = list(pool.map(passes, filter(is_wanted, SIDE_BY_SIDE)))
+    outcomes += map(passes, filter(is_wanted, ALONE))
+    print(f"{sum(outcomes)} passed, {outcomes.count(False)} failed")
+    sys.exit(not all(outcomes))
