@@ -1,7 +1,7 @@
 //! The Tallyfold cluster, as a consumer uses it. Every request is safe to repeat, and is repeated
 //! until the cluster gives a verdict.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,6 +13,9 @@ use tallyfold_workload::{
 
 use super::persist;
 use crate::connect::{self, Connection};
+
+/// All partitions wait while a request to a frozen node does, so this is shorter than a client's usual.
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Cluster {
     gateways: Gateways,
@@ -64,7 +67,7 @@ impl Cluster {
         body: &Bytes,
     ) -> Result<Appended, Failure> {
         let attempt = |client: &Client| {
-            let client = client.clone();
+            let client = client.with_timeout(TIMEOUT);
             async move {
                 client.append(table, producer, offsets.clone(), Format::Arrow, body.clone()).await
             }
@@ -89,8 +92,9 @@ impl Cluster {
         &self,
         attempt: impl Fn(Client) -> Attempt,
     ) -> Result<T, Failure> {
-        let request = || async { self.gateways.request(|it| attempt(it.clone())).await.outcome };
-        persist("asking Tallyfold", request, Failure::is_retryable).await
+        let attempt = |client: &Client| attempt(client.with_timeout(TIMEOUT));
+        let request = || async { self.gateways.request(attempt).await.outcome };
+        persist("asking the gateways of --url", request, Failure::is_retryable).await
     }
 }
 

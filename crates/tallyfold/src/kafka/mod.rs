@@ -24,10 +24,13 @@ mod security;
 mod topic;
 mod writer;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use self::{
     cluster::Cluster, dead_letters::DeadLetters, decoder::Decoder, progress::Progress,
@@ -130,13 +133,21 @@ async fn persist<T, E: std::fmt::Display, Attempt: Future<Output = Result<T, E>>
     may_pass: impl Fn(&E) -> bool,
 ) -> Result<T, E> {
     const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+    const WARN_EVERY: Duration = Duration::from_secs(10);
     let mut pause = Duration::from_millis(100);
     loop {
-        match attempt().await {
+        let mut trying = pin!(attempt());
+        let outcome = loop {
+            match timeout(WARN_EVERY, &mut trying).await {
+                Ok(outcome) => break outcome,
+                Err(_) => tracing::warn!("{what}: no answer yet"),
+            }
+        };
+        match outcome {
             Err(error) if may_pass(&error) => tracing::warn!("{what}: {error}; trying again"),
             outcome => return outcome,
         }
-        tokio::time::sleep(pause).await;
+        sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
 }
