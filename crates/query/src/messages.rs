@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId, TimeSpan};
 use tallyfold_net::{Method, Purpose, Request};
+use tallyfold_sql::SideVersion;
 
 use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
@@ -199,7 +200,26 @@ pub struct Strays {
 #[derive(Serialize, Deserialize)]
 pub struct Recall(pub Origin, pub u32);
 
-/// Names one shuffle.
+/// From a worker to a gateway: some rows of a join's small side.
+#[derive(Serialize, Deserialize)]
+pub struct FetchSide {
+    pub origin: Origin,
+    pub version: SideVersion,
+    /// The fingerprints of the first keys that are wanted, unless all are.
+    pub keys: Option<Bytes>,
+    /// The [`SidePage::next`] of the last page, unless this is for the first.
+    pub from: Option<(u64, u64)>,
+}
+
+/// The reply to a [`FetchSide`].
+#[derive(Serialize, Deserialize)]
+pub struct SidePage {
+    pub rows: Bytes,
+    /// Unless this page is the last: the edition of the gateway's copy, and a position in it.
+    pub next: Option<(u64, u64)>,
+}
+
+/// Names one shuffle, or one cursor.
 pub type Ticket = [u8; 8];
 
 /// How long a worker keeps what it has parked, if it hears nothing of it.
@@ -259,6 +279,44 @@ pub enum Merged {
     Lost(Vec<PartitionId>),
 }
 
+/// Sort your copy of some rows, keep a cursor on them, and send the page that begins at an offset.
+#[derive(Serialize, Deserialize)]
+pub struct OpenRows {
+    pub ticket: Ticket,
+    pub task: Task,
+    pub piece: Piece,
+    /// The part of the piece whose batches are read.
+    pub span: Span,
+    pub share: Share,
+    /// How many of these rows the asker has had already, perhaps from another replica.
+    pub offset: u64,
+    pub page_bytes: u32,
+}
+
+/// Which of a partition's rows a cursor has.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Share {
+    /// Those that need no other partition's, after any window functions.
+    Private,
+    /// Those whose window partition may have rows elsewhere, before the window functions.
+    Strays,
+}
+
+/// Send a cursor's next page, which must begin at this offset.
+#[derive(Serialize, Deserialize)]
+pub struct NextRows {
+    pub ticket: Ticket,
+    pub offset: u64,
+}
+
+/// Some rows of a cursor. After the last, the cursor is gone.
+#[derive(Serialize, Deserialize)]
+pub struct RowPage {
+    pub rows: Bytes,
+    pub is_last: bool,
+    pub rows_scanned: u64,
+}
+
 macro_rules! requests {
     ($($id:literal: $request:ty => $reply:ty,)*) => {$(
         impl Request for $request {
@@ -275,6 +333,9 @@ requests! {
     67: Census => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
+    80: FetchSide => SidePage,
+    84: OpenRows => RowPage,
+    85: NextRows => Option<RowPage>,
     90: Park => Outline,
     91: Keep => (),
     92: Pull => Pulled,

@@ -88,9 +88,25 @@ fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::from(Summarise { name, statistic }))
 }
 
+/// The function of a planned query that has this name and takes this statistic.
+pub(crate) fn named(name: &str, statistic: Statistic) -> Option<Arc<AggregateUDF>> {
+    let known = FUNCTIONS.aggregates.get(name)?.inner().downcast_ref::<Summarise>()?;
+    Some(function(known.name, statistic))
+}
+
 /// `min(argument)`, for a plan that is typed already.
 pub(crate) fn min(argument: Expr) -> Expr {
     function("min", Statistic::Min).call(vec![argument])
+}
+
+/// `max(argument)`, likewise.
+pub(crate) fn max(argument: Expr) -> Expr {
+    function("max", Statistic::Max).call(vec![argument])
+}
+
+/// Any statistic of an argument, likewise.
+pub(crate) fn call(statistic: Statistic, argument: Expr) -> Expr {
+    function("statistic", statistic).call(vec![argument])
 }
 
 /// The array of the values of pairs `(value, sort key)`, for a plan that is typed already.

@@ -10,6 +10,8 @@
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
+//! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
+//! - `joins::*` holds joins to budgets of bytes, and takes away their nodes and partitions.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -29,6 +31,7 @@ mod crowds;
 mod darkness;
 mod dialect;
 mod frozen;
+mod joins;
 mod leader_loss;
 mod losses;
 mod medley;
@@ -39,6 +42,7 @@ mod rounds;
 mod script;
 mod shortcuts;
 mod shuffles;
+mod streams;
 mod summaries;
 mod tiles;
 mod windows;
@@ -69,8 +73,10 @@ fn main() {
         ("windows", windows::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
+        ("streams", streams::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
+        ("joins", joins::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {
@@ -99,6 +105,8 @@ fn main() {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));
         let test = async move || random::run(seed, None).await;
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
+        let test = async move || random::run_streams(seed, None).await;
+        trials.push(trial(format!("same_bits::streams_{seed}"), test));
     }
     for seed in seeds(0..4).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::aggregates::run(seed, Postgres::start()?).await;
@@ -109,6 +117,18 @@ fn main() {
         trials.push(trial(format!("postgres::seed_{seed}"), test));
         let test = async move || random::nested::run(seed, Postgres::start()?).await;
         trials.push(trial(format!("postgres::nested_{seed}"), test));
+    }
+    for seed in seeds(4..10).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::run_streams(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::streams_{seed}"), test));
+    }
+    for seed in seeds(0..1) {
+        let test = async move || random::joins::run(seed, None).await;
+        trials.push(trial(format!("same_bits::joins_{seed}"), test));
+    }
+    for seed in seeds(4..8).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::joins::run(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::joins_{seed}"), test));
     }
     run(&Arguments::from_args(), trials).exit();
 }

@@ -11,8 +11,10 @@ use tokio::time::timeout_at;
 
 use super::{
     Answer, Question, Shared, Stats,
+    directory::Directory,
     execute::{Actual, Stop},
     gathering::Scope,
+    joins::join_statistics,
     planner::{self, FragmentPlan, Step},
     run::Run,
     session::Session,
@@ -24,27 +26,36 @@ use crate::{
 impl Run<'_> {
     /// One column of text: the plans, or with `analyze` those that ran and what they cost.
     pub async fn explain(
-        self,
+        mut self,
         query: &PlannedQuery,
         explanation: &Explanation,
         question: &Question,
         session: Session,
     ) -> Result<Answer> {
-        let rest = Vec::from_iter(explanation.steps.iter().rev().map(String::as_str));
-        let rest = (!rest.is_empty()).then(|| format!("then at the gateway: {}", rest.join(", ")));
-        let (mut answer, lines) = if explanation.analyze {
+        let analyzes = explanation.analyze;
+        let deadline = self.deadline;
+        let mut placed = None;
+        if !query.join_inputs().is_empty() {
+            let statistics =
+                timeout_at(deadline, join_statistics(&mut self, query.join_inputs())).await;
+            let placing = query.place_joins(statistics.map_err(|_| question.too_late())??, true);
+            placed = Some(timeout_at(deadline, placing).await.map_err(|_| question.too_late())??);
+        }
+        let explanation = placed.as_ref().and_then(|(_, it)| it.as_ref()).unwrap_or(explanation);
+        let (mut answer, lines) = if analyzes {
             self.stats.costs().profile = Some(Vec::new());
-            let deadline = self.deadline;
             let mut answer = self.answer(query, question, session).await?;
             let count =
                 answer.rows.by_ref().try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
             let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
             let mut lines = answer.stats.costs().profile.take().unwrap_or_default();
-            lines.extend(rest.into_iter().chain(costs(&answer.stats, rows)));
+            lines.extend(rest(explanation).into_iter().chain(costs(&answer.stats, rows)));
             (answer, lines)
         } else {
-            let mut lines = aside(true, async { self.plans(explanation) }).await?;
-            lines.extend(rest);
+            let mut lines =
+                placed.as_ref().map_or(Vec::new(), |(query, _)| query.join_steps().to_vec());
+            lines.extend(aside(true, async { self.plans(explanation) }).await?);
+            lines.extend(rest(explanation));
             (Answer::without_rows(self.snapshot, session.to_string(), self.stats), lines)
         };
         answer.columns = vec![OutputColumn::of_explain()];
@@ -108,16 +119,30 @@ impl Run<'_> {
         let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
         let asked = scope.asked.len();
         let depth = levels(asked, self.gateway.tree.config.fan_in);
-        let mut lines = vec![
-            format!("pruned: {} of {} partitions", scope.all.len() - asked, scope.all.len()),
-            format!("rollup: {}", rollup(self.gateway, &self.catalog, plan)),
-            format!("finished locally: {}", locality(plan, &scope)),
-            format!("dropped early: {}", dropped(plan)),
-            format!("merged: {asked} partials, through a tree of depth {depth}"),
-        ];
+        let pruned =
+            format!("pruned: {} of {} partitions", scope.all.len() - asked, scope.all.len());
+        let mut lines = match plan.stream() {
+            Some(stream) if stream.has_windows() => {
+                vec![pruned, format!("windows: {}", window_places(plan, &scope))]
+            }
+            Some(_) => vec![pruned],
+            None => vec![
+                pruned,
+                format!("rollup: {}", rollup(self.gateway, &self.catalog, plan)),
+                format!("finished locally: {}", locality(plan, &scope)),
+                format!("dropped early: {}", dropped(plan)),
+                format!("merged: {asked} partials, through a tree of depth {depth}"),
+            ],
+        };
         lines.extend(planned.describe(suffix));
         Ok(lines.into_iter().map(|line| format!("  {line}")).collect())
     }
+}
+
+/// The steps that follow the fragments.
+fn rest(explanation: &Explanation) -> Option<String> {
+    let steps = Vec::from_iter(explanation.steps.iter().rev().map(String::as_str));
+    (!steps.is_empty()).then(|| format!("then at the gateway: {}", steps.join(", ")))
 }
 
 /// What running it cost.
@@ -167,6 +192,28 @@ fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
     }
 }
 
+fn window_places(plan: &Plan, scope: &Scope) -> String {
+    let proofs = scope.directories.iter().map(|directory| {
+        let name = &plan.table.spec.columns[directory.column].name;
+        format!("where each {name} lives, {}", exceptions(directory))
+    });
+    match scope.directories.len() {
+        _ if scope.asked.len() <= 1 => "on the one partition that has all the rows".into(),
+        0 => "at the gateway, since no key is known to lie in one partition".into(),
+        _ => Vec::from_iter(proofs).join("; "),
+    }
+}
+
+/// What a directory does not prove.
+fn exceptions(directory: &Directory) -> String {
+    match directory.register.lock().counts() {
+        (0, _) => "after a census".into(),
+        (values, strays) => {
+            format!("but for {strays} of {values} values that are in several partitions")
+        }
+    }
+}
+
 fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
     let (spec, Some(groups)) = (&plan.table.spec, plan.groups()) else { return "the LIMIT".into() };
     if scope.asked.len() == 1 {
@@ -180,12 +227,7 @@ fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
             .iter()
             .any(|key| identifying_column(key, spec) == Some(directory.column));
         let what = if is_key { format!("groups by {name}") } else { format!("counts of {name}") };
-        match directory.register.lock().counts() {
-            (0, _) => format!("{what}, after a census"),
-            (values, strays) => format!(
-                "{what}, but for {strays} of {values} values that are in several partitions"
-            ),
-        }
+        format!("{what}, {}", exceptions(directory))
     });
     Some(proofs.collect::<Vec<_>>().join("; "))
         .filter(|it| !it.is_empty())

@@ -4,6 +4,7 @@
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! cached partial at any point.
 
+mod cursors;
 mod dictionary;
 mod export;
 mod focus;
@@ -17,6 +18,7 @@ mod piece;
 mod readiness;
 mod rollup;
 mod scan;
+mod sides;
 mod strays;
 mod summaries;
 
@@ -34,11 +36,13 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
 use self::{
+    cursors::Cursors,
     memo::Memo,
     parked::{Lot, Room},
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
+    sides::{ShardScan, SideShares, sides_for},
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
@@ -47,8 +51,8 @@ use crate::{
     Memory, QueryConfig,
     log::Log,
     messages::{
-        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse,
-        Recall, Task, Values, Wording,
+        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Park, Piece,
+        Probe, Pulse, Recall, Task, Values, Wording,
     },
     plan::Plan,
     recent::Recent,
@@ -68,7 +72,9 @@ pub struct Worker {
     memos: Recent<(Shard, Bytes), Memo>,
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
+    side_shares: SideShares,
     lot: Lot,
+    cursors: Cursors,
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
@@ -99,7 +105,9 @@ impl Worker {
             memos: Recent::new(config.cache_budget_bytes),
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
+            side_shares: SideShares::default(),
             lot: Lot::default(),
+            cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
@@ -128,10 +136,17 @@ impl Worker {
         });
         net.serve(move |_, request| {
             keeper.lot.keep(request);
+            keeper.cursors.keep(request);
             std::future::ready(Ok(()))
         });
         net.serve(move |_, request| server.clone().pull(request));
         net.serve(move |_, request| slicer.clone().merge_slice(request));
+        let [opener, reader] = [(); 2].map(|()| worker.clone());
+        net.serve(move |_, request: OpenRows| {
+            let mut line = opener.log.begin(request.task.query(), "sort", None);
+            opener.clone().open_rows(request).map(move |page| line.note(page))
+        });
+        net.serve(move |_, request| reader.clone().next_rows(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }
 
@@ -142,7 +157,9 @@ impl Worker {
             self.memos.forget_idle();
             self.plans.forget_idle();
             self.strays.forget_idle();
+            self.planner.sides().forget_idle();
             self.lot.forget_idle();
+            self.cursors.forget_idle();
         }
     }
 
@@ -252,8 +269,18 @@ impl Worker {
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
+        let through = piece.span.through;
+        let scan = ShardScan {
+            worker: self,
+            origin: task.origin,
+            plan: &plan,
+            shard,
+            reader: &reader,
+            through,
+        };
         Ok(Folding {
             worker: self,
+            sides: sides_for(&scan).await?,
             plan,
             strays,
             shard,

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array},
-    compute::{cast, filter_record_batch, take},
+    array::{
+        Array, ArrayRef, AsArray, Int32Array, RecordBatch, StringArray, UInt32Array, new_null_array,
+    },
+    compute::{cast, concat_batches, filter_record_batch, take},
     row::{RowConverter, SortField},
     util::display::{ArrayFormatter, FormatOptions},
 };
@@ -14,7 +16,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tallyfold_model::{Catalog, Result, Snapshot, Table, TableId, View, ViewId};
-use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, Statement};
+use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, SmallSide, Statement};
 use tallyfold_summary::States;
 
 /// 2027-01-01 12:30 UTC.
@@ -60,6 +62,7 @@ impl Database {
         let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
         let table = Arc::new(Table {
             losses: Vec::new(),
+            history: Default::default(),
             id: TableId(1),
             created: Snapshot(1),
             spec,
@@ -101,7 +104,15 @@ impl Database {
 
     pub async fn rows_of(&self, mut query: PlannedQuery) -> Result<String> {
         while !query.is_at_last_stage() {
-            query.supply(self.run(&query).await?).await?;
+            let rows = self.run(&query).await?;
+            let Some((outline, schema)) = query.small_side() else {
+                query.supply(rows).await?;
+                continue;
+            };
+            let rows = concat_batches(schema, &rows.try_collect::<Vec<_>>().await?).unwrap();
+            let side =
+                self.planner.sides().insert(SmallSide::new(rows, outline.keys)?, usize::MAX)?;
+            query.supply_side(&side).await?;
         }
         let batches: Vec<_> = self.run(&query).await?.try_collect().await?;
         let (mut lines, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));
@@ -141,17 +152,42 @@ impl Database {
             .remove(0))
     }
 
+    /// Folds each set by its own keys, and puts its number and NULLs in the places of the others.
+    fn fold_each_set(&self, fragment: &Fragment) -> Result<RecordBatch> {
+        let Shape::Groups { keys, measures } = &fragment.shape else { panic!("{fragment}") };
+        let schema = fragment.output_schema(&self.table)?;
+        let mut batches = Vec::new();
+        for (number, set) in (0..).zip(&fragment.grouping_sets) {
+            let kept = (1..keys.len()).filter(|at| !set.left_out.contains(at));
+            let own_keys = kept.map(|at| keys[at].clone()).collect();
+            let shape = Shape::Groups { keys: own_keys, measures: measures.clone() };
+            let groups =
+                self.fold(&Fragment::new(fragment.table, fragment.filter.clone(), shape))?;
+            let mut columns = groups.columns().to_vec();
+            columns.insert(0, Arc::new(Int32Array::from_value(number, groups.num_rows())));
+            for &at in &set.left_out {
+                columns.insert(at, new_null_array(schema.field(at).data_type(), groups.num_rows()));
+            }
+            batches.push(RecordBatch::try_new(schema.clone(), columns).unwrap());
+        }
+        Ok(concat_batches(&schema, &batches).unwrap())
+    }
+
     fn fold(&self, fragment: &Fragment) -> Result<RecordBatch> {
         let mut rows = self.rows.clone();
         for condition in &fragment.filter {
             rows =
                 filter_record_batch(&rows, self.evaluate(condition, &rows)?.as_boolean()).unwrap();
         }
+        if !fragment.grouping_sets.is_empty() {
+            return self.fold_each_set(fragment);
+        }
         let each = |exprs: &[Expr]| {
             exprs.iter().map(|expr| self.evaluate(expr, &rows)).collect::<Result<Vec<_>>>()
         };
         let columns = match &fragment.shape {
             Shape::Rows { columns, .. } => each(columns)?,
+            Shape::Stream(_) => panic!("streams are tested on clusters"),
             Shape::Groups { keys, measures } => {
                 let keys = each(keys)?;
                 let (groups, firsts) = group(&keys, rows.num_rows());

@@ -253,13 +253,13 @@ fn window(chance: &mut Chance, table: &Table, column: &str) -> String {
     }
 }
 
-fn order_by(chance: &mut Chance, columns: impl Iterator<Item = usize>) -> String {
+pub(super) fn order_by(chance: &mut Chance, columns: impl Iterator<Item = usize>) -> String {
     let ways = ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
     let columns = list(columns.map(|at| format!("c{at}{}", pick(chance, &ways))));
     if columns.is_empty() { columns } else { format!(" ORDER BY {columns}") }
 }
 
-fn limit(chance: &mut Chance) -> &'static str {
+pub(super) fn limit(chance: &mut Chance) -> &'static str {
     pick(chance, &[" LIMIT 1", " LIMIT 7", " LIMIT 5 OFFSET 2", " LIMIT 1000"])
 }
 
