@@ -3,13 +3,16 @@
 //! They all have one producer for each life of the gateway, whose seqs count upwards in each table.
 //! That costs the ledger far less than a producer for each transaction would.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_ledger::Commit;
-use tallyfold_model::{BatchId, Code, Error, NodeId, Result, Snapshot, Table, TableId};
+use tallyfold_ledger::{Commit, Inventory};
+use tallyfold_model::{
+    Attempt, BatchId, Code, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
+};
 use tallyfold_store::Wanted;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -18,6 +21,10 @@ use super::{
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
+use crate::steward::losses::TakeInventory;
+
+/// A replica that takes longer to say which copies it has is taken to have none.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A batch that is durable on its replicas, and counts once a transaction commits it. The replicas
 /// keep it for as long as this value lives.
@@ -86,18 +93,54 @@ impl Intake {
         })
     }
 
-    /// Stages a batch again, if the ledger would refuse it as it is: its partition has other
-    /// replicas by now, or this gateway has been taken for dead.
-    pub async fn restage(&self, staged: &StagedBatch) -> Result<Option<StagedBatch>> {
-        let Commit { shard, epoch, attempt, .. } = staged.commit;
-        let ledger = &self.0.ledger;
-        let has_moved =
-            ledger.layout().partitions.get(&shard.partition).map(|it| it.epoch) != Some(epoch);
-        if ledger.is_fenced(attempt) {
-            ledger.was_fenced(attempt).await;
-        } else if !has_moved {
-            return Ok(None);
+    /// Stages again those batches that are not fit to commit, and says whether there were any.
+    ///
+    /// The ledger refuses a batch whose partition has other replicas by now, or whose gateway has been
+    /// taken for dead. It cannot know that copies have been lost, which nobody repairs before a commit.
+    pub async fn restage(&self, batches: &mut [Arc<StagedBatch>]) -> Result<bool> {
+        let mut by_shard = BTreeMap::<Shard, Vec<&Commit>>::new();
+        for StagedBatch { commit, .. } in batches.iter().map(Arc::as_ref) {
+            by_shard.entry(commit.shard).or_default().push(commit);
         }
-        self.stage(&staged.table, self.staged_rows(staged).await?).await.map(Some)
+        let checks = by_shard.iter().map(|(&shard, commits)| self.not_durable(shard, commits));
+        let not_durable = join_all(Vec::from_iter(checks)).await.concat();
+
+        let mut has_restaged = false;
+        for staged in batches {
+            let attempt = staged.commit.attempt;
+            if self.0.ledger.is_fenced(attempt) {
+                self.0.ledger.was_fenced(attempt).await;
+            } else if !not_durable.contains(&attempt) {
+                continue;
+            }
+            *staged = Arc::new(self.stage(&staged.table, self.staged_rows(staged).await?).await?);
+            has_restaged = true;
+        }
+        Ok(has_restaged)
+    }
+
+    /// The attempts that no write quorum of a shard's present replicas is seen to have.
+    async fn not_durable(&self, shard: Shard, commits: &[&Commit]) -> Vec<Attempt> {
+        let layout = self.0.ledger.layout();
+        let Some(partition) = layout.partitions.get(&shard.partition) else {
+            return commits.iter().map(|commit| commit.attempt).collect();
+        };
+        let request = TakeInventory(shard, Span::through(Snapshot::EMPTY));
+        let ask = |&replica| self.0.net.call(replica, &request, INVENTORY_TIMEOUT);
+        let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
+        let mut inventories = Vec::<Inventory>::new();
+        loop {
+            let copies =
+                |attempt| inventories.iter().filter(|it| it.attempts.contains(attempt)).count();
+            let lacking = commits.iter().filter(|commit| {
+                commit.epoch != partition.epoch
+                    || copies(&commit.attempt) < partition.write_quorum()
+            });
+            let lacking = Vec::from_iter(lacking.map(|commit| commit.attempt));
+            if lacking.is_empty() || replies.is_empty() {
+                return lacking;
+            }
+            inventories.extend(replies.next().await.and_then(Result::ok));
+        }
     }
 }

@@ -204,6 +204,53 @@ fn pending_ids_become_real_ones_once_whatever_was_created_meanwhile() {
 }
 
 #[test]
+fn a_transaction_counts_all_its_batches_once_or_none() {
+    let mut story = Story::new();
+    let commit = |serial: u64| Commit {
+        shard: Shard { table: TableId(0), partition: PartitionId(serial as u32) },
+        epoch: Snapshot::EMPTY,
+        batch: BatchId { producer: "sql".into(), seq: serial },
+        attempt: attempt(1, serial),
+        digest: Digest::default(),
+        rows: 1,
+        extent: Extent::default(),
+    };
+    let with = |last: Commit| Change::Transact {
+        steps: vec![
+            Step::Insert { id: TableId(0), name: "t".into() },
+            Step::CreateTable(spec("u")),
+        ],
+        staged: Staged { commits: vec![commit(0), last], ..Staged::default() },
+        now_micros: None,
+    };
+    let stale = Commit { epoch: Snapshot(1), ..commit(1) };
+    let fenced = Commit { attempt: attempt(9, 1), ..commit(1) };
+    for bad in [stale, fenced] {
+        assert_eq!(story.change(with(bad)).unwrap_err().code, Code::SerializationFailure);
+        assert!(story.records.is_empty() && story.state.shards.is_empty());
+        assert!(!story.state.catalog.has_name("u"));
+    }
+    let command = story.command(with(commit(1)));
+    assert_eq!(story.apply(command.clone()), story.apply(command));
+    let snapshots = Vec::from_iter(story.records.iter().map(|(_, record)| record.entry.snapshot));
+    assert_eq!(snapshots, [story.state.catalog.table("u").unwrap().created; 2]);
+}
+
+#[test]
+fn a_batch_that_was_read_before_an_alter_is_stale() {
+    let mut story = Story::new();
+    assert_eq!(story.commit(1, 0, 7), Outcome::Saved(story.at));
+    let saved = story.at;
+    let rename =
+        AlterTable { id: TableId(0), alterations: 0, spec: spec("old"), views: Vec::new() };
+    story.change(transact(&[Step::AlterTable(rename.clone())])).unwrap();
+    assert_eq!(story.commit(2, 1, 7), Outcome::Stale);
+    assert_eq!(story.commit(1, 2, 7), Outcome::Duplicate(saved));
+    let rival = story.change(transact(&[Step::AlterTable(rename)]));
+    assert_eq!(rival.unwrap_err().code, Code::SerializationFailure);
+}
+
+#[test]
 fn changes_logged_before_there_were_transactions_keep_their_meaning() {
     let mut story = Story::new();
     let mut replay = |bytes: &[u8]| {

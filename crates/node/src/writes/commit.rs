@@ -1,7 +1,5 @@
 //! `COMMIT`: the one moment at which a transaction can take effect.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
 use tallyfold_model::{Code, Error, Result, Snapshot};
@@ -48,19 +46,13 @@ impl Front {
 
 impl PendingRows {
     async fn stage_all(&mut self, front: &Front) -> Result<bool> {
-        let mut has_worked = false;
-        if !self.buffer.is_empty() {
-            let staging = self.take_batch(front).await?;
-            self.staged.push(staging.await?);
-            has_worked = true;
+        let has_restaged = front.intake.restage(&mut self.staged).await?;
+        if self.buffer.is_empty() {
+            return Ok(has_restaged);
         }
-        for staged in &mut self.staged {
-            if let Some(again) = front.intake.restage(staged).await? {
-                *staged = Arc::new(again);
-                has_worked = true;
-            }
-        }
-        Ok(has_worked)
+        let staging = self.take_batch(front).await?;
+        self.staged.push(staging.await?);
+        Ok(true)
     }
 }
 

@@ -231,11 +231,14 @@ impl Cluster {
     }
 
     pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
-        let front = &self.fronts[gateway % self.fronts.len()];
-        let (answer, _) = front.ask(question, Caller::plain("test")).await?;
+        let (answer, _) = self.nth_front(gateway).ask(question, Caller::plain("test")).await?;
         let body: Vec<u8> =
             json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+    }
+
+    pub fn nth_front(&self, nth: usize) -> &Front {
+        &self.fronts[nth % self.fronts.len()]
     }
 
     pub fn gateway(&self, nth: usize) -> &Gateway {

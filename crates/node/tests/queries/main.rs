@@ -45,6 +45,7 @@ mod shuffles;
 mod streams;
 mod summaries;
 mod tiles;
+mod transactions;
 mod windows;
 
 use std::ops::Range;
@@ -77,6 +78,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
+        ("transactions", transactions::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {

@@ -145,9 +145,11 @@ impl Session {
                 // The client has seen nothing that depends on the first try, so there can be another.
                 (Err(Error { code: Code::SerializationFailure, .. }), Some(sql)) => {
                     let alone = Question { sql, transaction: None, pinned: None, ..question };
-                    front.ask(alone, caller).await.map(drop).map_err(|error| match error.code {
-                        Code::Timeout => Error::in_doubt(error),
-                        _ => error,
+                    front.ask(alone, caller).await.map(drop).map_err(|error| {
+                        match error.code.is_retryable() {
+                            true => Error::in_doubt(error),
+                            false => error,
+                        }
                     })
                 }
                 (outcome, _) => outcome.map(drop),

@@ -1,0 +1,123 @@
+//! Transactions whose rows are on the workers' disks, uncommitted, while things go wrong.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_host::DiskImage;
+use tallyfold_model::{Code, NodeId};
+use tallyfold_node::{Caller, Writes};
+use tallyfold_query::Question;
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("staged_rows_follow_their_partition", || moved().boxed_local()),
+    ("staged_rows_are_copied_again_or_the_commit_fails", || wiped().boxed_local()),
+    ("a_dropped_table_is_kept_for_its_grace_period", || purged().boxed_local()),
+];
+
+/// So many nodes that the replicas of some partitions are no gateways.
+const SETUP: Setup = Setup {
+    name: "transactions",
+    nodes: 12,
+    sites: 3,
+    tune: |it| {
+        it.ingest.replace_after = Duration::from_secs(20);
+        it.ledger.undrop_grace = Duration::from_secs(100);
+    },
+};
+/// So many that some lie in each partition.
+const BATCHES: u64 = 16;
+
+/// Opens a transaction at the first gateway that creates a table, and stages batches of one row.
+async fn begin(cluster: &Cluster) -> Result<Writes> {
+    let mut writes = Writes::default();
+    let create = "CREATE TABLE t (n INT, padding TEXT) WITH (placement = 'scattered')".to_owned();
+    let inserts = (0..BATCHES).map(|n| format!("INSERT INTO t SELECT {n}, repeat('x', 1100000)"));
+    for sql in [create].into_iter().chain(inserts) {
+        cluster.nth_front(0).ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await?;
+    }
+    Ok(writes)
+}
+
+async fn commit(cluster: &Cluster, writes: Writes) -> tallyfold_model::Result<()> {
+    cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await.map(drop)
+}
+
+async fn expect_all_rows(cluster: &Cluster) -> Result<()> {
+    let rows = json!(cluster.ask("SELECT count(*), count(DISTINCT n) FROM t", None).await?.rows);
+    ensure!(rows == json!([[BATCHES, BATCHES]]), "{rows}");
+    Ok(())
+}
+
+/// The replicas of a partition that is on no gateway.
+fn plain_workers(cluster: &Cluster) -> Result<Vec<NodeId>> {
+    let layout = cluster.layout();
+    let apart = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
+    Ok(apart.context("every partition is on a gateway")?.replicas.clone())
+}
+
+async fn wipe(cluster: &mut Cluster, node: NodeId) -> Result<()> {
+    cluster.restart_from(node, DiskImage::default()).await;
+    sleep(Duration::from_secs(10)).await;
+    ensure!(cluster.steward().status().await.healthy);
+    Ok(())
+}
+
+async fn moved() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let writes = begin(&cluster).await?;
+    let before = cluster.layout();
+    cluster.kill(plain_workers(&cluster)?[0]);
+    sleep(Duration::from_secs(40)).await;
+    ensure!(cluster.layout().partitions != before.partitions);
+    commit(&cluster, writes).await?;
+    expect_all_rows(&cluster).await
+}
+
+/// Repair knows nothing of uncommitted copies, so a healthy cluster may have lost some.
+async fn wiped() -> Result<()> {
+    let mut cluster = Cluster::start(&SETUP).await;
+    let replicas = plain_workers(&cluster)?;
+    let writes = begin(&cluster).await?;
+    for &replica in &replicas {
+        wipe(&mut cluster, replica).await?;
+    }
+    let outcome = commit(&cluster, writes).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
+
+    let writes = begin(&cluster).await?;
+    wipe(&mut cluster, replicas[0]).await?;
+    wipe(&mut cluster, replicas[1]).await?;
+    commit(&cluster, writes).await?;
+    wipe(&mut cluster, replicas[2]).await?;
+    expect_all_rows(&cluster).await
+}
+
+async fn purged() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let shard_bytes = || -> usize {
+        let files = cluster.machines.iter().flat_map(|disk| disk.image().files);
+        files.filter(|(path, _)| path.starts_with("shards/")).map(|(_, bytes)| bytes.len()).sum()
+    };
+    commit(&cluster, begin(&cluster).await?).await?;
+    cluster.ask("DROP TABLE t", None).await?;
+    sleep(Duration::from_secs(90)).await;
+    cluster.ask("UNDROP TABLE t", None).await?;
+    sleep(Duration::from_secs(20)).await;
+    expect_all_rows(&cluster).await?;
+
+    cluster.ask("DROP TABLE t", None).await?;
+    let bytes_before = shard_bytes();
+    sleep(Duration::from_secs(110)).await;
+    let late = cluster.ask("UNDROP TABLE t", None).await;
+    ensure!(late.is_err_and(|error| error.code == Code::UnknownTable));
+    ensure!(shard_bytes() < bytes_before / 4, "{} bytes", shard_bytes());
+    Ok(())
+}
