@@ -20,7 +20,7 @@ use crate::{
     session::Session,
 };
 
-/// A portal that is half read keeps its query's place and memory.
+/// A portal or a cursor that is half read keeps its query's place and memory.
 const IDLE_WITH_PORTAL: Duration = Duration::from_secs(300);
 
 pub struct Connection {
@@ -43,13 +43,14 @@ impl Connection {
         self.ready().await?;
         let (mut is_between_requests, mut skips_to_sync) = (true, false);
         loop {
+            let has_unread_rows = !self.portals.is_empty() || self.session.has_cursors();
             tokio::select! {
                 biased;
                 readable = self.link.readable() => readable?,
-                () = closing.cancelled(), if is_between_requests && self.portals.is_empty() => {
+                () = closing.cancelled(), if is_between_requests && !has_unread_rows => {
                     return Err(Report::error("57P01", "this gateway is stopping"));
                 }
-                () = tokio::time::sleep(IDLE_WITH_PORTAL), if !self.portals.is_empty() => {
+                () = tokio::time::sleep(IDLE_WITH_PORTAL), if has_unread_rows => {
                     return Err(Report::error("25P03", "a result was left unread for too long"));
                 }
             }
@@ -127,10 +128,7 @@ impl Connection {
         }
         for bytes in &statements {
             let sql = &text[bytes.clone()];
-            let in_text = |report: Report| {
-                let before = text[..bytes.start].chars().count();
-                Report { position: report.position.map(|within| before + within), ..report }
-            };
+            let in_text = |report: Report| report.after(&text[..bytes.start]);
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
             // A client must not hear that its last statement is complete if the commit then fails.
             if rows.columns.is_empty() && Some(bytes) == statements.last() {

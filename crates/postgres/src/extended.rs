@@ -22,26 +22,13 @@ use crate::{
     parameter::{self, TEXT, UNTYPED},
     report::{Report, Result},
     rows::{Formats, Rows},
-    session::is_question,
+    statements::{Statement, shown},
 };
 
-const MOST_STATEMENTS: usize = 4096;
-const MOST_STATEMENT_BYTES: usize = 4 << 20;
 const MOST_PORTALS: usize = 16;
 
 /// By name. The unnamed one is replaced by the next.
-pub type Statements = BTreeMap<Option<String>, Statement>;
 pub type Portals = BTreeMap<Option<String>, Portal>;
-
-#[derive(Clone)]
-pub struct Statement {
-    sql: String,
-    parameter_types: Vec<u32>,
-    /// The types of its parameters as the client is told them.
-    told_types: Vec<u32>,
-    /// The types of its columns, if the client has been told them.
-    described: Option<Vec<u32>>,
-}
 
 pub struct Portal {
     statement: Statement,
@@ -55,16 +42,7 @@ fn types_of(columns: &[OutputColumn]) -> Vec<u32> {
     columns.iter().map(|column| postgres_type(&column.data_type).oid).collect()
 }
 
-fn shown(name: &Option<String>) -> &str {
-    name.as_deref().unwrap_or_default()
-}
-
 impl Connection {
-    fn statement(&self, name: &Option<String>) -> Result<Statement> {
-        let message = || format!("prepared statement \"{}\" does not exist", shown(name));
-        self.session.statements.get(name).cloned().ok_or_else(|| Report::error("26000", message()))
-    }
-
     /// The length of the statement or the portal with this name, whichever is longer.
     pub fn text_bytes(&self, name: &Option<String>) -> usize {
         let prepared = self.session.statements.get(name).map_or(0, |it| it.sql.len());
@@ -80,14 +58,8 @@ impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let Parse { name, query: mut sql, type_oids: mut parameter_types, .. } = parse;
         self.session.admit(&sql)?;
-        let prepared = &mut self.session.statements;
         if name.is_none() {
-            prepared.remove(&None);
-        } else if prepared.contains_key(&name) {
-            return Err(Report::error(
-                "42P05",
-                format!("\"{}\" is prepared already", shown(&name)),
-            ));
+            self.session.statements.remove(&None);
         }
         match &statements(&sql).map_err(|error| Report::located(error, &sql, &sql))?[..] {
             [] => sql.clear(),
@@ -95,21 +67,12 @@ impl Connection {
             _ => return Err(Report::error("42601", "prepare one statement at a time")),
         }
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
-        let told_types = parameter_types.clone();
-        let statement = Statement { sql, parameter_types, told_types, described: None };
-        let bytes = |(name, it): (_, &Statement)| {
-            shown(name).len() + it.sql.len() + 2 * size_of_val(&it.parameter_types[..])
-        };
-        let all_bytes: usize = prepared.iter().chain([(&name, &statement)]).map(bytes).sum();
-        if prepared.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {
-            return Err(Report::error("54000", "this session has too many prepared statements"));
-        }
-        prepared.insert(name, statement);
+        self.session.statements.add(name, Statement::new(sql, parameter_types))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
     }
 
     pub async fn bind(&mut self, request: Bind) -> Result<()> {
-        let statement = self.statement(&request.statement_name)?;
+        let statement = self.session.statements.get(&request.statement_name)?.clone();
         self.session.admit(&statement.sql)?;
         let (given, wanted) = (request.parameters.len(), statement.parameter_types.len());
         if given != wanted {
@@ -138,10 +101,12 @@ impl Connection {
     pub async fn describe(&mut self, Describe { target_type, name, .. }: Describe) -> Result<()> {
         let description = if target_type == TARGET_TYPE_BYTE_STATEMENT {
             Formats::TEXT.describe(&self.describe_statement(name).await?)?
+        } else if let Some(columns) = self.session.cursor_columns(shown(&name)) {
+            Formats::TEXT.describe(columns)?
         } else {
             // A question is run now rather than planned twice. A change must wait to be executed.
             let mut portal = self.take_portal(&name)?;
-            if is_question(&portal.bound)? {
+            if self.session.gives_rows(&portal.bound)? {
                 portal.rows = Some(self.rows_of(&mut portal).await?);
             }
             let columns = portal.rows.as_ref().map_or(&[][..], |rows| &rows.columns);
@@ -153,7 +118,7 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
-        let mut statement = self.statement(&name)?;
+        let mut statement = self.session.statements.get(&name)?.clone();
         self.session.admit(&statement.sql)?;
         let Statement { sql, parameter_types, told_types, described } = &mut statement;
         if parameter_types.contains(&UNTYPED) {
@@ -168,7 +133,7 @@ impl Connection {
         *described = Some(types_of(&columns));
         let told = told_types.iter().map(|&oid| if oid == UNTYPED { TEXT } else { oid });
         let told = Backend::ParameterDescription(ParameterDescription::new(told.collect()));
-        self.session.statements.insert(name, statement);
+        self.session.statements.replace(name, statement);
         self.link.send(told).await.map(|()| columns)
     }
 
@@ -225,7 +190,7 @@ impl Connection {
 
     pub async fn close(&mut self, Close { target_type, name, .. }: Close) -> Result<()> {
         match target_type {
-            TARGET_TYPE_BYTE_STATEMENT => drop(self.session.statements.remove(&name)),
+            TARGET_TYPE_BYTE_STATEMENT => self.session.statements.remove(&name),
             _ => drop(self.portals.remove(&name)),
         }
         self.link.send(Backend::CloseComplete(CloseComplete::new())).await

@@ -25,6 +25,7 @@ mod rows;
 mod server;
 mod session;
 mod settings;
+mod statements;
 mod transaction;
 mod value;
 

@@ -52,6 +52,16 @@ impl Report {
         Self { position, ..error.into() }
     }
 
+    /// For an error in a part of a text, once it is known what came before that part.
+    pub fn after(self, before: &str) -> Self {
+        Self { position: self.position.map(|within| before.chars().count() + within), ..self }
+    }
+
+    /// For an error in a text other than the one that the client has just sent.
+    pub fn without_position(self) -> Self {
+        Self { position: None, ..self }
+    }
+
     pub fn fatal(self) -> Self {
         Self { severity: Severity::Fatal, ..self }
     }

@@ -28,7 +28,7 @@ use crate::{
 /// PostgreSQL's own limit, on which clients rely.
 const MOST_COLUMNS: usize = 1664;
 
-type Batches = BoxStream<'static, tallyfold_model::Result<RecordBatch>>;
+pub type Batches = BoxStream<'static, tallyfold_model::Result<RecordBatch>>;
 
 /// For each value, 1 if it is binary and 0 if it is text. One code stands for all, and none for text.
 pub struct Formats(pub Vec<i16>);
@@ -74,8 +74,14 @@ pub struct Rows {
     piece_sent: usize,
     /// Goes before the first row, so that a client which stops early has it too.
     notice: Option<Report>,
-    /// What the statement is called, if it is not a query.
-    tag: Option<String>,
+    tag: Tag,
+}
+
+/// What the client is told that the statement was.
+enum Tag {
+    Fixed(String),
+    /// This verb, and the number of rows that were sent.
+    Counted(&'static str),
 }
 
 impl Rows {
@@ -87,12 +93,12 @@ impl Rows {
             piece: EncodedRows::default(),
             piece_sent: 0,
             notice: None,
-            tag: None,
+            tag: Tag::Counted("SELECT"),
         }
     }
 
     pub fn none(tag: &str) -> Self {
-        Self { tag: Some(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed(), None) }
+        Self { tag: Tag::Fixed(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed(), None) }
     }
 
     /// The result of a `SHOW`.
@@ -107,7 +113,11 @@ impl Rows {
             stream::iter([Ok(batch)]).boxed(),
             None,
         );
-        Ok(Self { tag: Some("SHOW".into()), ..rows })
+        Ok(Self { tag: Tag::Fixed("SHOW".into()), ..rows })
+    }
+
+    pub fn counted_as(self, verb: &'static str) -> Self {
+        Self { tag: Tag::Counted(verb), ..self }
     }
 
     pub fn with(self, notice: Option<Report>) -> Self {
@@ -145,7 +155,10 @@ impl Rows {
                 self.piece = piece;
                 self.piece_sent = 0;
             } else {
-                let tag = self.tag.clone().unwrap_or_else(|| format!("SELECT {sent}"));
+                let tag = match &self.tag {
+                    Tag::Fixed(tag) => tag.clone(),
+                    Tag::Counted(verb) => format!("{verb} {sent}"),
+                };
                 return link
                     .send(Backend::CommandComplete(CommandComplete::new(tag)))
                     .await

@@ -14,6 +14,7 @@ use tallyfold_sql::words;
 
 use crate::{
     report::{Report, Result},
+    session::Cursor,
     settings::Settings,
 };
 
@@ -37,6 +38,8 @@ pub struct Transaction {
     pub last_write: Option<String>,
     /// The settings as they were when it began.
     pub settings_before: Settings,
+    /// Its open cursors, by name.
+    pub cursors: BTreeMap<String, Cursor>,
     savepoints: Vec<Savepoint>,
 }
 
@@ -58,6 +61,7 @@ impl Transaction {
             statements_run: 0,
             last_write: None,
             settings_before: settings.clone(),
+            cursors: BTreeMap::new(),
             savepoints: Vec::new(),
         }
     }

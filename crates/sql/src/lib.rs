@@ -98,7 +98,7 @@ pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
-    words,
+    token_places, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

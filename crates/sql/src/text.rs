@@ -36,6 +36,11 @@ pub(crate) fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usi
     Ok(placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))))
 }
 
+/// The bytes of each token, other than spaces and comments.
+pub fn token_places(sql: &str) -> Result<Vec<Range<usize>>> {
+    Ok(tokens(sql)?.map(|(_, bytes)| bytes).collect())
+}
+
 /// `select` or `with`, if the text plainly begins with one. This needs no tokens, and so is quick.
 pub fn query_keyword(sql: &str) -> Option<&'static str> {
     let first = sql.split_ascii_whitespace().next()?;

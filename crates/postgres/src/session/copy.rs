@@ -2,7 +2,7 @@
 
 use tallyfold_sql::{CopyDirection, CopyOptions, CopyStatement, listed_columns};
 
-use super::{Session, is_question};
+use super::{Session, is_query};
 use crate::{
     copy,
     link::Link,
@@ -50,12 +50,12 @@ impl Session {
         select: &str,
         options: CopyOptions,
     ) -> Result<usize> {
-        if !is_question(select)? {
+        if !is_query(select)? {
             return Err(Report::error("0A000", "COPY (...) TO takes a query"));
         }
         // A position in the query would be taken for one in the whole statement.
         let asking = self.ask(link, select, select).await;
-        let (answer, notice) = asking.map_err(|report| Report { position: None, ..report })?;
+        let (answer, notice) = asking.map_err(Report::without_position)?;
         if let Some(notice) = notice {
             link.send(notice.into()).await?;
         }

@@ -2,22 +2,26 @@
 
 mod control;
 mod copy;
+mod cursors;
+mod prepared;
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use futures::{FutureExt, future::BoxFuture};
 use tallyfold_model::Code;
 use tallyfold_node::{Cadence, Caller, Facts};
 use tallyfold_query::{Answer, Question};
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
 
+pub use self::cursors::Cursor;
 use crate::{
     Door,
-    extended::Statements,
     link::Link,
     report::{Report, Result, Severity},
     rows::{Cancel, Rows},
     settings::Settings,
+    statements::Statements,
     transaction::{Control, Isolation, Transaction},
 };
 
@@ -45,11 +49,11 @@ fn words_of_command(sql: &str) -> Result<Vec<String>> {
     }
 }
 
-/// Whether a statement gives rows, and so changes nothing.
-pub fn is_question(sql: &str) -> Result<bool> {
+/// Whether a statement is one that the gateway answers with rows.
+fn is_query(sql: &str) -> Result<bool> {
     let words = words_of_command(sql)?;
     let first = words.first().map_or("", String::as_str);
-    Ok(["select", "with", "values", "table", "(", "explain", "show"].contains(&first))
+    Ok(["select", "with", "values", "table", "(", "explain"].contains(&first))
 }
 
 impl Session {
@@ -60,7 +64,7 @@ impl Session {
         cancel: Cancel,
     ) -> Self {
         let transaction = Transaction::implicit(&mut settings);
-        let statements = Statements::new();
+        let statements = Statements::default();
         let cadence = Cadence::default();
         Self { door, token, settings, statements, cancel, last: None, transaction, cadence }
     }
@@ -68,6 +72,15 @@ impl Session {
     /// Refuses a statement that an aborted transaction does not take.
     pub fn admit(&self, sql: &str) -> Result<()> {
         self.transaction.admit(sql)
+    }
+
+    /// Whether a statement gives rows, and so changes nothing until they are sent.
+    pub fn gives_rows(&self, sql: &str) -> Result<bool> {
+        match words_of_command(sql)?.first().map(String::as_str) {
+            Some("show" | "fetch") => Ok(true),
+            Some("execute") => self.gives_rows(&self.executed(sql)?),
+            _ => is_query(sql),
+        }
     }
 
     /// Runs `sql`, which was made from the client's `original`.
@@ -81,8 +94,16 @@ impl Session {
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
         }
-        if words.first() == Some(&"copy") {
-            return Box::pin(self.copy(link, sql)).await;
+        match words[..] {
+            ["copy", ..] => return Box::pin(self.copy(link, sql)).await,
+            ["declare", ref rest @ ..] => return Box::pin(self.declare(link, sql, rest)).await,
+            ["move", ref rest @ ..] => return Box::pin(self.move_cursor(link, rest)).await,
+            ["prepare", ..] => return Box::pin(self.prepare(link, sql)).await,
+            ["execute", ..] => {
+                let prepared = self.executed(sql)?;
+                return self.run_boxed(link, &prepared).await.map_err(Report::without_position);
+            }
+            _ => {}
         }
         let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
         if is_write {
@@ -99,6 +120,15 @@ impl Session {
             (Some(count), tag) => Rows::none(&format!("{tag} {count}")),
             (None, tag) => Rows::none(&tag),
         })
+    }
+
+    /// Boxed, since [`Self::run`] calls it.
+    fn run_boxed<'a>(
+        &'a mut self,
+        link: &'a mut Link,
+        sql: &'a str,
+    ) -> BoxFuture<'a, Result<Rows>> {
+        self.run(link, sql, sql).boxed()
     }
 
     /// Has the gateway run a statement in this transaction. Gives the notice that goes with its rows.
@@ -148,9 +178,12 @@ impl Session {
         sql: &str,
         original: &str,
     ) -> Result<Vec<OutputColumn>> {
+        let is_execute = words_of_command(sql)?.first().is_some_and(|verb| verb == "execute");
+        let prepared = is_execute.then(|| self.executed(sql)).transpose()?;
+        let sql = prepared.as_deref().unwrap_or(sql);
         match words_of_command(sql)?.first().map(String::as_str) {
-            Some("show") => Ok(self.run(link, sql, original).await?.columns),
-            _ if !is_question(sql)? => Ok(Vec::new()),
+            Some("show" | "fetch") => Ok(self.run(link, sql, original).await?.columns),
+            _ if !is_query(sql)? => Ok(Vec::new()),
             _ => {
                 let caller = Caller {
                     protocol: PROTOCOL,
@@ -221,9 +254,9 @@ impl Session {
                 self.statements.remove(&Some((*name).into()));
                 Rows::none("DEALLOCATE")
             }
-            [word @ ("discard" | "unlisten"), _, ..] | [word @ "close", "all"] => {
-                Rows::none(&word.to_uppercase())
-            }
+            ["fetch", rest @ ..] => self.fetch(rest)?,
+            ["close", name] => self.close_cursor(name)?,
+            [word @ ("discard" | "unlisten"), _, ..] => Rows::none(&word.to_uppercase()),
             _ => return Ok(None),
         }))
     }

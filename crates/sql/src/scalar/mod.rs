@@ -79,6 +79,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         bytes::BUILTINS,
         nested::BUILTINS,
         sort_key::BUILTINS,
+        time::template::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

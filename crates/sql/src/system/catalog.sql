@@ -29,14 +29,18 @@ WITH plain (oid, name, size, category, array_oid) AS (VALUES
   (20, 'int8', 8, 'N', 1016), (21, 'int2', 2, 'N', 1005), (23, 'int4', 4, 'N', 1007),
   (25, 'text', -1, 'S', 1009), (701, 'float8', 8, 'N', 1022), (1043, 'varchar', -1, 'S', 1015),
   (1082, 'date', 4, 'D', 1182), (1083, 'time', 8, 'D', 1183), (1114, 'timestamp', 8, 'D', 1115),
-  (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231), (2249, 'record', -1, 'P', 2287))
-SELECT oid, typname, typlen, typcategory, typarray, typelem, typinput, 11 AS typnamespace,
+  (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231), (2249, 'record', -1, 'P', 2287),
+  (700, 'float4', 4, 'N', 1021), (1184, 'timestamptz', 8, 'D', 1185))
+SELECT oid, typname, typlen, typcategory, typarray, typelem, routine || 'in' AS typinput,
+  routine || 'recv' AS typreceive, routine || 'send' AS typsend, 11 AS typnamespace,
   10 AS typowner, 'b' AS typtype, ',' AS typdelim, 0::INT AS typrelid, 0 AS typbasetype, 0 AS typndims,
   0 AS typcollation, -1 AS typtypmod, false AS typnotnull, true AS typisdefined,
   NULL::TEXT AS typdefault
-FROM (SELECT oid, name, size, category, array_oid, 0 AS element, name || 'in' FROM plain
-      UNION ALL SELECT array_oid, '_' || name, -1, 'A', 0, oid, 'array_in' FROM plain)
-  AS listed (oid, typname, typlen, typcategory, typarray, typelem, typinput);
+FROM (SELECT oid, name, size, category, array_oid, 0 AS element,
+        CASE WHEN category IN ('D', 'T', 'P') OR name = 'numeric' THEN name || '_' ELSE name END
+      FROM plain
+      UNION ALL SELECT array_oid, '_' || name, -1, 'A', 0, oid, 'array_' FROM plain)
+  AS listed (oid, typname, typlen, typcategory, typarray, typelem, routine);
 
 CREATE VIEW pg_database AS
 SELECT 1 AS oid, 'tallyfold' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
@@ -117,6 +121,7 @@ CREATE FUNCTION current_user AS current_setting('session_authorization');
 CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');
 CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;
+CREATE FUNCTION pg_my_temp_schema AS 0;
 CREATE FUNCTION pg_get_userbyid AS 'tallyfold';
 CREATE FUNCTION pg_encoding_to_char AS 'UTF8';
 CREATE FUNCTION pg_is_in_recovery AS false;

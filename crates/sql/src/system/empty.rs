@@ -209,10 +209,54 @@ fn simplify(expr: &mut Expr) {
     };
 }
 
+/// Takes out the queries of a `WITH` that give no rows, so that whatever reads them can be pruned too.
+fn drop_empty_with_queries(query: &mut Query) {
+    let Some(mut with) = query.with.take_if(|with| !with.recursive) else { return };
+    let mut dropped = ReadAsEmpty(BTreeSet::new());
+    with.cte_tables.retain_mut(|named| {
+        let _ = named.query.visit(&mut dropped);
+        prune(&mut named.query);
+        let is_empty = is_pruned(&named.query.body);
+        dropped.0.extend(is_empty.then(|| name_of(&named.alias.name)));
+        !is_empty
+    });
+    let _ = query.visit(&mut dropped);
+    query.with = Some(with).filter(|with| !with.cte_tables.is_empty());
+}
+
+/// Has each reader of one of these names read an empty table instead, under that name.
+struct ReadAsEmpty(BTreeSet<String>);
+
+impl VisitorMut for ReadAsEmpty {
+    type Break = ();
+
+    fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, alias, args: None, .. } = from
+            && let [only] = &parts_of(name)[..]
+            && self.0.contains(only)
+        {
+            let own_name = Ident::with_quote('"', only);
+            alias.get_or_insert(ast::TableAlias {
+                explicit: true,
+                name: own_name,
+                columns: Vec::new(),
+                at: None,
+            });
+            *name = vec![Ident::new("pg_constraint")].into();
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 struct Pruner;
 
 impl VisitorMut for Pruner {
     type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        drop_empty_with_queries(query);
+        ControlFlow::Continue(())
+    }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         name_every_column(&mut select.projection);

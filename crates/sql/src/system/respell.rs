@@ -59,6 +59,15 @@ fn text_of(expr: &Expr) -> Option<&str> {
     }
 }
 
+fn names_function(expr: &Expr) -> bool {
+    let column = match expr {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
+    };
+    column.is_some_and(|name| ["typinput", "typreceive", "typsend"].contains(&&*name_of(name)))
+}
+
 /// DataFusion runs a subquery for each row only if it is an aggregate. One that looks a value up in
 /// the catalog finds one row at most, and so `max` changes nothing.
 fn aggregate_lookup(lookup: &mut Query) {
@@ -102,6 +111,12 @@ impl Respeller<'_> {
                     _ => BinaryOperator::PGCustomBinaryOperator(name),
                 };
                 Expr::BinaryOp { left, op, right }
+            }
+            // A column that names a function is text here, and PostgreSQL writes the id 0 as `-`.
+            Expr::BinaryOp { left, op, right }
+                if names_function(&left) && *right == number("0") =>
+            {
+                Expr::BinaryOp { left, op, right: syntax::parse_expr("'-'")?.into() }
             }
             Expr::Cast { expr, data_type: DataType::Array(_), .. } => *expr,
             Expr::Cast { expr, data_type: DataType::Char(None), .. } => self.cast(*expr, "char")?,

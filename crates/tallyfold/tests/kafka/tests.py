@@ -1,10 +1,10 @@
 """`tallyfold kafka` between three brokers and three nodes. Name some tests to run only those."""
 
-import json, os, random, signal, sys, threading, time, traceback
+import json, os, random, signal, subprocess, sys, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from brokers import PASSWORD, USER, Brokers
-from cluster import Cluster
+from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
 from confluent_kafka.admin import NewPartitions
 from harness import Consumer, Pipe, eventually
@@ -151,6 +151,40 @@ def an_idle_partition_keeps_its_offset_when_its_batches_expire():
     same(it.numbers(), [1, 2])
 
 
+def the_table_may_change_under_a_consumer():
+    it = pipe("changing")
+    consumer = Consumer(it, "--linger-ms=50")
+    it.send([0])
+    eventually("the rows", it.numbers, [0])
+    cluster.ask("ALTER TABLE changing ADD COLUMN extra INT")
+    it.send(['{"n": 1, "extra": 7}'])
+    eventually("the rows", it.numbers, [0, 1])
+    cluster.ask("ALTER TABLE changing RENAME COLUMN note TO remark")
+    it.send([2])
+    eventually("the rows", it.numbers, [0, 1, 2])
+    consumer.kill()
+    cluster.ask("DROP TABLE changing")
+    cluster.ask("UNDROP TABLE changing")
+    it.send([3])
+    same(it.drain(), None)
+    same(it.rows("SELECT n, extra FROM changing ORDER BY n"), [[0, None], [1, 7], [2, None], [3, None]])
+
+
+def a_token_that_may_only_write_its_tables_will_do():
+    secure = Cluster(1, "--secure")
+    url = ["--url", secure.nodes[0]["http"], "--ca", secure.dir + "/certs/ca.pem"]
+    def run(*words, token="@" + secure.dir + "/certs/root.token"):
+        return subprocess.run([BINARY, *words, *url, "--token", token], capture_output=True, text=True, timeout=120)
+    it = pipe("guarded")
+    it.send([1, 2, "bad"])
+    run("sql", "-c", "CREATE TABLE guarded (n INT)")
+    consume = ["kafka", "--brokers", brokers.addresses(), "--topic=guarded", "--table=guarded", "--stop-at-end"]
+    token = run("token", "create", "kafka", "--rights=write", "--tables=guarded").stdout.strip()
+    says(run(*consume, token=token).stderr, "offset 2")
+    says(run(*consume, "--dead-letter-table=other", token=token).stderr, "the right to admin")
+    same(run("sql", "--format=csv", "-c", "SELECT sum(n) FROM guarded").stdout.split(), ["sum", "3"])
+
+
 def tls_and_sasl():
     it = pipe("secure")
     trust = ["--kafka-ca", brokers.ca]
@@ -264,6 +298,8 @@ SIDE_BY_SIDE = [
     records_that_kafka_has_deleted_are_never_passed_over_in_silence,
     a_topic_that_is_made_again_is_another_topic,
     an_idle_partition_keeps_its_offset_when_its_batches_expire,
+    the_table_may_change_under_a_consumer,
+    a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
 ]
 ALONE = [each_record_counts_once_while_everything_is_killed_under_load]

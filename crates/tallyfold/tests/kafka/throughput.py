@@ -17,13 +17,14 @@ TABLE = """(meter_id BIGINT NOT NULL, district TEXT NOT NULL, feeder INT, tariff
   kwh DECIMAL(12,3), voltage DOUBLE PRECISION) WITH (time_column = 'ts')"""
 
 
-def produce(addresses, share, partitions, rate, seconds):
+def produce(addresses, share, partitions, rate, seconds, ready):
     producer = Producer({"bootstrap.servers": addresses, "enable.idempotence": True, "linger.ms": 20,
                          "compression.type": "lz4", "queue.buffering.max.messages": 0, "log_level": 0})
     meters = range(share, METERS, PRODUCERS)
     heads = [f'{{"meter_id":{n},"district":"d{n % 40:02}","feeder":{n % 997},"tariff":"t{n % 3}",' for n in meters]
     tails = [f'"kwh":{random.expovariate(4):.3f},"voltage":{random.gauss(230, 2):.1f}}}' for _ in range(9973)]
     per_second = rate // PRODUCERS
+    ready.wait()
     began = time.monotonic()
     for n in range(per_second * seconds):
         if n % 1000 == 0:
@@ -60,12 +61,14 @@ if __name__ == "__main__":
     consumer = Consumer(pipe)
     eventually("the lag", lambda: consumer.metric("lag"), 0)
 
-    spawn = multiprocessing.get_context("spawn").Process
-    producers = [spawn(target=produce, args=(brokers.addresses(), share, partitions, rate, seconds))
+    spawn = multiprocessing.get_context("spawn")
+    ready = spawn.Barrier(PRODUCERS + 1)
+    producers = [spawn.Process(target=produce, args=(brokers.addresses(), share, partitions, rate, seconds, ready))
                  for share in range(PRODUCERS)]
-    began = time.monotonic()
     for producer in producers:
         producer.start()
+    ready.wait()
+    began = time.monotonic()
     lags = []
     while any(producer.is_alive() for producer in producers):
         time.sleep(0.25)
@@ -77,7 +80,7 @@ if __name__ == "__main__":
     assert pipe.rows("SELECT count(*) FROM readings") == [[total]]
     report(consumer, total)
 
-    pipe.cluster.ask("DROP TABLE readings")
+    pipe.cluster.ask("DROP TABLE readings PURGE")
     pipe.cluster.ask(f"CREATE TABLE readings {TABLE}")
     began = time.monotonic()
     consumer = Consumer(pipe)

@@ -6,6 +6,7 @@
 pub(super) mod calendar;
 pub(super) mod extract;
 pub(super) mod interval;
+pub(super) mod template;
 pub(super) mod text;
 pub(super) mod unit;
 mod zone;
@@ -54,8 +55,13 @@ pub(super) const BUILTINS: &[Builtin] = &[
     },
     Builtin {
         name: "to_timestamp",
-        types: |given, _| takes(given, &[Float64], TIMESTAMP),
-        kernel: |call| call.map::<Float64Type, Timestamp>(0, from_seconds),
+        types: |given, _| {
+            takes(given, &[Float64], TIMESTAMP).or_else(|| takes(given, &[Utf8, Utf8], TIMESTAMP))
+        },
+        kernel: |call| match call.operands.len() {
+            1 => call.map::<Float64Type, Timestamp>(0, from_seconds),
+            _ => template::to_timestamp(call),
+        },
     },
     // Typing makes it a cast.
     Builtin {

@@ -1,0 +1,168 @@
+//! Cursors as SQL: `DECLARE`, `FETCH`, `MOVE` and `CLOSE`.
+//!
+//! A cursor is a query's stream of rows, which the transaction keeps between statements. So it reads one
+//! snapshot, only goes forward, and holds no more memory than any other result that is half read.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_model::{Code, Error};
+use tallyfold_sql::{OutputColumn, token_places};
+use tokio::sync::Mutex;
+
+use super::{Session, is_query};
+use crate::{
+    link::Link,
+    report::{Report, Result},
+    rows::{Batches, Rows},
+};
+
+/// Each keeps its query's place and memory.
+const MOST_CURSORS: usize = 16;
+
+pub struct Cursor {
+    columns: Vec<OutputColumn>,
+    /// Shared with the rows of the `FETCH` in hand.
+    unread: Arc<Mutex<Unread>>,
+}
+
+struct Unread {
+    /// What the last `FETCH` has left of a batch.
+    leftover: Option<RecordBatch>,
+    batches: stream::Fuse<Batches>,
+    /// After a rollback to a savepoint, a cursor that has failed must not seem to have ended.
+    has_failed: bool,
+}
+
+impl Unread {
+    /// The next rows, up to `most`.
+    async fn take(&mut self, most: usize) -> tallyfold_model::Result<Option<RecordBatch>> {
+        if self.has_failed {
+            return Err(Error::new(Code::BadRequest, "the cursor's query has failed"));
+        }
+        if self.leftover.is_none() {
+            let next = self.batches.try_next().await;
+            self.has_failed = next.is_err();
+            self.leftover = next?;
+        }
+        let Some(batch) = self.leftover.take() else { return Ok(None) };
+        let taken = most.min(batch.num_rows());
+        self.leftover =
+            Some(batch.slice(taken, batch.num_rows() - taken)).filter(|it| it.num_rows() > 0);
+        Ok(Some(batch.slice(0, taken)))
+    }
+}
+
+impl Cursor {
+    fn next_rows(&self, count: usize) -> Batches {
+        let step = |(unread, wanted): (Arc<Mutex<Unread>>, usize)| async move {
+            if wanted == 0 {
+                return Ok(None);
+            }
+            let Some(batch) = unread.lock().await.take(wanted).await? else { return Ok(None) };
+            let still_wanted = wanted - batch.num_rows();
+            Ok(Some((batch, (unread, still_wanted))))
+        };
+        stream::try_unfold((self.unread.clone(), count), step).boxed()
+    }
+}
+
+impl Session {
+    pub fn has_cursors(&self) -> bool {
+        !self.transaction.cursors.is_empty()
+    }
+
+    /// The columns of the cursor with this name. In PostgreSQL a cursor is a portal, and can be described.
+    pub fn cursor_columns(&self, name: &str) -> Option<&[OutputColumn]> {
+        self.transaction.cursors.get(name).map(|cursor| &cursor.columns[..])
+    }
+
+    /// `words` are those that follow `DECLARE`.
+    pub(super) async fn declare(
+        &mut self,
+        link: &mut Link,
+        sql: &str,
+        words: &[&str],
+    ) -> Result<Rows> {
+        let usage = || Report::error("42601", "write DECLARE name CURSOR FOR SELECT ...");
+        let (&name, words) = words.split_first().ok_or_else(usage)?;
+        let options = &words[..words.iter().position(|&word| word == "for").ok_or_else(usage)?];
+        let (["asensitive" | "insensitive", kind @ ..] | kind) = options;
+        let (["no", "scroll", kind @ ..] | kind) = kind;
+        if !matches!(kind, ["cursor"] | ["cursor", "without", "hold"]) {
+            let message = "a cursor cannot be SCROLL, BINARY or WITH HOLD";
+            return Err(if kind.contains(&"cursor") {
+                Report::error("0A000", message)
+            } else {
+                usage()
+            });
+        }
+        self.transaction.require_explicit("DECLARE CURSOR")?;
+        if self.transaction.cursors.contains_key(name) {
+            return Err(Report::error("42P03", format!("cursor \"{name}\" already exists")));
+        }
+        if self.transaction.cursors.len() >= MOST_CURSORS {
+            return Err(Report::error(
+                "54000",
+                format!("a session may have {MOST_CURSORS} cursors"),
+            ));
+        }
+        // The query's first token follows DECLARE, the name, the options and FOR.
+        let start = token_places(sql)?.get(options.len() + 3).ok_or_else(usage)?.start;
+        let query = &sql[start..];
+        if !is_query(query)? {
+            return Err(usage());
+        }
+        let asked = self.ask(link, query, query).await;
+        let (answer, notice) = asked.map_err(|report| report.after(&sql[..start]))?;
+        let unread = Unread { leftover: None, batches: answer.rows.fuse(), has_failed: false };
+        let cursor = Cursor { columns: answer.columns, unread: Arc::new(unread.into()) };
+        self.transaction.cursors.insert(name.into(), cursor);
+        Ok(Rows::none("DECLARE CURSOR").with(notice))
+    }
+
+    /// `words` are those that follow `FETCH`. No row is taken until the result is sent.
+    pub(super) fn fetch(&self, words: &[&str]) -> Result<Rows> {
+        let (cursor, count) = self.cursor_and_count(words)?;
+        let rows = Rows::of(cursor.columns.clone(), cursor.next_rows(count), None);
+        Ok(rows.counted_as("FETCH"))
+    }
+
+    pub(super) async fn move_cursor(&mut self, link: &mut Link, words: &[&str]) -> Result<Rows> {
+        let (cursor, count) = self.cursor_and_count(words)?;
+        let add = |sum, batch: RecordBatch| async move { Ok(sum + batch.num_rows()) };
+        let passing = cursor.next_rows(count).try_fold(0, add);
+        let passed = self.cancel.or(link, passing).await??;
+        Ok(Rows::none(&format!("MOVE {passed}")))
+    }
+
+    pub(super) fn close_cursor(&mut self, name: &str) -> Result<Rows> {
+        if name == "all" {
+            self.transaction.cursors.clear();
+            return Ok(Rows::none("CLOSE CURSOR ALL"));
+        }
+        self.transaction.cursors.remove(name).ok_or_else(|| no_cursor(name))?;
+        Ok(Rows::none("CLOSE CURSOR"))
+    }
+
+    fn cursor_and_count(&self, words: &[&str]) -> Result<(&Cursor, usize)> {
+        let usage = || Report::error("42601", "write FETCH [FORWARD] [count | ALL] FROM name");
+        let only_forward = || Report::error("55000", "cursor can only scan forward");
+        let (&name, direction) = words.split_last().ok_or_else(usage)?;
+        let ([direction @ .., "from" | "in"] | direction) = direction;
+        let count = match direction {
+            [] | ["next"] | ["forward"] => 1,
+            ["all"] | ["forward", "all"] => usize::MAX,
+            [count] | ["forward", count] => {
+                count.parse().ok().filter(|&count| count > 0).ok_or_else(only_forward)?
+            }
+            _ => return Err(only_forward()),
+        };
+        Ok((self.transaction.cursors.get(name).ok_or_else(|| no_cursor(name))?, count))
+    }
+}
+
+fn no_cursor(name: &str) -> Report {
+    Report::error("34000", format!("cursor \"{name}\" does not exist"))
+}

@@ -1,0 +1,90 @@
+//! Prepared statements as SQL: `PREPARE` and `EXECUTE`.
+//!
+//! They share their names and limits with the statements of the extended protocol, and like those are
+//! only a text. `EXECUTE` puts its arguments in the places of the parameters, and runs the result.
+
+use std::ops::Range;
+
+use tallyfold_sql::{bind, parameter_count, token_places, words};
+
+use super::{Session, is_query, words_of_command};
+use crate::{
+    link::Link,
+    parameter::UNTYPED,
+    report::{Report, Result},
+    rows::Rows,
+    statements::Statement,
+};
+
+/// The parts of `VERB name [(item, …)] rest`.
+struct Named<'a> {
+    name: String,
+    items: Vec<&'a str>,
+    rest: Vec<Range<usize>>,
+}
+
+impl<'a> Named<'a> {
+    /// `None` if the statement has another form.
+    fn parse(sql: &'a str) -> Result<Option<Self>> {
+        let mut places = token_places(sql)?.into_iter().skip(1).peekable();
+        let Some(place) = places.next() else { return Ok(None) };
+        let name = words(&sql[place])?.concat();
+        let mut items = Vec::new();
+        if let Some(bracket) = places.next_if(|place| &sql[place.clone()] == "(") {
+            let mut item_start = bracket.end;
+            let mut depth = 1;
+            while depth > 0 {
+                let Some(place) = places.next() else { return Ok(None) };
+                let token = &sql[place.clone()];
+                depth +=
+                    i32::from(matches!(token, "(" | "[")) - i32::from(matches!(token, ")" | "]"));
+                if depth == 0 || (depth == 1 && token == ",") {
+                    items.push(&sql[item_start..place.start]);
+                    item_start = place.end;
+                }
+            }
+        }
+        Ok(Some(Self { name, items, rest: places.collect() }))
+    }
+}
+
+impl Session {
+    pub(super) async fn prepare(&mut self, link: &mut Link, sql: &str) -> Result<Rows> {
+        let usage = || Report::error("42601", "write PREPARE name [(types)] AS statement");
+        let Named { name, items: types, rest } = Named::parse(sql)?.ok_or_else(usage)?;
+        let body = match &rest[..] {
+            [keyword, first, ..] if sql[keyword.clone()].eq_ignore_ascii_case("as") => {
+                &sql[first.start..]
+            }
+            _ => return Err(usage()),
+        };
+        let verb = words_of_command(body)?.swap_remove(0);
+        if !is_query(body)? && !["insert", "delete"].contains(&verb.as_str()) {
+            return Err(Report::error("42601", "only a query, INSERT or DELETE can be prepared"));
+        }
+        let cast = |(number, to)| format!("CAST(${number} AS {to})");
+        let typed = bind(body, &Vec::from_iter((1..).zip(&types).map(cast)))?;
+        // This plans the statement, so that a wrong name in it shows now.
+        self.parameter_types(link, &typed).await?;
+        let count = parameter_count(body)?.max(types.len());
+        self.statements.add(Some(name), Statement::new(typed, vec![UNTYPED; count]))?;
+        Ok(Rows::none("PREPARE"))
+    }
+
+    /// The statement that an `EXECUTE` stands for.
+    pub(super) fn executed(&self, sql: &str) -> Result<String> {
+        let usage = || Report::error("42601", "write EXECUTE name [(values)]");
+        let named = Named::parse(sql)?.filter(|named| named.rest.is_empty());
+        let Named { name, items: values, .. } = named.ok_or_else(usage)?;
+        let statement = self.statements.get(&Some(name.clone()))?;
+        if values.len() != statement.parameter_types.len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(Report::error("42601", message));
+        }
+        // The extended protocol can prepare anything, even an `EXECUTE` of that very statement.
+        if words_of_command(&statement.sql)?.first().is_none_or(|verb| verb == "execute") {
+            return Err(Report::error("0A000", format!("\"{name}\" cannot be run by EXECUTE")));
+        }
+        Ok(bind(&statement.sql, &Vec::from_iter(values.iter().map(|value| format!("({value})"))))?)
+    }
+}
