@@ -100,6 +100,11 @@ impl<'a> Reader<'a> {
             .collect()
     }
 
+    /// How many rows there are.
+    pub fn row_count(&mut self) -> Result<usize> {
+        self.coded_rows().map(|coded| coded.rows)
+    }
+
     /// How many columns some rows have.
     pub fn column_count(&mut self) -> Result<usize> {
         self.coded_rows().map(|coded| coded.columns.len())

@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    Catalog, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_net::Linger;
 use tokio::{
@@ -68,6 +68,7 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
 
     fn is_pressing(page: &Page) -> bool {
         page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
+            || !page.removals.is_empty()
             || page.news.values().any(|news| news.cut.is_some())
     }
 });
@@ -83,6 +84,8 @@ pub(crate) struct Page {
     pub news: BTreeMap<PartitionId, News>,
     /// Only the shards with new epochs.
     pub epochs: Vec<Epochs>,
+    /// Only the tables whose removals have changed.
+    pub removals: BTreeMap<TableId, Arc<Removals>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -189,6 +192,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
 fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.catalog.version.max(state.layout.version)) > follow.seen
+        || Some(state.removals_version()) > follow.seen
         || held(&state.layout, worker, &follow.cursor)
             .any(|(partition, after)| state.changed_shards(partition, after).next().is_some())
         || unlisted(view, worker, follow).next().is_some()
@@ -225,8 +229,10 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         }
     }
     let is_new = |version| Some(version) > follow.seen;
+    let removals = state.removals.iter().filter(|(_, removals)| is_new(removals.version));
     Ok(Page {
         through,
+        removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
         catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
         layout: is_new(state.layout.version)
             .then(|| Amendment::since(follow.seen, &state.layout, &state.stamps)),

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Span,
+    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span,
     TableId,
 };
 use tallyfold_net::Net;
@@ -65,6 +65,7 @@ pub struct Progress {
     /// From the cursor on. It ends early if there is too much for one update.
     pub span: Span,
     /// Every batch committed in the span, of every table that still exists, in order, unless it is sealed.
+    /// The table's tombstones are among them, under [their own id](TableId::tombstones).
     pub entries: Vec<(TableId, Entry)>,
     /// The tables whose entries begin only after a later snapshot than the span does, since those
     /// through it are sealed. [`Follower::replay`] gives them.
@@ -106,6 +107,7 @@ struct Known {
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
     fences: Arc<Fences>,
+    removals: BTreeMap<TableId, Arc<Removals>>,
 }
 
 impl Follower {
@@ -134,6 +136,11 @@ impl Follower {
     /// The layout of the last update.
     pub fn layout(&self) -> Arc<Layout> {
         self.0.known.lock().layout.clone()
+    }
+
+    /// A table's removals as of the last update, if it has ever had any.
+    pub fn removals(&self, table: TableId) -> Option<Arc<Removals>> {
+        self.0.known.lock().removals.get(&table).cloned()
     }
 
     /// Completes at the first change of catalog or layout after this call.
@@ -272,7 +279,7 @@ impl Follower {
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {
-        let Page { through, catalog, layout, fences, mut news, epochs } = page;
+        let Page { through, catalog, layout, fences, mut news, epochs, removals } = page;
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {
@@ -282,6 +289,9 @@ impl Follower {
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.seen = Some(through);
+        let Known { catalog, removals: all_removals, .. } = &mut *known;
+        all_removals.extend(removals);
+        all_removals.retain(|table, _| catalog.tables.contains_key(table));
         self.0.archive.learn(&known.catalog, &known.layout, epochs);
         if changed {
             self.0.changed.notify_waiters();

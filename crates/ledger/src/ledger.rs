@@ -13,7 +13,7 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Step, Storage, Transaction,
+    Commit, Config, Fences, Inventory, Lost, Outcome, ShardStatus, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -214,12 +214,14 @@ impl Ledger {
         self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
-    /// Outlines of the batches in a span that counted at its end, and have expired or been given up
+    /// Outlines of the batches in a span that counted at its end, and have expired, been given up or been erased
     /// since. If there are none, all that was read of that span before this call was whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<Extent>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
-            Ok(expired.chain(state.given_up_since(table, span)).collect())
+            let erased = state.removals(table).filter(|removals| span.through < removals.erasing);
+            let erased = erased.map(|_| Extent::EVERYTHING);
+            Ok(expired.chain(state.given_up_since(table, span)).chain(erased).collect())
         })
     }
 
@@ -247,6 +249,11 @@ impl Ledger {
     /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
     pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
         self.0.entries(shard, span, limit).await
+    }
+
+    /// What has been removed from a table, and the means to remove more.
+    pub fn removals(&self, table: TableId) -> TableRemovals {
+        TableRemovals::new(self.0.clone(), table)
     }
 
     /// The snapshot at which an epoch of a partition was last closed.
@@ -430,7 +437,7 @@ impl Ledger {
     }
 }
 
-fn check_producer(batch: &BatchId) -> Result<()> {
+pub(crate) fn check_producer(batch: &BatchId) -> Result<()> {
     if batch.producer.len() <= LONGEST_PRODUCER_BYTES {
         return Ok(());
     }

@@ -8,7 +8,7 @@
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
 //! at the pace of a `metronome`; `feed` answers the followers; `sealing` moves old records to the workers;
-//! and `retention` has old batches expire.
+//! `retention` has old batches expire; and `removals` retracts and replaces them.
 //!
 //! This crate must not know about rows.
 
@@ -20,6 +20,7 @@ mod follower;
 mod ledger;
 mod metronome;
 mod node;
+mod removals;
 mod retention;
 mod rules;
 mod sealing;
@@ -29,5 +30,6 @@ mod ticks;
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
-pub use rules::{Commit, Epoch, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
+pub use removals::{RemovedBatches, TableRemovals};
+pub use rules::{Commit, Epoch, ErasureStep, has_room_for, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
 pub use sealing::{Inventory, Lost};

@@ -129,7 +129,9 @@ impl Node {
             Err(_) => return,
         };
         let moved = before.head.state.layout.version != state.layout.version;
-        let reshaped = moved || before.head.state.catalog.version != state.catalog.version;
+        let reshaped = moved
+            || before.head.state.catalog.version != state.catalog.version
+            || before.head.state.removals_version() != state.removals_version();
         if furthest.0 < snapshot {
             if furthest.1.layout.version != state.layout.version {
                 self.cluster.learn(&state.layout);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Floor, Loss, PartitionId, Result, Snapshot, TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -32,7 +32,12 @@ impl Table {
     /// Whether a committed batch has neither expired nor been given up.
     pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
         !self.floor.is_above(entry.extent.times)
-            && !self.losses_in(partition).any(|loss| loss.has(entry.snapshot, entry.attempt))
+            && !self.has_lost(partition, (entry.snapshot, entry.attempt))
+    }
+
+    /// Whether the batch that an attempt committed at a snapshot has been given up.
+    pub fn has_lost(&self, partition: PartitionId, (snapshot, attempt): (Snapshot, Attempt)) -> bool {
+        self.losses_in(partition).any(|loss| loss.has(snapshot, attempt))
     }
 
     /// The highest floor that this table can have without a batch expiring.

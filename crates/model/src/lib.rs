@@ -11,6 +11,7 @@ mod floor;
 mod ids;
 mod layout;
 mod loss;
+mod removal;
 mod schema;
 
 pub use access::{Right, Rights, TableScope, Token, TokenHash};
@@ -22,4 +23,5 @@ pub use floor::Floor;
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
 pub use loss::{Amount, Loss};
+pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

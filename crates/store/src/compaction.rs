@@ -1,6 +1,6 @@
 //! Writes the batches of a span as one segment, wherever they lie now.
 //!
-//! A flush, a merge of segments and the mending of a damaged one are all this act. It goes a unit at
+//! A flush, a merge of segments, the mending of a damaged one and an erasure are all this act. It goes a unit at
 //! a time, so its memory does not depend on the size of the segment.
 //!
 //! Only the coding has a low priority. A thread that waits long for a core must not be inside the
@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    ops::ControlFlow,
     sync::Arc,
 };
 
@@ -18,9 +19,10 @@ use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Reader};
 use tallyfold_model::{Floor, Result, Span};
 
 use crate::{
-    batch::{Batch, Listing},
+    batch::{Batch, Listing, Position},
     folder::{Folder, Selected},
     log::Place,
+    removed::Removed,
     segment::{self, CodedUnit, Contents, Segment, SegmentWriter},
     selection::Selection,
     source::{Source, copy_of, outline_of},
@@ -36,6 +38,8 @@ const NARROW_TEXT_BYTES: usize = 48;
 enum Origin {
     Log(Place),
     Segment { source: usize, unit: usize, place: usize },
+    /// All its rows are erased.
+    Nowhere,
 }
 
 /// A unit of an old segment, in memory.
@@ -57,6 +61,9 @@ struct Compaction {
     contents: Contents,
     /// For each batch of the listing.
     origins: Vec<Origin>,
+    /// The batches that lose some of their rows, as they were before.
+    trimmed: BTreeMap<Position, Batch>,
+    removed: Removed,
     units: Vec<Vec<u32>>,
     /// The last unit that was read from each source. The next new unit often needs the same.
     loaded: Mutex<BTreeMap<usize, (usize, Loaded)>>,
@@ -87,12 +94,20 @@ pub async fn write_units(folder: &Arc<Folder>, span: Span, floor: Floor) -> Resu
 
 impl Compaction {
     fn plan(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Self> {
+        // Removed batches stay in the list, so they are selected like any others.
         let mut selection = Selection::everything(span, floor);
         let Selected { segments, logged } = folder.select(&mut selection)?;
+        let removed = folder.holdings.lock().to_erase_from(span);
+        let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let mut members = Vec::new();
         for (source, open) in sources.iter().enumerate() {
+            let is_taken = |batch: &Batch| selection.takes_stored(batch);
+            removed.visit_trimmed(open, is_taken, |batch, rows| {
+                rows_left.insert(batch.id.position(), rows);
+                ControlFlow::Continue(())
+            })?;
             for (unit, reader) in open.units()?.iter().enumerate() {
                 let batches = open.contents()?.stored(reader.places.clone()).enumerate();
                 let taken = batches.filter(|(_, (batch, _))| selection.takes_stored(batch));
@@ -105,13 +120,29 @@ impl Compaction {
         let logged = logged.into_iter().zip(weights);
         members.extend(logged.map(|((batch, place), weight)| (batch, weight, Origin::Log(place))));
         members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
+        let mut trimmed = BTreeMap::new();
+        for (batch, weight, origin) in &mut members {
+            let position = batch.id.position();
+            match rows_left.get(&position) {
+                None => {}
+                Some(0) => {
+                    *batch = Batch { rows: 0, keys: Arc::default(), ..batch.clone() };
+                    *weight = 0;
+                    *origin = Origin::Nowhere;
+                }
+                Some(&rows) => {
+                    trimmed.insert(position, batch.clone());
+                    batch.rows = rows;
+                }
+            }
+        }
 
         let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) = members.into_iter().collect();
         let units = segment::units(&batches, &weights, folder.around.config.block_rows);
         let listing = Listing { span, batches };
         let contents = Contents { listing, weights, stored_order: units.concat() };
         let loaded = Mutex::default();
-        Ok(Self { folder: folder.clone(), sources, contents, origins, units, loaded })
+        Ok(Self { folder: folder.clone(), sources, contents, origins, trimmed, removed, units, loaded })
     }
 
     async fn make_unit(self: Arc<Self>, unit: usize) -> Result<CodedUnit> {
@@ -119,7 +150,7 @@ impl Compaction {
         let loader = self.clone();
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
-        let coded = host.chore(move || coder.code(unit, &inputs)).await;
+        let coded = host.chore(move || coder.code(unit, &coder.trim(unit, inputs)?)).await;
         // Blocks are decoded from memory, where damage is reported to nobody.
         if coded.is_err() {
             let check = |it: &Arc<Source>| drop(it.report_damage(true));
@@ -136,6 +167,7 @@ impl Compaction {
     fn load(&self, unit: usize) -> Result<Vec<Input>> {
         let mut needed: BTreeMap<(usize, usize), Loaded> = BTreeMap::new();
         let inputs = self.units[unit].iter().map(|&at| match self.origins[at as usize] {
+            Origin::Nowhere => self.removed.empty_copy().map(Input::Copy),
             Origin::Log(ref place) => {
                 self.folder.read_committed(self.batch(at), place).map(Input::Copy)
             }
@@ -169,6 +201,22 @@ impl Compaction {
         };
         self.loaded.lock().insert(source, (unit, loaded.clone()));
         Ok(loaded)
+    }
+
+    /// Takes the rows that are to be erased out of a unit's batches.
+    fn trim(&self, unit: usize, inputs: Vec<Input>) -> Result<Vec<Input>> {
+        let before = |&at: &u32| self.trimmed.get(&self.batch(at).id.position());
+        let places = &self.units[unit];
+        if places.iter().all(|at| before(at).is_none()) {
+            return Ok(inputs);
+        }
+        let outlines = places.iter().map(|at| outline_of(before(at).unwrap_or(self.batch(*at))));
+        let copies = copies_of(&Vec::from_iter(outlines), &inputs)?;
+        let trim = |(at, copy): (&u32, Bytes)| match before(at) {
+            Some(batch) => self.removed.trimmed_copy(batch, &copy).map(Input::Copy),
+            None => Ok(Input::Copy(copy)),
+        };
+        places.iter().zip(copies).map(trim).collect()
     }
 
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a

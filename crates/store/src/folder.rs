@@ -107,17 +107,20 @@ impl Folder {
         Ok(())
     }
 
-    /// Finds all the batches of a selection, and notes in it which have been repaired or given up.
+    /// Finds all the batches of a selection, and notes in it which have been repaired, given up or removed.
     pub fn select(&self, selection: &mut Selection) -> Result<Selected> {
         let holdings = self.holdings.lock();
         let span = selection.span;
         if holdings.cursor() < span.through {
             return Err(self.damaged());
         }
-        if holdings.floor() != selection.floor {
+        if holdings.floor() != selection.floor || selection.is_overtaken_by(holdings.removals.erasing()) {
             return Err(self.overtaken());
         }
         selection.losses = holdings.losses().to_vec();
+        if let Some(as_of) = selection.as_of {
+ selection.removed = holdings.removed_from(span, as_of);
+}
         let mut logged = Vec::new();
         for (batch, place) in holdings.loose(span) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
@@ -183,12 +186,13 @@ impl Folder {
             && (found.is_empty() || found_bytes < budget_bytes)
         {
             let holdings = self.holdings.lock();
-            let place = holdings.copies().get(&first.copy_name()).cloned();
+            let name = holdings.copy_name(first);
+            let place = holdings.copies().get(&name).cloned();
             let segment = holdings.segment_at(first.snapshot).cloned();
             // Neighbours in one segment share the reading of its index.
             let is_beside = |next: &&Wanted| {
                 segment.as_ref().is_some_and(|segment| segment.span().contains(next.snapshot))
-                    && !holdings.copies().contains_key(&next.copy_name())
+                    && !holdings.copies().contains_key(&holdings.copy_name(next))
             };
             // Decoding is dear, so no more is read than is likely to fit.
             let each_rows =
@@ -199,7 +203,7 @@ impl Folder {
             drop(holdings);
             let copies = match segment.filter(|_| run > 0) {
                 Some(segment) => self.fetch_stored(&segment, &wanted[..run]),
-                None => vec![place.and_then(|place| self.read_copy(first.copy_name(), &place))],
+                None => vec![place.and_then(|place| self.read_copy(name, &place))],
             };
             wanted = &wanted[copies.len()..];
             for copy in copies {
@@ -224,7 +228,8 @@ impl Folder {
 
     /// A committed batch's copy in the log.
     pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
-        self.read_copy(batch.id.copy_name(), place).ok_or_else(|| self.damaged())
+        let name = self.holdings.lock().copy_name(&batch.id);
+        self.read_copy(name, place).ok_or_else(|| self.damaged())
     }
 
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {

@@ -11,12 +11,15 @@
 //! are then flushed to immutable `segment`s, which `compaction` merges in tiers. `holdings` is the
 //! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
 //!
+//! Rows that the ledger has `removed` are left out of every scan, until `erasure` has rewritten their files.
+//!
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
 mod batch;
 mod blobs;
 mod compaction;
+mod erasure;
 mod folder;
 mod format;
 mod frame;
@@ -27,6 +30,7 @@ mod lull;
 mod morsels;
 mod reader;
 mod recovery;
+mod removed;
 mod segment;
 mod selection;
 mod shipping;
@@ -36,8 +40,10 @@ mod upkeep;
 
 pub use batch::Wanted;
 pub use blobs::Blobs;
+pub use erasure::Erasure;
 pub use holdings::Status;
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
+pub use removed::{CompilePredicate, RemovalNews, undeleted};
 pub use shipping::{Arrival, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store, StoreConfig};

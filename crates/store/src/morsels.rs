@@ -4,18 +4,19 @@
 //! unit, it opens it and puts what is in it at the front of the queue, until the first is a tile.
 //! So each row is read once, few files are open, and nobody has a share that others must wait for.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{borrow::Cow, collections::{BTreeSet, VecDeque}, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{BlockReader, Condition, Tile};
-use tallyfold_model::{Error, Result};
+use tallyfold_codec::{BlockReader, Condition, Reader, Tile};
+use tallyfold_model::{Error, Result, Snapshot};
 
 use crate::{
     batch::Batch,
     folder::{Folder, Selected},
     log::Place,
+    removed::Filter,
     segment::{Segment, UnitReader},
     selection::Selection,
     source::Source,
@@ -23,7 +24,8 @@ use crate::{
 
 enum Morsel {
     Segment(Arc<Segment>),
-    Unit(Arc<Source>, usize),
+    /// With the deletions that may have rows in it.
+    Unit(Arc<Source>, usize, Vec<Arc<Filter>>),
     Logged(Batch, Place),
     Tile(Box<Tile>),
     Failure(Error),
@@ -34,7 +36,7 @@ pub(crate) struct Request {
     pub folder: Arc<Folder>,
     pub selection: Selection,
     pub schema: SchemaRef,
-    /// The columns that the conditions or the reader will look at.
+    /// The columns that the reader will look at.
     pub columns: Vec<usize>,
     pub conditions: Vec<Condition>,
 }
@@ -85,7 +87,7 @@ impl Morsels {
                 Morsel::Tile(tile) => return Ok(Some(*tile)),
                 Morsel::Failure(error) => return Err(error),
                 Morsel::Segment(segment) => request().units_of(&segment)?,
-                Morsel::Unit(source, at) => as_morsels(request().tiles_of_unit(&source, at)?),
+                Morsel::Unit(source, at, filters) => as_morsels(request().tiles_of_unit(&source, at, &filters)?),
                 Morsel::Logged(batch, place) => {
                     let copy = request().folder.read_committed(&batch, &place)?;
                     as_morsels(request().tiles_of_copy(&batch, copy)?)
@@ -106,6 +108,10 @@ impl Request {
     /// The units that neither their zone maps nor the key index rule out.
     fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<Morsel>> {
         let source = Source::open(&self.folder, segment)?;
+        // The file that has just been opened may already do without rows that this scan needs.
+        if self.selection.is_overtaken_by(self.folder.holdings.lock().removals.erasing()) {
+            return Err(self.folder.overtaken());
+        }
         let units = source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| self.selection.touches_unit(&units[at].unit));
@@ -116,12 +122,15 @@ impl Request {
                 wanted.retain(|&at| may_have[at]);
             }
         }
-        Ok(wanted.into_iter().map(|at| Morsel::Unit(source.clone(), at)).collect())
+        let filters = self.selection.removed.filters_by_unit(&source, &wanted)?;
+        let units = wanted.into_iter().zip(filters);
+        Ok(units.map(|(at, filters)| Morsel::Unit(source.clone(), at, filters)).collect())
     }
 
-    fn tiles_of_unit(&self, source: &Arc<Source>, at: usize) -> Result<Vec<Tile>> {
+    fn tiles_of_unit(&self, source: &Arc<Source>, at: usize, filters: &[Arc<Filter>]) -> Result<Vec<Tile>> {
         let unit = &source.units()?[at];
-        let is_wanted = match unit.is_block() && self.selection.covers_unit(&unit.unit) {
+        let is_filtered_alike = filters.iter().all(|it| unit.unit.snapshots.1 < it.snapshot());
+        let is_wanted = match unit.is_block() && is_filtered_alike && self.selection.covers_unit(&unit.unit) {
             true => None,
             false => Some(self.wanted_batches(source, unit)?),
         };
@@ -130,11 +139,24 @@ impl Request {
         }
         if unit.is_block() {
             let (head, body) = source.block(unit)?;
-            let block = BlockReader::new(&head, body, &self.schema, &self.columns)?;
+            let block = BlockReader::new(&head, body, &self.schema, &self.columns_with(filters)?)?;
             if block.batches() != unit.places.len() {
                 return Err(Error::corrupt("a block has other batches than its segment lists"));
             }
-            return Tile::all_of(&block, is_wanted.as_deref(), &self.conditions);
+            let Some(is_wanted) = is_wanted.as_deref().filter(|_| !is_filtered_alike) else {
+                return Tile::all_of(&block, is_wanted.as_deref(), &self.conditions_after(filters)?);
+            };
+            // A deletion spares the later batches, so those on each side of one are read apart.
+            let batches = source.contents()?.stored(unit.places.clone());
+            let spared_by = |it: Snapshot| filters.partition_point(|filter| filter.snapshot() <= it);
+            let firsts = Vec::from_iter(batches.map(|(batch, _)| spared_by(batch.id.snapshot)));
+            let mut tiles = Vec::new();
+            for first in BTreeSet::from_iter(&firsts) {
+                let is_read = is_wanted.iter().zip(&firsts).map(|(&it, own)| it && own == first);
+                let conditions = self.conditions_after(&filters[*first..])?;
+                tiles.extend(Tile::all_of(&block, Some(&Vec::from_iter(is_read)), &conditions)?);
+            }
+            return Ok(tiles);
         }
         let batches = source.contents()?.stored(unit.places.clone()).zip(source.copies(unit)?);
         let mut tiles = Vec::new();
@@ -152,7 +174,26 @@ impl Request {
     }
 
     fn tiles_of_copy(&self, batch: &Batch, copy: Bytes) -> Result<Vec<Tile>> {
-        let block = BlockReader::of_copy(copy, batch.rows as usize, &self.schema, &self.columns)?;
-        Tile::all_of(&block, None, &self.conditions)
+        // Erasure may have left it fewer rows than the ledger lists.
+        let rows = Reader::new(&copy).row_count()?.min(batch.rows as usize);
+        let filters = self.selection.removed.filters_of(batch);
+        let block = BlockReader::of_copy(copy, rows, &self.schema, &self.columns_with(&filters)?)?;
+        Tile::all_of(&block, None, &self.conditions_after(&filters)?)
+    }
+
+    /// All the columns that are read from rows to which these deletions apply.
+    fn columns_with(&self, filters: &[Arc<Filter>]) -> Result<Vec<usize>> {
+        let conditions = self.conditions_after(filters)?;
+        let tested = conditions.iter().flat_map(|condition| condition.test.columns());
+        Ok(Vec::from_iter(BTreeSet::from_iter(self.columns.iter().chain(tested).copied())))
+    }
+
+    /// The deletions come first, so that a removed row cannot make one of the scan's conditions fail.
+    fn conditions_after(&self, filters: &[Arc<Filter>]) -> Result<Cow<'_, [Condition]>> {
+        if filters.is_empty() {
+            return Ok(Cow::Borrowed(&self.conditions));
+        }
+        let survives = filters.iter().map(|filter| filter.survives());
+        survives.chain(self.conditions.iter().cloned().map(Ok)).collect()
     }
 }

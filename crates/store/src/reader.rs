@@ -7,7 +7,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use tallyfold_codec::{Condition, Tile};
-use tallyfold_model::{Code, Error, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Extent, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
     Blobs,
@@ -38,6 +38,10 @@ pub struct ShardReader {
     changed: Snapshot,
     floor: Floor,
     losses: usize,
+    /// The removals through this snapshot apply to its scans.
+    as_of: Snapshot,
+    last_removal: Snapshot,
+    erasing: Snapshot,
 }
 
 impl ShardReader {
@@ -49,6 +53,9 @@ impl ShardReader {
             changed: holdings.changed(through),
             floor: holdings.floor(),
             losses: holdings.losses().len(),
+            as_of: through,
+            last_removal: holdings.removals.last_through(through),
+            erasing: holdings.removals.erasing(),
         }
     }
 
@@ -79,6 +86,43 @@ impl ShardReader {
     /// A reader at the same snapshot, of the batches that have not expired since.
     pub fn under_newest_floor(&self) -> Self {
         Self { floor: self.folder.holdings.lock().floor(), ..self.clone() }
+    }
+
+    /// A snapshot that has the same removals as [`Self::through`]. It is the empty one if the table
+    /// has never had any.
+    pub fn last_removal(&self) -> Snapshot {
+        self.last_removal
+    }
+
+    /// Outlines of the rows that count at one of these snapshots and are removed at the other.
+    pub fn removed_between(&self, one: Snapshot, other: Snapshot) -> Vec<Extent> {
+        let span = Span { after: one.min(other), through: one.max(other) };
+        self.folder.holdings.lock().removed_in(span)
+    }
+
+    /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
+    pub fn erasing(&self) -> Snapshot {
+        self.erasing
+    }
+
+    /// The snapshot at which the ledger ordered the newest erasure.
+    pub fn erasing_since(&self) -> Snapshot {
+        self.folder.holdings.lock().removals.state().erasing_since
+    }
+
+    /// A reader that also gives the removed rows which some readable snapshot still has.
+    pub fn with_unerased_rows(&self) -> Self {
+        Self { as_of: self.as_of.min(self.erasing), ..self.clone() }
+    }
+
+    /// Whether the [summaries](Self::summaries) on the disk may have rows that are to be erased.
+    pub fn must_erase_summaries(&self) -> bool {
+        self.folder.holdings.lock().erasure.summaries < self.erasing
+    }
+
+    /// Says that they no longer have.
+    pub fn note_summaries_erased(&self) {
+        self.folder.holdings.lock().erasure.summaries = self.erasing;
     }
 
     /// The files in which others keep what they have worked out from this shard's rows.
@@ -118,8 +162,8 @@ impl ShardReader {
         schema: &SchemaRef,
         conditions: Vec<Condition>,
     ) -> Morsels {
-        let Scan { span, times, keys, mut columns } = scan;
-        let mut selection = Selection { times, keys, ..Selection::everything(span, self.floor) };
+        let Scan { span, times, keys, columns } = scan;
+        let mut selection = Selection { times, keys, as_of: Some(self.as_of), ..Selection::everything(span, self.floor) };
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
@@ -128,9 +172,6 @@ impl ShardReader {
                 is_current.then_some(selected).ok_or_else(|| self.folder.overtaken())
             })
         };
-        columns.extend(conditions.iter().flat_map(|condition| condition.test.columns()));
-        columns.sort_unstable();
-        columns.dedup();
         let folder = self.folder.clone();
         let schema = schema.clone();
         Morsels::new(Request { folder, selection, schema, columns, conditions }, selected)

@@ -17,6 +17,7 @@ use tallyfold_model::{PartitionId, Result, Shard, TableId};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
+    erasure,
     folder::{Folder, Surroundings},
     format, legacy,
     log::{self, Salvage},
@@ -113,6 +114,7 @@ impl Folder {
             tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
         }
         let mut holdings = self.holdings.lock();
+        holdings.erasure.restore(erasure::last_mark(&others));
         salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
         let clutter_bytes = log_files * self.around.config.clutter_bytes();
         holdings.dead_bytes = salvage.bytes - holdings.live_bytes() + clutter_bytes;

@@ -7,6 +7,7 @@ use tallyfold_model::{Extent, Floor, KeySet, Loss, Snapshot, Span, TimeSpan};
 use crate::{
     batch::{Batch, Position},
     holdings::is_given_up,
+    removed::Removed,
     segment::{Outline, Unit},
 };
 
@@ -22,6 +23,9 @@ pub struct Selection {
     pub repaired: BTreeSet<Position>,
     /// The batches that do not count, even if a segment has them.
     pub losses: Vec<Arc<Loss>>,
+    /// The removals through this snapshot apply, or else none do.
+    pub as_of: Option<Snapshot>,
+    pub removed: Removed,
 }
 
 impl Selection {
@@ -33,7 +37,14 @@ impl Selection {
             keys: KeySet::Any,
             repaired: BTreeSet::new(),
             losses: Vec::new(),
+            as_of: None,
+            removed: Removed::default(),
         }
+    }
+
+    /// Whether an erasure through this snapshot may take rows that the read needs.
+    pub fn is_overtaken_by(&self, erasing: Snapshot) -> bool {
+        self.as_of.is_some_and(|as_of| as_of < erasing)
     }
 
     fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
@@ -45,6 +56,7 @@ impl Selection {
         self.span.contains(batch.id.snapshot)
             && !self.floor.is_above(batch.times)
             && !is_given_up(&self.losses, batch)
+            && !self.removed.has_whole(batch)
             && self.touches(batch.times, &batch.keys)
     }
 
@@ -54,7 +66,9 @@ impl Selection {
     }
 
     pub fn touches_segment(&self, outline: &Outline) -> bool {
-        self.span.after < outline.last_snapshot && self.touches_extent(&outline.extent)
+        self.span.after < outline.last_snapshot
+            && self.removed.truncated <= outline.last_snapshot
+            && self.touches_extent(&outline.extent)
     }
 
     pub fn touches_unit(&self, unit: &Unit) -> bool {
@@ -71,6 +85,7 @@ impl Selection {
             && unit.extent.times.is_none_or(|times| self.floor.0 <= times.first)
             && self.repaired.is_empty()
             && !self.losses.iter().any(|loss| loss.touches(span))
+            && !self.removed.may_have_whole(span)
     }
 
     fn touches_extent(&self, extent: &Extent) -> bool {

@@ -92,7 +92,7 @@ impl Source {
     }
 
     /// Some batches of a unit, each given with its place there.
-    fn restore(
+    pub fn restore(
         self: &Arc<Self>,
         unit: &UnitReader,
         members: &[(usize, &Batch)],

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span,
+    Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span, Tombstone,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
-    ShardReader, Status, Wanted,
+    Erasure, RemovalNews, ShardReader, Status, Wanted,
     batch::{Batch, Listing},
     folder::{Folder, Surroundings},
     holdings::Holdings,
@@ -215,6 +215,50 @@ impl Store {
         }
     }
 
+    /// Takes in a table's removals, which must be no older than the entries that are followed next.
+    /// Says whether a new erasure has been ordered.
+    pub fn remove_rows(&self, shard: Shard, news: RemovalNews) -> bool {
+        let folder = self.make(shard).folder;
+        let must_erase = folder.holdings.lock().learn_removals(news);
+        if must_erase {
+            folder.may_need_upkeep.notify_one();
+        }
+        must_erase
+    }
+
+    /// Takes in *all* of a shard's tombstones in a span, unless that leaves a gap. Gives the snapshot
+    /// after which they must go on. They are not kept on disk, so after a start that may be far back.
+    pub fn follow_tombstones(
+        &self,
+        shard: Shard,
+        span: Span,
+        tombstones: Vec<Tombstone>,
+    ) -> Snapshot {
+        let folder = self.make(shard).folder;
+        let mut holdings = folder.holdings.lock();
+        let before = holdings.removals.complete_through();
+        holdings.removals.learn_tombstones(span, tombstones);
+        if holdings.removals.complete_through() > before {
+            folder.advanced.notify_waiters();
+        }
+        holdings.removals.complete_through()
+    }
+
+    /// How far a shard's rows have been erased here.
+    pub fn erasure(&self, shard: Shard) -> Erasure {
+        self.inspect(shard, Holdings::erasure).unwrap_or_default()
+    }
+
+    /// The snapshot through which no file of a shard has a removed row, its summaries included.
+    pub fn erased(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, |holdings| holdings.erasure.on_disk()).unwrap_or_default()
+    }
+
+    /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
+    pub fn suits(&self, shard: Shard, asker: Erasure) -> bool {
+        self.inspect(shard, |holdings| holdings.suits(asker)).unwrap_or_default()
+    }
+
     /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
     /// does not matter whether their entries are known.
     pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
@@ -334,6 +378,9 @@ impl Store {
                 (ShardReader::new(&folder, &holdings, through), holdings.count(through))
             });
             if let Some((reader, (counted, uncounted))) = reader {
+                if through < reader.erasing() {
+                    return Err(Error::unavailable(format!("{shard} has erased rows of {through}")));
+                }
                 let held = count_rest(&folder, counted, uncounted, through, reader.floor()).await?;
                 if held == batches {
                     return Ok(reader);

@@ -112,8 +112,11 @@ pub async fn do_chores(
             compact(folder, if is_quiet { usual } else { &*config }.clone(), is_quiet).await;
         // The log is freed even if that failed, since that may have been for want of space.
         let job = folder.clone();
-        host.io(move || job.tidy_log()).await?;
+        host.io(move || job.tidy_log(false)).await?;
         if !is_written? || folder.removed.is_cancelled() {
+            if folder.holdings.lock().is_erasing() {
+                folder.may_need_upkeep.notify_one();
+            }
             return Ok(());
         }
         if !is_quiet {
@@ -126,6 +129,8 @@ pub async fn do_chores(
 async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
     let Surroundings { host, compacting, .. } = &*folder.around;
     let _turn = compacting.lock().await;
+    let vetter = folder.clone();
+    host.io(move || vetter.vet_for_erasure()).await?;
     let mut claim = folder.span_in_compaction.lock().await;
     let chooser = folder.clone();
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
@@ -155,6 +160,7 @@ impl Folder {
         is_quiet: bool,
     ) -> Result<Option<(Span, Floor)>> {
         self.vet_doubtful()?;
+        self.holdings.lock().end_erasure_pass();
         let (uncounted, floor) = {
             let mut holdings = self.holdings.lock();
             (holdings.wear_thin_segments(), holdings.floor())
@@ -170,7 +176,7 @@ impl Folder {
     }
 
     /// The caller must hold the lock of [`Self::span_in_compaction`].
-    pub fn empty_trash(&self) -> Result<()> {
+    pub fn empty_trash(self: &Arc<Self>) -> Result<()> {
         let trash = self.holdings.lock().trash.clone();
         if !trash.is_empty() {
             // What took their place may have been left by a killed process, with no durable name.
@@ -179,7 +185,7 @@ impl Folder {
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
-        Ok(())
+        self.mark_erased()
     }
 
     fn install(&self, segment: Segment) {
@@ -244,14 +250,15 @@ impl Folder {
         Ok(())
     }
 
-    /// Writes the latest entries; and if a third of the log is dead, moves the rest to a new file.
-    fn tidy_log(self: &Arc<Self>) -> Result<()> {
+    /// Writes the latest entries; and if a third of the log is dead or it `must_rewrite`, moves the
+    /// rest to a new file.
+    pub fn tidy_log(self: &Arc<Self>, must_rewrite: bool) -> Result<()> {
         self.delete_dead_log_files()?;
         let (live_bytes, dead_bytes) = {
             let holdings = self.holdings.lock();
             (holdings.live_bytes(), holdings.dead_bytes)
         };
-        if dead_bytes < self.around.config.log_slack_bytes.max(live_bytes / 2) {
+        if !must_rewrite && dead_bytes < self.around.config.log_slack_bytes.max(live_bytes / 2) {
             return self.append(&[]);
         }
         // A killed process may have left a segment whose name is not yet durable.
@@ -285,7 +292,7 @@ impl Folder {
         unless_gone(self.around.host.remove(path))
     }
 
-    fn sync_names(&self) -> Result<()> {
+    pub fn sync_names(&self) -> Result<()> {
         unless_gone(self.around.host.sync_folder(&self.path))
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, TableId,
-    TimeSpan,
+    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, Table, TableId,
+    TimeSpan, Tombstone,
 };
 
 use super::{
@@ -51,9 +51,10 @@ pub enum Outcome {
 pub struct ShardStatus {
     /// The partition.
     pub partition: PartitionId,
-    /// The snapshot of its last commit or loss.
+    /// No commit, loss or removal came after this snapshot. It is usually that of the last one.
     pub changed: Snapshot,
-    /// How many batches it has, not counting those that have expired or been given up.
+    /// How many batches it has, not counting those that have expired or been given up. Removed ones count, as on
+    /// its workers.
     pub batches: u64,
     /// How many rows.
     pub rows: u64,
@@ -127,13 +128,8 @@ impl State {
         let Some(table) = self.catalog.tables.get(&shard.table) else {
             return Ok(Err(dropped(shard.table)));
         };
-        // Replicas sweep sealed records at different times, so none may go by those that it still has.
-        let counts = |partition, entry: &Entry| {
-            self.seals(Shard { partition, ..shard }).sealed < entry.snapshot
-                && table.counts(partition, entry)
-        };
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
-        let refusal = match records.find(shard.table, &commit.batch, counts)? {
+        let refusal = match self.find_open(shard.table, &commit.batch, records)? {
             Some(saved) => Some(commit.verdict_beside(&saved)),
             None if checked < self.horizon(shard.table) => return Ok(Ok(Done::CheckAgain)),
             None if table.floor.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
@@ -151,17 +147,55 @@ impl State {
         if let Some(homes) = self.homes.get_mut(&shard.table) {
             homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
         }
+        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
+        self.add_record(shard, entry, records);
+        Ok(Ok(Done::Commit(Outcome::Saved(at))))
+    }
+
+    /// The record with this identity that counts and is not sealed. Replicas sweep sealed records at
+    /// different times, so none may go by those that it still has.
+    pub(super) fn find_open(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        records: &impl Records,
+    ) -> Result<Option<Entry>> {
+        records.find(table, batch, |partition, entry| {
+            let shard = Shard { table, partition };
+            self.seals(shard).sealed < entry.snapshot && self.counts(shard, entry)
+        })
+    }
+
+    /// The table whose batches or tombstones have this id, unless it has been dropped.
+    pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.catalog.tables.get(&id.owner())
+    }
+
+    /// Whether the batch that a record is about has neither expired nor been given up.
+    pub fn counts(&self, shard: Shard, entry: &Entry) -> bool {
+        self.table(shard.table).is_some_and(|table| match shard.table.is_of_tombstones() {
+            false => table.counts(shard.partition, entry),
+            true => {
+                !table.floor.is_above(entry.extent.times)
+                    && !table.has_lost(shard.partition, Tombstone::batch_of(entry))
+            }
+        })
+    }
+
+    /// Adds a batch or a tombstone to its shard, whose table must exist.
+    pub(super) fn add_record(&mut self, shard: Shard, entry: Entry, records: &mut impl Records) {
+        let table = &self.catalog.tables[&shard.table.owner()];
+        let Entry { snapshot: at, rows, ref extent, .. } = entry;
         let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
         let status = statuses.entry(shard.partition).or_default();
         status.partition = shard.partition;
         status.changed = at;
         status.batches += 1;
         status.rows += u64::from(rows);
-        Arc::make_mut(&mut status.extent).include(&extent);
+        Arc::make_mut(&mut status.extent).include(extent);
         if let Some(times) = extent.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
         if let Some((retention, times)) = table.spec.retention.zip(entry.extent.times) {
             let outlasts = Floor::under(times.last, retention);
             Arc::make_mut(&mut status.ages).enrol(&entry, outlasts, times.last);
@@ -169,7 +203,6 @@ impl State {
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         records.add(shard, Record { entry, batches, rows });
-        Ok(Ok(Done::Commit(Outcome::Saved(at))))
     }
 
     /// The shards of one partition that have a commit after a snapshot.
@@ -190,7 +223,7 @@ impl State {
 
     /// The newest status of each of a table's shards that has ever held anything.
     pub fn statuses(&self, table: TableId) -> Result<impl Iterator<Item = &ShardStatus>> {
-        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        self.table(table).ok_or_else(|| dropped(table))?;
         Ok(self.shards.get(&table).into_iter().flat_map(|statuses| statuses.values()))
     }
 }

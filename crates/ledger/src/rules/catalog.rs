@@ -33,9 +33,12 @@ impl State {
         let catalog = self.catalog_mut(at);
         catalog.tables.remove(&table);
         catalog.views.retain(|_, view| view.table != table);
-        self.shards.remove(&table);
+        for id in [table, table.tombstones()] {
+            self.shards.remove(&id);
+            self.seals.remove(&id);
+        }
         self.homes.remove(&table);
-        self.seals.remove(&table);
+        self.removals.remove(&table);
         self.last_discard = at;
     }
 
@@ -72,7 +75,8 @@ impl State {
 
     /// The ids of dropped tables, among others that never were a table's.
     pub fn unused_table_ids(&self) -> impl Iterator<Item = TableId> {
-        (0..self.names_made).map(TableId).filter(|id| !self.catalog.tables.contains_key(id))
+        let unused = (0..self.names_made).map(TableId).filter(|&id| self.table(id).is_none());
+        unused.flat_map(|id| [id, id.tombstones()])
     }
 
     /// A new id for the name, or none if the name is taken and that is no error.

@@ -114,7 +114,8 @@ impl State {
 
     /// About how many batches are in no closed epoch.
     pub fn open_batches(&self) -> u64 {
-        let open = self.shards.iter().flat_map(|(&table, statuses)| {
+        let of_batches = self.shards.iter().filter(|(table, _)| !table.is_of_tombstones());
+        let open = of_batches.flat_map(|(&table, statuses)| {
             statuses.values().map(move |status| {
                 let closed =
                     self.seals(Shard { table, partition: status.partition }).closed_batches;
@@ -128,7 +129,7 @@ impl State {
     /// Under an older floor it might have records that some replica has already swept away.
     pub(super) fn close(&mut self, at: Snapshot, closing: Closing, records: &mut impl Records) {
         let Closing { shard, epoch, .. } = closing;
-        let table = self.catalog.tables.get(&shard.table);
+        let table = self.table(shard.table);
         let is_next = epoch.span.after == self.seals(shard).closed && !epoch.span.is_empty();
         if !is_next || table.is_none_or(|table| table.floor != epoch.floor) {
             return;

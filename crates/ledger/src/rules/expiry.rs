@@ -97,8 +97,8 @@ impl State {
         let floor = table.spec.retention.map(|retention| Floor::at(now, retention));
         let Some(floor) = floor.filter(|&floor| floor > table.floor) else { return };
         self.catalog_mut(at).tables.entry(id).and_modify(|it| Arc::make_mut(it).floor = floor);
-        let statuses = self.shards.get_mut(&id).map(Arc::make_mut);
-        for status in statuses.into_iter().flat_map(|statuses| statuses.values_mut()) {
+        let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
+        for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
             if status.expire(at, floor) {
                 self.last_discard = at;
             }
@@ -107,7 +107,7 @@ impl State {
 
     /// The floor of a table; none if it has been dropped.
     pub fn floor(&self, table: TableId) -> Floor {
-        self.catalog.tables.get(&table).map_or(Floor::NONE, |table| table.floor)
+        self.table(table).map_or(Floor::NONE, |table| table.floor)
     }
 
     /// The newest time in any batch that a table has had.

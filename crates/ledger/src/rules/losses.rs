@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Code, Error, Extent, KeySet, Loss, Result, Snapshot, Span, Table, TableId, TimeSpan,
+    Code, Error, Extent, Loss, Result, Snapshot, Span, Table, TableId,
 };
 
 use super::{ShardStatus, State, catalog::dropped};
@@ -35,8 +35,7 @@ impl State {
     /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
     pub fn given_up_since(&self, table: TableId, span: Span) -> Option<Extent> {
         let held_some = |loss: &Arc<Loss>| span.through < loss.snapshot && loss.touches(span);
-        let everything = Extent { times: Some(TimeSpan::ALL), keys: KeySet::Any };
-        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(everything)
+        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(Extent::EVERYTHING)
     }
 }
 

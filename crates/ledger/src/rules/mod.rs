@@ -1,7 +1,7 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, fences, floors and seals only ever rise, and a home is
+//! commit or a retraction is recognised by its batch's identity, fences, floors, seals and erasures only ever rise, and a home is
 //! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
@@ -16,6 +16,7 @@ mod histogram;
 mod homes;
 mod layout;
 mod losses;
+mod removals;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Result, Shard,
+    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Removals, Result, Shard,
     Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
@@ -42,6 +43,8 @@ pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
+pub(crate) use removals::Retraction;
+pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, choose_voters};
 pub use transaction::{Step, Transaction};
 
@@ -79,6 +82,14 @@ pub(crate) enum Command {
     Close(Closing),
     /// Seals a shard's closed epochs through a snapshot.
     Seal(Shard, Snapshot),
+    Retract(Retraction),
+    /// A `CheckedCommit` and a `Retract`, of which both take effect or neither.
+    Replace {
+        commit: Commit,
+        checked: Snapshot,
+        retraction: Retraction,
+    },
+    Erase(TableId, ErasureStep),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -111,7 +122,7 @@ pub(crate) enum Done {
     Changed(Snapshot),
     Writer(WriterId),
     Home(Option<PartitionId>),
-    /// Batches have been sealed that the commit's sender did not check.
+    /// What the sender looked up is out of date: batches have been sealed or removed since.
     CheckAgain,
 }
 
@@ -139,6 +150,8 @@ pub(crate) struct State {
     /// The newest snapshot with a change that `answers` no longer holds.
     forgotten: Snapshot,
     seals: BTreeMap<TableId, Arc<TableSeals>>,
+    /// Of the tables from which anything was ever removed.
+    pub removals: BTreeMap<TableId, Arc<Removals>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +175,11 @@ impl State {
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);
             }
+            Command::Retract(retraction) => return self.retract(at, retraction, records).map(Ok),
+            Command::Replace { commit, checked, retraction } => {
+                return self.replace(at, (commit, checked), retraction, records);
+            }
+            Command::Erase(table, step) => self.erase(at, table, step),
             Command::Close(closing) => self.close(at, closing, records),
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {

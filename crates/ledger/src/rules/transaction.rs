@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Floor, Result, Snapshot, TableId, TableSpec, ViewId};
+use tallyfold_model::{Catalog, Code, Error, Floor, Predicate, Result, Snapshot, TableId, TableSpec, ViewId};
 
 use super::State;
 
@@ -63,6 +63,15 @@ pub enum Step {
     },
     /// Drops the plain view with this name, which must exist.
     DropPlainView(String),
+    /// Removes rows from the batches that were committed before the transaction.
+    Delete {
+        /// The table, which must still exist.
+        table: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// Which rows, unless all.
+        predicate: Option<Predicate>,
+    },
 }
 
 /// The steps of a transaction that has not been committed. Cheap to clone.
@@ -161,6 +170,13 @@ impl State {
                     }
                     self.require_free(&name)?;
                     self.create_view(at, name, table, select, false)?;
+                }
+                Step::Delete { table, name, predicate } => {
+                    let table = TableId(resolve(table.0));
+                    if !self.catalog.tables.contains_key(&table) {
+                        return Err(conflict(format!("dropped the table {name:?}")));
+                    }
+                    self.delete(at, table, predicate)?;
                 }
                 Step::DropView { id, name } => {
                     let id = ViewId(resolve(id.0));

@@ -32,10 +32,8 @@ enum Page {
 }
 
 impl View {
-    /// Whether a committed batch has neither expired nor been given up.
     fn counts(&self, shard: Shard, entry: &Entry) -> bool {
-        let table = self.head.state.catalog.tables.get(&shard.table);
-        table.is_some_and(|table| table.counts(shard.partition, entry))
+        self.head.state.counts(shard, entry)
     }
 
     fn trace(&self, table: TableId, batch: &BatchId) -> Result<Trace> {

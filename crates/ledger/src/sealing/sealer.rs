@@ -175,7 +175,7 @@ impl View {
             else {
                 break;
             };
-            let open = Span { after: seals.closed, through: self.head.snapshot() };
+            let open = Span { after: seals.closed, through: self.head.snapshot().min(state.sealable_through(shard)) };
             let mut records = Vec::<Record>::new();
             for record in self.live_records(shard, open) {
                 let record = record?;
@@ -210,7 +210,7 @@ pub(crate) fn closing(
     after: Snapshot,
     records: &[Record],
 ) -> Option<Closing> {
-    let table = state.catalog.tables.get(&shard.table)?;
+    let table = state.table(shard.table)?;
     let last = records.last()?;
     let entries = || records.iter().map(|record| &record.entry);
     let marks = Vec::from_iter(entries().map(|entry| Mark {

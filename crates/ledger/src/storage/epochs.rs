@@ -41,7 +41,7 @@ impl View {
         shard: Shard,
         epochs: impl Iterator<Item = Result<Epoch>>,
     ) -> impl Iterator<Item = Result<Epoch>> {
-        let table = self.head.state.catalog.tables.get(&shard.table);
+        let table = self.head.state.table(shard.table);
         let is_gone =
             move |it: &Epoch| !table.is_some_and(|t| it.needs_manifest(t, shard.partition));
         epochs.filter(move |epoch| !epoch.as_ref().is_ok_and(is_gone))
@@ -98,20 +98,29 @@ impl View {
     }
 
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        let then = |now: &ShardStatus| match now.changed <= at {
-            true => Ok(now.clone()),
-            false => self.look_back(Shard { table, partition: now.partition }, now, at),
+        let state = &self.head.state;
+        let then = |now: &ShardStatus| {
+            let then = self.look_back(Shard { table, partition: now.partition }, now, at)?;
+            let changed = then.changed.max(state.removals_changed(table, now.partition, at));
+            Ok(ShardStatus { changed, ..then }.without_losses(&state.catalog.tables[&table], at))
         };
-        let statuses = self.head.state.statuses(table)?.map(then);
-        let table = &self.head.state.catalog.tables[&table];
-        let statuses = statuses.map(|status| Ok(status?.without_losses(table, at)));
-        let mut shards = statuses.collect::<Result<Vec<_>>>()?;
+        let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);
         Ok(shards)
     }
 
-    /// A shard as of an earlier snapshot, without the batches that have expired by now.
+    /// How many records a shard had at a snapshot that have not expired since, and their rows.
+    pub fn amount(&self, shard: Shard, at: Snapshot) -> Result<Amount> {
+        let Some(now) = self.head.state.status(shard) else { return Ok(Amount::default()) };
+        let ShardStatus { batches, rows, .. } = self.look_back(shard, now, at)?;
+        Ok(Amount { batches, rows })
+    }
+
+    /// A shard as of a snapshot, without the batches that have expired by now.
     fn look_back(&self, shard: Shard, now: &ShardStatus, at: Snapshot) -> Result<ShardStatus> {
+        if now.changed <= at {
+            return Ok(now.clone());
+        }
         let expired = now.ages.expired;
         let mut then = ShardStatus { batches: 0, rows: 0, ..now.clone() };
         let Some(last) = self.last_totals(shard, at)? else { return Ok(then) };

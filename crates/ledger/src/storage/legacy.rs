@@ -1,6 +1,6 @@
 //! Reads the checkpoints of version 0.1, which are converted when a replica first starts on them.
 //!
-//! Its records are the same as ours, but lay in a fjall database. Its head had no seals, and its
+//! Its records are the same as ours, but lay in a fjall database. Its head had no seals or removals, and its
 //! tables no losses. Once converted, its batches are sealed like any others.
 
 use std::{collections::BTreeMap, panic::catch_unwind, path::Path, sync::Arc};
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_model::{
-    Catalog, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
+    Catalog, Error, Floor, Removals, Result, Snapshot, Table, TableId, TableSpec, View, ViewId,
 };
 
 use super::{Head, Index, Writes, decode, encode, lsm_index::blame};
@@ -45,7 +45,8 @@ pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
     };
     let beginning = encode(&(old.generation, old.applied, old.membership, catalog));
     let seals = encode(&BTreeMap::<TableId, TableSeals>::new());
-    decode(&[&beginning, rest, &seals].concat()).ok()
+    let removals = encode(&BTreeMap::<TableId, Removals>::new());
+    decode(&[&beginning, rest, &seals, &removals].concat()).ok()
 }
 
 /// Copies all of the index in a folder, with its note of how far it was synced.

@@ -83,12 +83,11 @@ impl View {
         limit: usize,
         weigh: fn(&Entry) -> usize,
     ) -> Result<Vec<Entry>> {
-        let table = self.head.state.catalog.tables.get(&shard.table);
         let mut entries = Vec::<Entry>::new();
         let mut weight = 0;
         for record in self.live_records(shard, span) {
             let entry = record?.entry;
-            if !table.is_some_and(|table| table.counts(shard.partition, &entry)) {
+            if !self.head.state.counts(shard, &entry) {
                 continue;
             }
             if weight >= limit && entries.last().is_none_or(|e| e.snapshot < entry.snapshot) {

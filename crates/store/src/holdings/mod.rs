@@ -10,9 +10,11 @@
 //! so it is fetched and served like any other until the segment has been written anew. If a whole
 //! segment is lost, and its entries with it, the cursor goes back to where it began.
 
+mod erasure;
 mod expiry;
 mod losses;
 mod policy;
+mod removals;
 mod shipping;
 
 use std::{
@@ -24,6 +26,7 @@ use std::{
 use tallyfold_model::{Attempt, Floor, Loss, Snapshot, Span, WriterId};
 
 pub use self::losses::is_given_up;
+use self::{erasure::ErasureState, removals::KnownRemovals};
 use crate::{
     Wanted,
     batch::{Batch, CopyName, Listing, Position},
@@ -76,6 +79,8 @@ pub struct Holdings {
     losses: Vec<Arc<Loss>>,
     /// The segments that may have such batches.
     doubtful: BTreeSet<Snapshot>,
+    pub removals: KnownRemovals,
+    pub erasure: ErasureState,
     /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
     pub is_fed: bool,
     /// The snapshot through which the entries have been handed to the disk.
@@ -99,6 +104,7 @@ impl Holdings {
     pub fn followed(&self) -> Snapshot {
         let before = |(snapshot, _): &Position| Snapshot(snapshot.0.saturating_sub(1));
         let held = self.lacking.first().map_or(self.cursor, before).min(self.cursor);
+        let held = held.min(self.removals.complete_through());
         self.first_doubt().map_or(held, |doubt| doubt.min(held))
     }
 
@@ -172,7 +178,7 @@ impl Holdings {
     /// The loose batches of a span, each with its copy if it has one.
     pub fn loose(&self, span: Span) -> impl Iterator<Item = (&Batch, Option<&Place>)> {
         let batches = self.loose.range(positions(span)).map(|(_, batch)| batch);
-        batches.map(|batch| (batch, self.copies.get(&batch.id.copy_name())))
+        batches.map(|batch| (batch, self.copies.get(&self.copy_name(&batch.id))))
     }
 
     /// The parts of a span that no segment covers.
@@ -212,11 +218,12 @@ impl Holdings {
         if self.floor.is_above(batch.times) || is_given_up(&self.losses, &batch) {
             return;
         }
-        if !self.copies.contains_key(&batch.id.copy_name()) {
+        let name = self.copy_name(&batch.id);
+        if !self.copies.contains_key(&name) {
             self.lacking.insert(batch.id.position());
         }
-        self.unclaimed.remove(&batch.id.copy_name());
-        self.claims.insert(batch.id.copy_name(), batch.id.snapshot);
+        self.unclaimed.remove(&name);
+        self.claims.insert(name, batch.id.snapshot);
         self.loose.insert(batch.id.position(), batch);
     }
 
@@ -292,13 +299,15 @@ impl Holdings {
         self.segments.remove(&end);
         self.worn.remove(&end);
         self.doubtful.remove(&end);
+        self.erasure.forget_segment(end);
     }
 
     /// Strikes out all that goes with a batch that is no longer loose.
     fn forget(&mut self, batch: Wanted) {
-        self.claims.remove(&batch.copy_name());
+        let name = self.copy_name(&batch);
+        self.claims.remove(&name);
         self.lacking.remove(&batch.position());
-        self.drop_copy(batch.copy_name());
+        self.drop_copy(name);
     }
 
     /// Whether a segment that was read a while ago has not been replaced since.

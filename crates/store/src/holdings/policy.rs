@@ -21,7 +21,7 @@ const TRICKLE_FAN_IN: usize = 4;
 
 impl Holdings {
     /// A span that should be written now. In order of need: a worn segment whose damage has been
-    /// made good; enough batches in a row that are all held; all that lie between two segments, or
+    /// made good; batches that an erasure waits for; enough batches in a row that are all held; all that lie between two segments, or
     /// after the last if the shard `is_quiet`; and small segments that are neighbours.
     pub fn compaction_candidate(&self, config: &StoreConfig, is_quiet: bool) -> Option<Span> {
         let known = Span::through(self.cursor);
@@ -35,6 +35,7 @@ impl Holdings {
             self.full_run(gap, config).or(whole.filter(|span| self.is_held(span)))
         };
         worn.find(|span| self.is_held(span))
+            .or_else(|| self.unflushed_for_erasure().filter(|span| self.is_held(span)))
             .or_else(|| self.gaps(known).into_iter().find_map(loose))
             .or_else(|| self.small_neighbours(config))
     }

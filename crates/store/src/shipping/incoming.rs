@@ -12,6 +12,7 @@ use tallyfold_model::{Error, Result, Snapshot};
 
 use super::{SegmentId, Unpacker};
 use crate::{
+    Erasure,
     batch::Batch,
     folder::Folder,
     holdings::is_given_up,
@@ -30,6 +31,7 @@ pub struct Incoming {
     path: String,
     file: Arc<dyn File>,
     received_bytes: u64,
+    erasure: Erasure,
 }
 
 /// What has become of a file that has arrived whole.
@@ -41,7 +43,7 @@ pub enum Arrival {
 }
 
 impl Incoming {
-    pub(super) async fn open(folder: Arc<Folder>, id: SegmentId) -> Result<Self> {
+    pub(super) async fn open(folder: Arc<Folder>, id: SegmentId, erasure: Erasure) -> Result<Self> {
         let path = format!("{}.{}{SUFFIX}", Segment::path(&folder.path, id.span), id.size_bytes);
         let host = folder.around.host.clone();
         let open = move || {
@@ -52,7 +54,7 @@ impl Incoming {
             let written_bytes = file.size()?.min(id.size_bytes);
             let received_bytes = written_bytes.saturating_sub(1) / chunk_bytes * chunk_bytes;
             tracing::debug!(path, received_bytes, "receiving a segment");
-            let incoming = Self { folder, id, path, file, received_bytes };
+            let incoming = Self { folder, id, path, file, received_bytes, erasure };
             // Creating the file may have made the folder again after its shard was removed.
             if incoming.folder.removed.is_cancelled() {
                 incoming.folder.delete(&incoming.folder.path)?;
@@ -119,7 +121,7 @@ impl Incoming {
             self.folder.delete(&self.path)?;
             return Err(Error::corrupt(format!("{} has no sound index", self.path)));
         };
-        Ok(Checked { folder: self.folder, path: self.path, open, is_damaged, lost })
+        Ok(Checked { folder: self.folder, path: self.path, open, is_damaged, lost, erasure: self.erasure })
     }
 }
 
@@ -131,6 +133,7 @@ struct Checked {
     is_damaged: bool,
     /// The batches that damage has made unreadable.
     lost: Vec<Batch>,
+    erasure: Erasure,
 }
 
 impl Checked {
@@ -165,7 +168,7 @@ impl Checked {
     fn fits(&self) -> Result<bool> {
         let span = self.open.outline.span;
         let holdings = self.folder.holdings.lock();
-        if !holdings.knows(span) || holdings.is_straddled(span) {
+        if !holdings.knows(span) || holdings.is_straddled(span) || holdings.erasure().clean != self.erasure.clean {
             return Ok(false);
         }
         let floor = holdings.floor();
@@ -179,10 +182,15 @@ impl Checked {
         }
         known.sort_by_key(|batch| batch.id.position());
         // A batch that is damaged in its segment is loose as well.
-        known.dedup();
+        known.dedup_by_key(|batch| batch.id);
         let shipped = self.open.contents().into_iter().flat_map(|it| &it.listing.batches);
         let counts = |batch: &&Batch| !floor.is_above(batch.times) && !is_given_up(&losses, batch);
-        Ok(shipped.filter(counts).eq(known.iter().filter(counts)))
+        // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
+        let comparable = |batch: &Batch| match self.erasure.may_have_trimmed(batch.id.snapshot) {
+            true => Batch { rows: 0, keys: Arc::default(), ..batch.clone() },
+            false => batch.clone(),
+        };
+        Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }
 }
 

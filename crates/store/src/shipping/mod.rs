@@ -22,7 +22,7 @@ pub use self::{
     incoming::{Arrival, Incoming},
     unpacker::Unpacker,
 };
-use crate::{Blobs, Store, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment};
+use crate::{Blobs, Erasure, Store, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment};
 
 /// A holder gives no larger chunk, whatever it is asked for.
 const LARGEST_CHUNK_BYTES: u64 = 16 << 20;
@@ -104,8 +104,9 @@ impl Store {
     }
 
     /// Begins to receive a file, or goes on with one that was interrupted, even in an earlier life.
-    pub async fn receive(&self, shard: Shard, id: SegmentId) -> Result<Incoming> {
-        Incoming::open(self.folder(shard)?, id).await
+    /// Its holder must [suit](Self::suits) the `erasure`, which this shard had when it asked.
+    pub async fn receive(&self, shard: Shard, id: SegmentId, erasure: Erasure) -> Result<Incoming> {
+        Incoming::open(self.folder(shard)?, id, erasure).await
     }
 
     /// How many committed batches a shard knows that it has no good copy of.

@@ -86,7 +86,7 @@ impl Known {
     fn table_of(&self, cluster: &Cluster, shard: Shard) -> Option<&Arc<Table>> {
         let partition = self.layout.partitions.get(&shard.partition);
         partition.filter(|partition| partition.is_held_by(cluster.me.id))?;
-        self.catalog.tables.get(&shard.table)
+        self.catalog.tables.get(&shard.table.owner())
     }
 }
 

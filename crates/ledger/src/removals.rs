@@ -1,0 +1,255 @@
+//! Retracting and replacing batches, and reading what has been removed.
+//!
+//! The batch and its tombstone may both be sealed, so the rules cannot look them up. The gateway does,
+//! and the rules check only that nothing has happened since. If something has, it looks again.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_model::{
+    Amount, Attempt, BatchId, Code, Entry, Error, Extent, PartitionId, Removals, Result, Shard,
+    Snapshot, Span, TableId, Tombstone,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Commit, ErasureStep, Outcome,
+    ledger::check_producer,
+    node::Node,
+    rules::{Command, Done, Retraction, unexpected},
+    storage::{View, encode},
+    ticks::Lane,
+};
+
+/// How many tombstones are read at once.
+const PAGE_TOMBSTONES: usize = 8192;
+
+/// The batches of one shard that have been retracted or truncated by some snapshot.
+pub struct RemovedBatches {
+    truncated: Snapshot,
+    retracted: BTreeSet<Attempt>,
+}
+
+impl RemovedBatches {
+    /// Whether this batch of the shard is one of them.
+    pub fn has(&self, batch: &Entry) -> bool {
+        batch.snapshot < self.truncated || self.retracted.contains(&batch.attempt)
+    }
+}
+
+/// What has become of a batch.
+enum Fate {
+    /// It counts, and this would retract it.
+    Counts(Retraction),
+    Retracted(Tombstone),
+    Truncated(Snapshot),
+    Unknown,
+}
+
+/// A table's removals, as seen from a gateway. Cheap to clone.
+#[derive(Clone)]
+pub struct TableRemovals {
+    node: Arc<Node>,
+    table: TableId,
+}
+
+impl TableRemovals {
+    pub(crate) fn new(node: Arc<Node>, table: TableId) -> Self {
+        Self { node, table }
+    }
+
+    /// The deletions, and how far erasure has come. `None` if nothing was ever removed.
+    pub fn state(&self) -> Option<Arc<Removals>> {
+        self.node.state(|state| state.removals(self.table).cloned())
+    }
+
+    /// The oldest snapshot that erasure has left readable.
+    pub fn erasing(&self) -> Snapshot {
+        self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)
+    }
+
+    /// The snapshot of the last removal, or the empty one.
+    pub fn last(&self) -> Snapshot {
+        self.node.state(|state| state.last_removal(self.table))
+    }
+
+    /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
+    /// is already removed gets the snapshot at which that happened.
+    pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
+        check_producer(batch)?;
+        self.node.linearizable_read(Lane::Regular).await?;
+        loop {
+            match self.fate(batch, None).await? {
+                Fate::Counts(retraction) => _ = self.submit(Command::Retract(retraction)).await?,
+                Fate::Retracted(tombstone) => return Ok(tombstone.snapshot()),
+                Fate::Truncated(snapshot) => return Ok(snapshot),
+                Fate::Unknown => return Err(unknown(batch)),
+            }
+        }
+    }
+
+    /// Commits a batch and retracts another in one snapshot, or does neither.
+    pub async fn replace(
+        &self,
+        commit: Commit,
+        replaced: &BatchId,
+    ) -> Result<Outcome> {
+        check_producer(&commit.batch)?;
+        check_producer(replaced)?;
+        let batch = &commit.batch;
+        let mut is_fresh = false;
+        loop {
+            let checked = self.node.state(|state| state.next_horizon(self.table));
+            // The two records are made together, so the tombstone is seen if the batch was.
+            let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
+            let is_ours = |tombstone: &Tombstone| tombstone.replacement() == hash_of(batch);
+            let refusal = match (saved, self.fate(replaced, Some(batch)).await?) {
+                (None, Fate::Counts(retraction)) => {
+                    let replace = Command::Replace { commit: commit.clone(), checked, retraction };
+                    match self.submit(replace).await? {
+                        Done::Commit(outcome) => return Ok(outcome),
+                        Done::CheckAgain => continue,
+                        other => return Err(unexpected(other)),
+                    }
+                }
+                (Some(saved), Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
+                    return Ok(commit.verdict_beside(&saved));
+                }
+                // The replaced batch has expired since, and its tombstone with it.
+                (Some(saved), Fate::Unknown) if is_fresh && self.may_have_expired() => {
+                    return Ok(commit.verdict_beside(&saved));
+                }
+                (_, Fate::Unknown) => unknown(replaced),
+                (Some(_), _) => conflict(format!(
+                    "batch {batch} is already saved, and not in the place of {replaced}"
+                )),
+                (None, Fate::Retracted(tombstone)) => {
+                    if is_ours(&tombstone) && self.node.find(self.table, batch).await?.is_some() {
+                        continue;
+                    }
+                    already_removed(replaced, tombstone.snapshot())
+                }
+                (None, Fate::Truncated(snapshot)) => already_removed(replaced, snapshot),
+            };
+            if std::mem::replace(&mut is_fresh, true) {
+                return Err(refusal);
+            }
+            self.node.linearizable_read(Lane::Regular).await?;
+        }
+    }
+
+    /// The first snapshot that does without a batch, if it has been retracted or truncated.
+    pub async fn removal_of(&self, batch: &Entry) -> Result<Option<Snapshot>> {
+        let Some(removals) = self.state() else { return Ok(None) };
+        if let Some((_, tombstone)) = self.node.find(self.table.tombstones(), &batch.batch).await? {
+            return Ok(Some(tombstone.snapshot));
+        }
+        Ok(truncation_of(&removals, batch))
+    }
+
+    /// Those of a partition's batches in a span that have been removed by its end.
+    pub async fn batches(&self, partition: PartitionId, mut span: Span) -> Result<RemovedBatches> {
+        let mut removed = RemovedBatches { truncated: Snapshot::EMPTY, retracted: BTreeSet::new() };
+        let Some(removals) = self.state() else { return Ok(removed) };
+        removed.truncated = removals.last_truncation(span.through);
+        let shard = Shard { table: self.table.tombstones(), partition };
+        while let page @ [.., last] = &self.node.entries(shard, span, PAGE_TOMBSTONES).await?[..] {
+            removed.retracted.extend(page.iter().map(|tombstone| tombstone.attempt));
+            span.after = last.snapshot;
+        }
+        Ok(removed)
+    }
+
+    /// Outlines of the rows that the removals in a span may have taken from a partition. If there are
+    /// more than about `limit`, one outline stands for them all.
+    pub fn extents(&self, partition: PartitionId, span: Span, limit: usize) -> Result<Vec<Extent>> {
+        if span.is_empty() || self.last() <= span.after {
+            return Ok(Vec::new());
+        }
+        self.node.read_view(span.through, |view| {
+            let Some(removals) = view.head.state.removals(self.table) else {
+                return Ok(Vec::new());
+            };
+            let shard = Shard { table: self.table.tombstones(), partition };
+            let mut extents = view.extents(shard, span, limit)?;
+            if span.after < removals.erased || extents.len() >= limit {
+                return Ok(vec![Extent::EVERYTHING]);
+            }
+            extents.extend(removals.deletions_in(span).map(|deletion| deletion.extent()));
+            Ok(extents)
+        })
+    }
+
+    /// How many of a partition's batches, and of their rows, have been retracted or truncated by a
+    /// snapshot. The ledger cannot know how many rows a `DELETE` took.
+    pub fn amount(&self, partition: PartitionId, at: Snapshot) -> Result<Amount> {
+        let Some(removals) = self.state() else { return Ok(Amount::default()) };
+        let truncated = removals.last_truncation(at);
+        let batches = Shard { table: self.table, partition };
+        let tombstones = Shard { table: self.table.tombstones(), partition };
+        self.node.read_view(at.max(removals.version), |view: &Arc<View>| {
+            let mut amount = view.amount(tombstones, at)?;
+            if truncated > Snapshot::EMPTY {
+                amount -= view.amount(tombstones, truncated)?;
+                amount += view.amount(batches, Snapshot(truncated.0 - 1))?;
+            }
+            Ok(amount)
+        })
+    }
+
+    /// Takes a step of the erasure, and waits until this replica shows it.
+    pub async fn erase(&self, step: ErasureStep) -> Result<()> {
+        self.submit(Command::Erase(self.table, step)).await.map(drop)
+    }
+
+    async fn fate(&self, batch: &BatchId, replacement: Option<&BatchId>) -> Result<Fate> {
+        let Self { node, table } = self;
+        let checked = node.state(|state| state.next_horizon(table.tombstones()));
+        if let Some((_, tombstone)) = node.find(table.tombstones(), batch).await? {
+            return Ok(Fate::Retracted(Tombstone(tombstone)));
+        }
+        let Some((partition, entry)) = node.find(*table, batch).await? else {
+            return Ok(Fate::Unknown);
+        };
+        if let Some(snapshot) = self.state().and_then(|it| truncation_of(&it, &entry)) {
+            return Ok(Fate::Truncated(snapshot));
+        }
+        let tombstone = Tombstone::of(&entry, replacement.map_or(0, hash_of));
+        Ok(Fate::Counts(Retraction { shard: Shard { table: *table, partition }, tombstone, checked }))
+    }
+
+    fn may_have_expired(&self) -> bool {
+        self.node.state(|state| state.table(self.table).is_some_and(|it| it.spec.retention.is_some()))
+    }
+
+    /// Waits until this replica shows what the command did.
+    async fn submit(&self, command: Command) -> Result<Done> {
+        let (at, mut answers) = self.node.submit(vec![command]).await?;
+        self.node.reached(at).await;
+        answers.remove(0)
+    }
+}
+
+/// The first `TRUNCATE` after a batch that is still remembered.
+fn truncation_of(removals: &Removals, batch: &Entry) -> Option<Snapshot> {
+    let truncations = removals.deletions.iter().filter(|deletion| deletion.predicate.is_none());
+    let mut snapshots = [removals.truncated].into_iter().chain(truncations.map(|it| it.snapshot));
+    snapshots.find(|&snapshot| batch.snapshot < snapshot)
+}
+
+/// Never 0, which stands for no replacement.
+fn hash_of(batch: &BatchId) -> u64 {
+    xxh3_64(&encode(batch)).max(1)
+}
+
+fn unknown(batch: &BatchId) -> Error {
+    let message = format!("batch {batch} has not been saved, or has expired or been given up");
+    Error::new(Code::UnknownBatch, message)
+}
+
+fn already_removed(batch: &BatchId, snapshot: Snapshot) -> Error {
+    conflict(format!("batch {batch} was already replaced or removed, at snapshot {snapshot}"))
+}
+
+fn conflict(message: String) -> Error {
+    Error::new(Code::Conflict, message)
+}

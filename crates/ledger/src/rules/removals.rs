@@ -1,0 +1,208 @@
+//! Retracting and replacing batches, deleting rows, and the steps of their erasure.
+//!
+//! No record of a batch changes. A table's tombstones are a second sequence of records beside its
+//! batches, under [an id of their own](TableId::tombstones), and readers take the one off the other.
+//! So tombstones are counted, expired, sealed and looked up by the code that does so for batches.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Code, Deletion, Entry, Error, PartitionId, Predicate, Removals, Result, Shard, Snapshot,
+    TableId, Tombstone,
+};
+
+use super::{Commit, Done, Outcome, Records, State};
+
+/// Each deletion that awaits its erasure is a condition of every scan of older rows.
+const MOST_DELETIONS: usize = 1024;
+/// Every worker is sent all of a table's deletions whenever there is another.
+const MOST_PREDICATE_BYTES: usize = 4 << 20;
+
+/// A request that a batch stop counting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Retraction {
+    /// Where the batch is.
+    pub shard: Shard,
+    pub tombstone: Tombstone,
+    /// The sender has found no tombstone of the batch through this snapshot.
+    pub checked: Snapshot,
+}
+
+/// One step in the erasure of a table's removed rows. A step that is late or repeated does nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ErasureStep {
+    /// Notes that the removals so far were made by this time, in microseconds since 1970.
+    Schedule(i64),
+    /// Has the workers erase the removals that were scheduled, which end at this snapshot.
+    Begin(Snapshot),
+    /// Records that they have.
+    Finish {
+        /// The last removal that is erased.
+        through: Snapshot,
+        /// The version of the layout whose workers have all said so.
+        layout: Snapshot,
+    },
+}
+
+impl State {
+    pub fn removals(&self, table: TableId) -> Option<&Arc<Removals>> {
+        self.removals.get(&table)
+    }
+
+    /// The snapshot of a table's last removal, or the empty one.
+    pub fn last_removal(&self, table: TableId) -> Snapshot {
+        let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
+        let deleted = removals.deletions.last().map_or(removals.erased, |last| last.snapshot);
+        deleted.max(self.last_tombstone(table))
+    }
+
+    fn last_tombstone(&self, table: TableId) -> Snapshot {
+        let statuses = self.shards.get(&table.tombstones()).into_iter().flat_map(|it| it.values());
+        statuses.map(|status| status.changed).max().unwrap_or_default()
+    }
+
+    /// The last snapshot at which a table was truncated.
+    pub fn last_truncation(&self, table: TableId) -> Snapshot {
+        self.removals(table).map_or(Snapshot::EMPTY, |it| it.last_truncation(it.version))
+    }
+
+    /// The last snapshot at which any table's [`Removals`] changed.
+    pub fn removals_version(&self) -> Snapshot {
+        self.removals.values().map(|removals| removals.version).max().unwrap_or_default()
+    }
+
+    /// The sender learns the outcome by looking the batch up again.
+    pub(super) fn retract(
+        &mut self,
+        at: Snapshot,
+        retraction: Retraction,
+        records: &mut impl Records,
+    ) -> Result<Done> {
+        if self.may_retract(&retraction, records)? {
+            self.add_tombstone(at, retraction, records);
+        }
+        Ok(Done::CheckAgain)
+    }
+
+    /// Saves a batch and retracts another, or does neither.
+    pub(super) fn replace(
+        &mut self,
+        at: Snapshot,
+        (commit, checked): (Commit, Snapshot),
+        retraction: Retraction,
+        records: &mut impl Records,
+    ) -> Result<Result<Done>> {
+        let is_saved = self.find_open(commit.shard.table, &commit.batch, records)?.is_some();
+        if is_saved || !self.may_retract(&retraction, records)? {
+            return Ok(Ok(Done::CheckAgain));
+        }
+        let done = self.commit(at, commit, checked, records)?;
+        if done == Ok(Done::Commit(Outcome::Saved(at))) {
+            self.add_tombstone(at, retraction, records);
+        }
+        Ok(done)
+    }
+
+    /// Whether the batch is sure to count still.
+    fn may_retract(&self, retraction: &Retraction, records: &impl Records) -> Result<bool> {
+        let Retraction { shard, tombstone, checked } = retraction;
+        let id = shard.table.tombstones();
+        Ok(self.counts(Shard { table: id, ..*shard }, &tombstone.0)
+            && self.last_truncation(shard.table) <= tombstone.batch().0
+            && self.horizon(id) <= *checked
+            && self.find_open(id, &tombstone.0.batch, records)?.is_none())
+    }
+
+    fn add_tombstone(&mut self, at: Snapshot, retraction: Retraction, records: &mut impl Records) {
+        let Retraction { shard, tombstone, .. } = retraction;
+        if self.removals(shard.table).is_none_or(|it| it.tombstones_after.is_none()) {
+            self.removals_mut(at, shard.table).tombstones_after = Some(Snapshot(at.0 - 1));
+        }
+        let shard = Shard { table: shard.table.tombstones(), ..shard };
+        self.add_record(shard, Entry { snapshot: at, ..tombstone.0 }, records);
+    }
+
+    /// Removes the matching rows of all the batches before this snapshot.
+    pub(super) fn delete(
+        &mut self,
+        at: Snapshot,
+        table: TableId,
+        predicate: Option<Predicate>,
+    ) -> Result<()> {
+        if !self.shards.contains_key(&table) {
+            return Ok(());
+        }
+        let deletions = &mut self.removals_mut(at, table).deletions;
+        deletions.push(Arc::new(Deletion { snapshot: at, predicate }));
+        if !has_room_for(deletions, 1) {
+            let message = "too many deletions from this table await their erasure; try again soon";
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn erase(&mut self, at: Snapshot, table: TableId, step: ErasureStep) {
+        let Some(removals) = self.removals(table) else { return };
+        let last = self.last_removal(table);
+        let scheduled = removals.scheduled.map(|(through, _)| through);
+        let is_erasing = removals.erased < removals.erasing;
+        match step {
+            ErasureStep::Schedule(time) if scheduled.is_none() && removals.erasing < last => {
+                self.removals_mut(at, table).scheduled = Some((last, time));
+            }
+            // A worker that is away must not keep the others from erasing later removals.
+            ErasureStep::Begin(through) if scheduled == Some(through) => {
+                let removals = self.removals_mut(at, table);
+                removals.scheduled = None;
+                removals.erasing = through;
+                removals.erasing_since = at;
+            }
+            ErasureStep::Finish { through, layout }
+                if is_erasing
+                    && (removals.erased..=removals.erasing).contains(&through)
+                    && layout == self.layout.version =>
+            {
+                let has_later_tombstones = through < self.last_tombstone(table);
+                let removals = self.removals_mut(at, table);
+                removals.truncated = removals.last_truncation(through);
+                removals.deletions.retain(|deletion| through < deletion.snapshot);
+                removals.tombstones_after =
+                    removals.tombstones_after.max(Some(through)).filter(|_| has_later_tombstones);
+                removals.erased = through;
+                self.last_discard = at;
+            }
+            _ => {}
+        }
+    }
+
+    /// The snapshot through which a shard's records may be sealed. Workers learn of tombstones only
+    /// from the feed, so those stay open until they have been erased.
+    pub fn sealable_through(&self, shard: Shard) -> Snapshot {
+        match shard.table.is_of_tombstones() {
+            true => self.removals(shard.table.owner()).map_or(Snapshot::EMPTY, |it| it.erased),
+            false => Snapshot(u64::MAX),
+        }
+    }
+
+    /// A snapshot through `at` after which nothing was removed from a shard, and its workers heard
+    /// nothing about an erasure.
+    pub fn removals_changed(&self, table: TableId, partition: PartitionId, at: Snapshot) -> Snapshot {
+        let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
+        let tombstones = self.status(Shard { table: table.tombstones(), partition });
+        tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)
+    }
+
+    fn removals_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
+        let removals = Arc::make_mut(self.removals.entry(table).or_default());
+        removals.version = at;
+        removals
+    }
+}
+
+/// Whether so many times these deletions could await their erasure.
+pub fn has_room_for(deletions: &[Arc<Deletion>], times: usize) -> bool {
+    let predicates = deletions.iter().filter_map(|deletion| deletion.predicate.as_ref());
+    let bytes: usize = predicates.map(|predicate| predicate.fragment.len()).sum();
+    deletions.len() * times <= MOST_DELETIONS && bytes * times <= MOST_PREDICATE_BYTES
+}

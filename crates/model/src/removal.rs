@@ -1,0 +1,142 @@
+//! Removals: the ledger's records that say which earlier rows no longer count.
+//!
+//! A [`Tombstone`] retracts one batch, and a [`Deletion`] removes the rows that match a predicate.
+//! Each passes through three states, which [`Removals`] tells apart by two snapshots:
+//!
+//! ```text
+//! snapshots  0 ───────────────────│──────────────────────│──────────────────────▶
+//!              gone from all disks │ workers rewrite files │ readers skip the rows
+//!                               erased                 erasing
+//! ```
+//!
+//! No snapshot before `erasing` can be read, since some of its rows may be gone.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Digest, Entry, Extent, KeySet, Snapshot, Span, TableId, TimeSpan};
+
+/// Above every id that the ledger gives to a table, and above those that transactions use meanwhile.
+const TOMBSTONES_BIT: u32 = 1 << 30;
+
+impl TableId {
+    /// The id under which the ledger records, counts and seals this table's tombstones, just as it
+    /// does the table's batches under its own.
+    pub fn tombstones(self) -> Self {
+        Self(self.0 | TOMBSTONES_BIT)
+    }
+
+    /// The table whose batches or tombstones have this id.
+    pub fn owner(self) -> Self {
+        Self(self.0 & !TOMBSTONES_BIT)
+    }
+
+    /// Whether it is the id of some table's tombstones.
+    pub fn is_of_tombstones(self) -> bool {
+        self != self.owner()
+    }
+}
+
+/// The record that a batch has been retracted.
+///
+/// It is an entry with the identity, attempt, rows and extent of that batch, so it is found under
+/// the same name and expires at the same time. It has a snapshot of its own, and in the place of the
+/// digest it keeps the batch's snapshot and the start of the digest of the replacement's identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone(pub Entry);
+
+impl Tombstone {
+    /// `replacement` is a hash of the identity of the batch that takes the place of this one, or 0.
+    /// The ledger sets the tombstone's snapshot when it records it.
+    pub fn of(batch: &Entry, replacement: u64) -> Self {
+        let packed = u128::from(batch.snapshot.0) << 64 | u128::from(replacement);
+        Self(Entry { digest: Digest(packed.to_le_bytes()), ..batch.clone() })
+    }
+
+    /// The first snapshot that does without the batch.
+    pub fn snapshot(&self) -> Snapshot {
+        self.0.snapshot
+    }
+
+    /// The first snapshot that held the batch, and the attempt that saved it.
+    pub fn batch(&self) -> (Snapshot, Attempt) {
+        Self::batch_of(&self.0)
+    }
+
+    /// The same, of an entry that is known to be a tombstone.
+    pub fn batch_of(tombstone: &Entry) -> (Snapshot, Attempt) {
+        (Snapshot((u128::from_le_bytes(tombstone.digest.0) >> 64) as u64), tombstone.attempt)
+    }
+
+    /// See [`Self::of`].
+    pub fn replacement(&self) -> u64 {
+        u128::from_le_bytes(self.0.digest.0) as u64
+    }
+}
+
+/// The `WHERE` of a `DELETE`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predicate {
+    /// An encoded fragment with this filter. It names columns by position and never reads the clock.
+    pub fragment: Vec<u8>,
+    /// No row outside it matches. A row without a time can match only if it has [`TimeSpan::ALL`].
+    pub extent: Extent,
+}
+
+/// A `DELETE` or a `TRUNCATE`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The first snapshot that does without the rows. They are those of earlier snapshots' batches.
+    pub snapshot: Snapshot,
+    /// Without one, all those rows are removed.
+    pub predicate: Option<Predicate>,
+}
+
+impl Deletion {
+    /// An outline of the rows that it may remove.
+    pub fn extent(&self) -> Extent {
+        self.predicate.as_ref().map_or(Extent::EVERYTHING, |predicate| predicate.extent.clone())
+    }
+}
+
+impl Extent {
+    /// The outline of rows of which nothing is known.
+    pub const EVERYTHING: Self = Self { times: Some(TimeSpan::ALL), keys: KeySet::Any };
+}
+
+/// One table's removals, apart from its tombstones, and how far their erasure has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removals {
+    /// The snapshot of the last change to this.
+    pub version: Snapshot,
+    /// The deletions after `erased`, oldest first. Older ones are forgotten, since a predicate may
+    /// spell out the very value that was to be erased.
+    pub deletions: Vec<Arc<Deletion>>,
+    /// The last `TRUNCATE` among those that are forgotten.
+    pub truncated: Snapshot,
+    /// If there are tombstones after `erased`, a snapshot that they all come after.
+    pub tombstones_after: Option<Snapshot>,
+    /// The last removal that the next erasure will take in, and when that was decided, in
+    /// microseconds since 1970.
+    pub scheduled: Option<(Snapshot, i64)>,
+    /// Workers erase the rows of all removals through this snapshot.
+    pub erasing: Snapshot,
+    /// The snapshot at which they were told to.
+    pub erasing_since: Snapshot,
+    /// Every worker has erased the rows of all removals through this snapshot.
+    pub erased: Snapshot,
+}
+
+impl Removals {
+    /// The deletions that took effect in a span, unless they are forgotten.
+    pub fn deletions_in(&self, span: Span) -> impl Iterator<Item = &Arc<Deletion>> {
+        self.deletions.iter().filter(move |deletion| span.contains(deletion.snapshot))
+    }
+
+    /// The last `TRUNCATE` through a snapshot that is not before `erased`.
+    pub fn last_truncation(&self, at: Snapshot) -> Snapshot {
+        let truncations = self.deletions_in(Span::through(at)).filter(|it| it.predicate.is_none());
+        truncations.last().map_or(self.truncated, |deletion| deletion.snapshot)
+    }
+}

@@ -1,0 +1,317 @@
+//! Which rows of some batches no longer count. Scans leave them out, and erasure takes them off the disk.
+
+use std::{
+    collections::BTreeSet,
+    ops::{Bound::{Excluded, Unbounded}, ControlFlow},
+    sync::{Arc, OnceLock},
+};
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch},
+    compute::{concat, filter_record_batch, not, prep_null_mask_filter},
+    datatypes::SchemaRef,
+    error::ArrowError,
+};
+use bytes::Bytes;
+use tallyfold_codec::{BlockReader, Condition, Expression, Reader, Tile, Writer};
+use tallyfold_model::{
+    Attempt, Code, Deletion, Error, Extent, KeySet, Predicate, Removals, Result, Snapshot, Span,
+    TimeSpan, WriterId,
+};
+
+use crate::{
+    batch::{Batch, Position},
+    segment::UnitReader,
+    source::Source,
+};
+
+/// Turns a predicate into its conjuncts. The store does not know SQL.
+pub type CompilePredicate = Arc<dyn Fn(&Predicate) -> Result<Vec<Condition>> + Send + Sync>;
+
+/// What a shard is told of its table's removals.
+pub struct RemovalNews {
+    /// The ledger's record.
+    pub removals: Arc<Removals>,
+    /// The table's columns.
+    pub schema: SchemaRef,
+    /// It is called on the threads that scan.
+    pub compile: CompilePredicate,
+    /// Whether the shard has other holders.
+    pub has_peers: bool,
+}
+
+/// A `DELETE` with a predicate, as one shard applies it.
+pub struct Filter {
+    deletion: Arc<Deletion>,
+    compile: CompilePredicate,
+    conjuncts: OnceLock<Arc<[Condition]>>,
+    /// An outline of the shard's rows that match, or `None` if none do, once somebody has looked.
+    located: OnceLock<Option<Extent>>,
+}
+
+impl Filter {
+    /// A `TRUNCATE` needs none.
+    pub fn new(deletion: &Arc<Deletion>, compile: CompilePredicate) -> Option<Self> {
+        deletion.predicate.as_ref()?;
+        let deletion = deletion.clone();
+        Some(Self { deletion, compile, conjuncts: OnceLock::new(), located: OnceLock::new() })
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.deletion.snapshot
+    }
+
+    /// An outline of the shard's rows that may match, unless none do.
+    pub fn extent(&self) -> Option<&Extent> {
+        self.located.get().map_or(Some(&self.predicate().extent), Option::as_ref)
+    }
+
+    pub fn is_located(&self) -> bool {
+        self.located.get().is_some()
+    }
+
+    pub fn note_located(&self, extent: Option<Extent>) {
+        self.located.get_or_init(|| extent);
+    }
+
+    /// The condition that a row is kept.
+    pub fn survives(&self) -> Result<Condition> {
+        let matches = self.matches()?.test;
+        let survives = Expression::new(matches.columns().to_vec(), move |columns, rows| {
+            Ok(Arc::new(not(matches.apply(columns, rows)?.as_boolean()).map_err(internal)?))
+        });
+        Ok(Condition::new(survives))
+    }
+
+    /// The condition that a row is removed. It is never NULL.
+    pub fn matches(&self) -> Result<Condition> {
+        let conjuncts = self.conjuncts()?.clone();
+        let columns = conjuncts.iter().flat_map(|conjunct| conjunct.test.columns()).copied();
+        let columns = Vec::from_iter(BTreeSet::from_iter(columns));
+        let key_hashes = conjuncts.iter().find_map(|it| it.key_hashes.clone());
+        let key_hashes = key_hashes.filter(|_| columns.len() == 1);
+        let test = Expression::new(columns.clone(), move |values, rows| {
+            let mut matches = BooleanArray::from(vec![true; rows]).into_parts().0;
+            for Condition { test, .. } in conjuncts.iter() {
+                let own = |column| values[columns.partition_point(|it| it < column)].clone();
+                let own = Vec::from_iter(test.columns().iter().map(own));
+                matches = &matches & holds(test, &own, rows)?.values();
+            }
+            Ok(Arc::new(BooleanArray::new(matches, None)))
+        });
+        Ok(Condition { key_hashes, ..Condition::new(test) })
+    }
+
+    fn predicate(&self) -> &Predicate {
+        self.deletion.predicate.as_ref().expect("only a deletion with a predicate has a filter")
+    }
+
+    fn conjuncts(&self) -> Result<&Arc<[Condition]>> {
+        if let Some(conjuncts) = self.conjuncts.get() {
+            return Ok(conjuncts);
+        }
+        let conjuncts = (self.compile)(self.predicate())?;
+        Ok(self.conjuncts.get_or_init(|| conjuncts.into()))
+    }
+
+    /// Whether it may match a row of some batches, the first of which has this snapshot.
+    fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
+        let meets = |extent: &Extent| {
+            let in_time = |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
+            extent.times.is_none_or(in_time) && extent.keys.overlaps(keys)
+        };
+        first < self.snapshot() && self.extent().is_some_and(meets)
+    }
+}
+
+/// For each row, whether a test is true of it.
+///
+/// A `DELETE` fails if its predicate fails on a row, but it cannot try the rows that are saved while
+/// it commits. Such a row stays, since it must not make every later scan fail.
+fn holds(test: &Expression, columns: &[ArrayRef], rows: usize) -> Result<BooleanArray> {
+    match test.apply(columns.to_vec(), rows) {
+        Ok(truths) if truths.null_count() == 0 => Ok(truths.as_boolean().clone()),
+        Ok(truths) => Ok(prep_null_mask_filter(truths.as_boolean())),
+        Err(error) if error.code.is_retryable() || error.code == Code::TooLarge => Err(error),
+        Err(_) if rows <= 1 => Ok(vec![false; rows].into()),
+        Err(_) => {
+            let part = |first, rows| {
+                holds(test, &Vec::from_iter(columns.iter().map(|it| it.slice(first, rows))), rows)
+            };
+            let halves = concat(&[&part(0, rows / 2)?, &part(rows / 2, rows - rows / 2)?]);
+            Ok(halves.map_err(internal)?.as_boolean().clone())
+        }
+    }
+}
+
+/// The removals that apply to one read.
+#[derive(Default)]
+pub struct Removed {
+    /// No batch before this snapshot counts.
+    pub truncated: Snapshot,
+    pub retracted: BTreeSet<Position>,
+    /// Oldest first.
+    pub filters: Vec<Arc<Filter>>,
+    /// It is known if anything has been removed.
+    pub schema: Option<SchemaRef>,
+}
+
+impl Removed {
+    /// Whether all of a batch is removed.
+    pub fn has_whole(&self, batch: &Batch) -> bool {
+        batch.id.snapshot < self.truncated || self.retracted.contains(&batch.id.position())
+    }
+
+    /// Whether that may be so of some batch in a span.
+    pub fn may_have_whole(&self, span: Span) -> bool {
+        let last = Attempt { writer: WriterId(u64::MAX), serial: u64::MAX };
+        let mut later = self.retracted.range((Excluded((span.after, last)), Unbounded));
+        span.after.0.saturating_add(1) < self.truncated.0
+            || later.next().is_some_and(|(snapshot, _)| *snapshot <= span.through)
+    }
+
+    pub fn filters_of(&self, batch: &Batch) -> Vec<Arc<Filter>> {
+        let touches = |it: &&Arc<Filter>| it.touches(batch.id.snapshot, batch.times, &batch.keys);
+        self.filters.iter().filter(touches).cloned().collect()
+    }
+
+    /// For each of some units of a segment, the filters that its zone maps and key index leave.
+    pub fn filters_by_unit(&self, source: &Source, wanted: &[usize]) -> Result<Vec<Vec<Arc<Filter>>>> {
+        let units = source.units()?;
+        let mut by_unit = vec![Vec::new(); wanted.len()];
+        for filter in &self.filters {
+            let mut touched = Vec::from_iter(0..wanted.len());
+            touched.retain(|&nth| {
+                let unit = &units[wanted[nth]].unit;
+                filter.touches(unit.snapshots.0, unit.extent.times, &unit.extent.keys)
+            });
+            for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
+                if let (Some(hashes), &[column], [_, ..]) = (key_hashes, test.columns(), &touched[..])
+                    && let Some(may_have) = source.may_have(column, hashes)
+                {
+                    touched.retain(|&nth| may_have[wanted[nth]]);
+                }
+            }
+            touched.into_iter().for_each(|nth| by_unit[nth].push(filter.clone()));
+        }
+        Ok(by_unit)
+    }
+
+    /// Calls `visit` with each batch of a segment that `is_taken` and has removed rows, and with how
+    /// many rows it has besides.
+    pub fn visit_trimmed(
+        &self,
+        source: &Arc<Source>,
+        is_taken: impl Fn(&Batch) -> bool,
+        mut visit: impl FnMut(&Batch, u32) -> ControlFlow<()>,
+    ) -> Result<()> {
+        if self.filters.is_empty() && !self.may_have_whole(source.segment.span()) {
+            return Ok(());
+        }
+        let units = source.units()?;
+        let filters = self.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
+        for (unit, filters) in units.iter().zip(filters) {
+            let batches = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
+            let batches = batches.enumerate().filter(|(_, it)| it.rows > 0 && is_taken(it));
+            let (whole, rest): (Vec<_>, Vec<_>) = batches.partition(|(_, it)| self.has_whole(it));
+            let mut trimmed = Vec::from_iter(whole.into_iter().map(|(_, batch)| (batch, 0)));
+            if self.may_match(source, unit, &rest, &filters)? {
+                for ((_, batch), (_, copy)) in rest.iter().zip(source.restore(unit, &rest)?) {
+                    let rows = self.rows_left(batch, &copy)?;
+                    trimmed.extend((rows < batch.rows).then_some((*batch, rows)));
+                }
+            }
+            if trimmed.into_iter().try_for_each(|(batch, rows)| visit(batch, rows)).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A scan of the predicates' columns costs a small part of what restoring the batches does.
+    fn may_match(
+        &self,
+        source: &Arc<Source>,
+        unit: &UnitReader,
+        batches: &[(usize, &Batch)],
+        filters: &[Arc<Filter>],
+    ) -> Result<bool> {
+        if batches.is_empty() || filters.is_empty() || !unit.is_block() {
+            return Ok(!batches.is_empty() && !filters.is_empty());
+        }
+        for filter in filters {
+            let mut is_wanted = vec![false; unit.places.len()];
+            for (place, batch) in batches {
+                is_wanted[*place] = batch.id.snapshot < filter.snapshot();
+            }
+            let matches = filter.matches()?;
+            let (head, body) = source.block(unit)?;
+            let block = BlockReader::new(&head, body, self.schema()?, matches.test.columns())?;
+            for mut tile in Tile::all_of(&block, Some(&is_wanted), &[matches])? {
+                while !tile.is_finished() {
+                    if tile.next_slice(usize::MAX)?.rows() > 0 {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// How many rows of a batch's copy are kept.
+    pub fn rows_left(&self, batch: &Batch, copy: &[u8]) -> Result<u32> {
+        Ok(match self.has_whole(batch) {
+            true => 0,
+            false if self.filters_of(batch).is_empty() => Reader::new(copy).row_count()? as u32,
+            false => self.survivors(batch, copy)?.num_rows() as u32,
+        })
+    }
+
+    /// A batch's copy with only those rows.
+    pub fn trimmed_copy(&self, batch: &Batch, copy: &[u8]) -> Result<Bytes> {
+        encode(&self.survivors(batch, copy)?)
+    }
+
+    /// The copy of a batch that has no rows left.
+    pub fn empty_copy(&self) -> Result<Bytes> {
+        encode(&RecordBatch::new_empty(self.schema()?.clone()))
+    }
+
+    fn survivors(&self, batch: &Batch, copy: &[u8]) -> Result<RecordBatch> {
+        surviving(Reader::new(copy).rows(self.schema()?, None)?, &self.filters_of(batch))
+    }
+
+    fn schema(&self) -> Result<&SchemaRef> {
+        self.schema.as_ref().ok_or_else(|| Error::unavailable("the ledger has yet to be heard"))
+    }
+}
+
+/// Those of some rows that match none of the predicates of some deletions.
+pub fn undeleted(
+    rows: RecordBatch,
+    deletions: impl Iterator<Item = Arc<Deletion>>,
+    compile: &CompilePredicate,
+) -> Result<RecordBatch> {
+    let filters = deletions.filter_map(|deletion| Filter::new(&deletion, compile.clone()));
+    surviving(rows, &Vec::from_iter(filters.map(Arc::new)))
+}
+
+fn surviving(mut rows: RecordBatch, filters: &[Arc<Filter>]) -> Result<RecordBatch> {
+    for filter in filters {
+        let Condition { test, .. } = filter.survives()?;
+        let columns = test.columns().iter().map(|&column| rows.column(column).clone());
+        let survives = test.apply(columns.collect(), rows.num_rows())?;
+        rows = filter_record_batch(&rows, survives.as_boolean()).map_err(internal)?;
+    }
+    Ok(rows)
+}
+
+fn encode(rows: &RecordBatch) -> Result<Bytes> {
+    let mut out = Writer::new();
+    out.rows(rows)?;
+    Ok(out.into_bytes().into())
+}
+
+fn internal(error: ArrowError) -> Error {
+    Error::new(Code::Internal, error.to_string())
+}
