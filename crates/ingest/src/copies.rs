@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_codec::{DeltaContext, Reader, Writer};
 use tallyfold_model::{Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, TableSpec};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::Wanted;
+use tallyfold_store::{Erasure, Wanted};
 
 use crate::{bases::ProducerHash, steward::survey::Probe};
 
@@ -27,6 +27,20 @@ pub fn decode(table: &TableSpec, copy: &[u8], digest: Digest) -> Result<RecordBa
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
+}
+
+/// The rows of a committed batch's copy, as a holder that suits an erasure has given it. The digest
+/// cannot prove one that may have lost rows, which rests on the checksums of disks and packets.
+pub fn decode_fetched(
+    table: &TableSpec,
+    copy: &[u8],
+    batch: &Wanted,
+    erasure: Erasure,
+) -> Result<RecordBatch> {
+    match erasure.may_have_trimmed(batch.snapshot) {
+        true => Reader::new(copy).rows(&table.arrow_schema(), None),
+        false => decode(table, copy, batch.digest),
+    }
 }
 
 /// What a delta stands for.
@@ -129,6 +143,8 @@ impl Request for Keep {
 pub struct Fetch {
     pub shard: Shard,
     pub wanted: Vec<Wanted>,
+    /// The asker's. A holder that does not suit it gives nothing.
+    pub erasure: Erasure,
 }
 
 impl Fetch {

@@ -31,5 +31,8 @@ pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
-pub use rules::{Commit, Epoch, ErasureStep, has_room_for, Fences, Outcome, ShardStatus, Step, Transaction, too_old};
+pub use rules::{
+ErasureStep, has_room_for,    Advance, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus, Step,
+    Transaction, too_old,
+};
 pub use sealing::{Inventory, Lost};

@@ -75,7 +75,7 @@ impl TableRemovals {
     /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
     /// is already removed gets the snapshot at which that happened.
     pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
-        check_producer(batch)?;
+        check_producer(&batch.producer)?;
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
             match self.fate(batch, None).await? {
@@ -88,14 +88,16 @@ impl TableRemovals {
     }
 
     /// Commits a batch and retracts another in one snapshot, or does neither.
-    pub async fn replace(
+    pub(crate) async fn replace(
         &self,
         commit: Commit,
         replaced: &BatchId,
     ) -> Result<Outcome> {
-        check_producer(&commit.batch)?;
-        check_producer(replaced)?;
+        check_producer(&replaced.producer)?;
         let batch = &commit.batch;
+        if batch == replaced {
+            return Err(Error::new(Code::BadRequest, "a batch cannot replace itself"));
+        }
         let mut is_fresh = false;
         loop {
             let checked = self.node.state(|state| state.next_horizon(self.table));

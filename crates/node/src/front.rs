@@ -1,12 +1,12 @@
 //! What a gateway offers to clients, whatever protocol they speak.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_host::Host;
-use tallyfold_ingest::{Intake, Steward};
-use tallyfold_ledger::Ledger;
+use tallyfold_ingest::{Fetcher, Intake, Steward};
+use tallyfold_ledger::{Advance, Ledger, Offsets};
 use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
@@ -22,8 +22,10 @@ const PAGE: usize = 2048;
 /// A gateway's services. They wait for as long as the ledger is out of reach, so callers set timeouts.
 #[derive(Clone)]
 pub struct Front {
-    /// Saves batches, and fetches them again.
+    /// Saves batches.
     pub intake: Intake,
+    /// Fetches them again.
+    pub fetcher: Fetcher,
     /// Answers questions about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
@@ -42,7 +44,7 @@ pub struct Listed {
     pub producer: String,
     /// Its number among that producer's.
     pub seq: u64,
-    /// How many rows it has.
+    /// How many rows it was saved with. A `DELETE` may have taken some since.
     pub rows: u32,
     /// The first snapshot that holds it.
     pub snapshot: Snapshot,
@@ -59,6 +61,7 @@ impl Front {
 
     /// A table's batches in `(after, snapshot]`, in pages, partition by partition; and that
     /// snapshot, which by default is the newest. The list is whole only if no page is an error.
+    /// It leaves out the batches that were retracted or truncated by that snapshot.
     pub async fn list(
         &self,
         table: &str,
@@ -74,16 +77,21 @@ impl Front {
         }
         let (front, shards) = (self.clone(), self.ledger.shards(table, newest)?);
         self.check_retained(table, Span { after, through })?;
-        let pages = stream::iter(shards).flat_map(move |status| {
-            let (front, shard) = (front.clone(), Shard { table, partition: status.partition });
-            let page = move |after| front.clone().page(shard, Span { after, through });
-            stream::try_unfold(after, page).into_stream()
+        let pages = stream::iter(shards).then(move |status| {
+            let front = front.clone();
+            let shard = Shard { table, partition: status.partition };
+            async move {
+                let removals = front.ledger.removals(table);
+                let removed = Arc::new(removals.batches(shard.partition, Span { after, through }).await?);
+                let page = move |after| front.clone().page(shard, Span { after, through }, removed.clone());
+                Result::<_>::Ok(stream::try_unfold(after, page))
+            }
         });
-        Ok((through, pages))
+        Ok((through, pages.try_flatten()))
     }
 
     /// The first batches of a span, if it has any, and the snapshot that they end with.
-    async fn page(self, shard: Shard, span: Span) -> Result<Option<(Vec<Listed>, Snapshot)>> {
+    async fn page(self, shard: Shard, span: Span, removed: Arc<RemovedBatches>) -> Result<Option<(Vec<Listed>, Snapshot)>> {
         if span.is_empty() {
             return Ok(None);
         }
@@ -93,7 +101,7 @@ impl Front {
         }
         self.check_retained(shard.table, span)?;
         let end = entries.last().map(|entry| entry.snapshot);
-        let listed = entries.into_iter().map(|entry| Listed {
+        let listed = entries.into_iter().filter(|entry| !removed.has(entry)).map(|entry| Listed {
             producer: entry.batch.producer,
             seq: entry.batch.seq,
             rows: entry.rows,
@@ -108,8 +116,25 @@ impl Front {
             return Ok(());
         }
         let message =
-            format!("retention or a loss has removed batches of snapshot {}", span.through);
+            format!("retention, a loss or an erasure has removed batches of snapshot {}", span.through);
         Err(Error::new(Code::Expired, message))
+    }
+
+    /// The offsets of a table's producers, with every move that was acknowledged before the call.
+    pub async fn offsets(&self, table: &str) -> Result<Offsets> {
+        let table = self.catalog().await?.table(table)?.id;
+        Ok(self.ledger.offsets(table))
+    }
+
+    /// Moves a producer's offset from the start of a range to its end, without a batch.
+    pub async fn advance(
+        &self,
+        table: &str,
+        producer: String,
+        range: Range<u64>,
+    ) -> Result<Snapshot> {
+        let table = self.catalog().await?.table(table)?.id;
+        self.ledger.advance(Advance { table, producer, from: range.start, to: range.end }).await
     }
 
     /// Has a node hand over its partitions and leave, and says whether it is still a member.

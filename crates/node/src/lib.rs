@@ -21,11 +21,11 @@ mod tokens;
 use std::sync::Arc;
 
 use tallyfold_host::Host;
-use tallyfold_ingest::{DeltaBases, Intake, Relay, Replica, Steward};
+use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, Relay, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
-use tallyfold_query::{Gateway, Memory, QueryConfig, Worker};
+use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
@@ -90,6 +90,10 @@ impl Node {
             intake: None,
             tokens: None,
         };
+        let compiler: PredicateCompiler = {
+            let planner = planner.clone();
+            Arc::new(move |table, predicate| compile_predicate(&planner, table, predicate))
+        };
         let bases = match me.roles.worker {
             true => Some(DeltaBases::open(&ingest, host.clone()).await),
             false => None,
@@ -102,6 +106,7 @@ impl Node {
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
+                    fetcher: Fetcher::new(host.clone(), net.clone(), ledger.clone(), compiler.clone()),
                     intake: Intake::on_gateway(
                         &ingest,
                         host.clone(),
@@ -139,6 +144,7 @@ impl Node {
                 store.clone(),
                 follower.clone(),
                 bases.clone(),
+                compiler,
             );
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());

@@ -24,6 +24,7 @@ mod merger;
 mod messages;
 mod partial;
 mod plan;
+mod predicate;
 mod recent;
 mod region;
 mod rounds;
@@ -33,6 +34,7 @@ mod tree;
 mod tuning;
 mod worker;
 
+pub use predicate::compile_predicate;
 pub use gateway::{
     Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
 };

@@ -33,6 +33,7 @@ mod clock;
 mod cost;
 mod cut;
 mod ddl;
+mod delete;
 mod error;
 mod expand;
 mod fragment;

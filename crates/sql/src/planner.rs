@@ -18,7 +18,7 @@ use tallyfold_sandbox::Pool;
 use crate::{
     Fragment, Program, Query, Subject, System,
     clock::Readings,
-    ddl,
+    ddl, delete,
     error::unsupported,
     error_of,
     names::Names,
@@ -73,6 +73,18 @@ pub enum Statement {
         name: String,
         /// Whether its absence is no error.
         if_exists: bool,
+    },
+    /// `DELETE`.
+    Delete {
+        /// The table.
+        table: TableId,
+        /// A query that counts the rows to be removed. Its only fragment has the whole `WHERE`.
+        count: String,
+    },
+    /// `TRUNCATE`.
+    Truncate {
+        /// The tables.
+        names: Vec<String>,
     },
     // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
     /// A question.
@@ -171,7 +183,7 @@ impl Planner {
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
             let names = Names::new(catalog, system, Some(0));
-            if guarded(sql, || parameters::infer(syntax::parse_query(sql)?, names, &mut types))
+            if guarded(sql, || parameters::infer(delete::query_in(syntax::parse(sql)?)?, names, &mut types))
                 .is_ok()
             {
                 break;
@@ -285,6 +297,8 @@ impl Planner {
                     Statement::DropView { name, if_exists }
                 }
             }
+            ast::Statement::Delete(statement) => delete::plan(&statement, catalog)?,
+            ast::Statement::Truncate(statement) => delete::plan_truncate(&statement)?,
             other => {
                 let text = other.to_string();
                 let word = text.split(' ').next().unwrap_or_default();
@@ -292,9 +306,9 @@ impl Planner {
                     "INSERT" | "COPY" => format!(
                         "\"{word}\" is not supported: send rows as a batch, or use tallyfold load"
                     ),
-                    "UPDATE" | "DELETE" | "TRUNCATE" | "MERGE" => {
-                        format!("\"{word}\" is not supported: rows are only ever added")
-                    }
+                    "UPDATE" | "MERGE" => format!(
+                        "\"{word}\" is not supported, since a saved row never changes: DELETE the rows and INSERT their corrections in one transaction, or replace their batch with PUT …/batches/{{producer}}/{{seq}}?replaces={{producer}}/{{seq}}"
+                    ),
                     "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK" | "SAVEPOINT" | "RELEASE" => {
                         format!(
                             "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"

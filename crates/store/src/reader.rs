@@ -115,6 +115,33 @@ impl ShardReader {
         Self { as_of: self.as_of.min(self.erasing), ..self.clone() }
     }
 
+    /// The first deletion whose rows nobody has looked for yet, and a scan for those rows. Until they
+    /// are [located](Self::note_located), it counts as touching all that its predicate allows.
+    pub fn unlocated_deletion(
+        &self,
+        schema: &SchemaRef,
+        columns: Vec<usize>,
+    ) -> Result<Option<(Snapshot, Morsels)>> {
+        let Some(filter) = self.folder.holdings.lock().unlocated(self.through) else {
+            return Ok(None);
+        };
+        let Extent { times, keys } = filter.extent().cloned().unwrap_or_default();
+        let times = times.filter(|&times| times != TimeSpan::ALL);
+        let span = Span::through(Snapshot(filter.snapshot().0 - 1));
+        let scan = Scan { span, times, keys, columns };
+        let rows = self.with_unerased_rows().scan_where(scan, schema, vec![filter.matches()?]);
+        Ok(Some((filter.snapshot(), rows)))
+    }
+
+    /// Gives the times of the rows that such a scan has found, if any. They must be
+    /// [`TimeSpan::ALL`] if one had no time.
+    pub fn note_located(&self, deletion: Snapshot, times: Option<TimeSpan>) {
+        let unlocated = self.folder.holdings.lock().unlocated(self.through);
+        if let Some(filter) = unlocated.filter(|filter| filter.snapshot() == deletion) {
+            filter.note_located(times);
+        }
+    }
+
     /// Whether the [summaries](Self::summaries) on the disk may have rows that are to be erased.
     pub fn must_erase_summaries(&self) -> bool {
         self.folder.holdings.lock().erasure.summaries < self.erasing

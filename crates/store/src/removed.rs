@@ -70,8 +70,9 @@ impl Filter {
         self.located.get().is_some()
     }
 
-    pub fn note_located(&self, extent: Option<Extent>) {
-        self.located.get_or_init(|| extent);
+    pub fn note_located(&self, times: Option<TimeSpan>) {
+        let keys = self.predicate().extent.keys.clone();
+        self.located.get_or_init(|| times.is_some().then_some(Extent { times, keys }));
     }
 
     /// The condition that a row is kept.

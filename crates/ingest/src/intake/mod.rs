@@ -21,11 +21,10 @@ mod writer;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
-use tallyfold_ledger::{Ledger, too_old};
-use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Table};
+use tallyfold_ledger::{Clause, Ledger, too_old};
+use tallyfold_model::{BatchId, Code, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
 
 use self::{
@@ -35,7 +34,6 @@ use self::{
 use crate::{
     Config, DeltaBases, Format, Relay,
     budget::ByteBudget,
-    copies::{self, Fetch},
 };
 
 /// The name is in every ledger record of the producer's.
@@ -128,6 +126,18 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
+        self.save_with(table, batch, None, format, body).await
+    }
+
+    /// The same, but a new batch is saved only if the clause holds.
+    pub async fn save_with(
+        &self,
+        table: &str,
+        batch: BatchId,
+        clause: Option<&Clause>,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt> {
         let Shared { config, ledger, budget, backlog, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
@@ -144,7 +154,7 @@ impl Intake {
         let _admitted = backlog.admit().ok_or_else(behind)?;
         tokio::select! {
             biased;
-            verdict = self.decide(table, batch, format, body) => verdict,
+            verdict = self.decide(table, batch, clause, format, body) => verdict,
             error = ledger.cut_off() => Err(error),
         }
     }
@@ -153,6 +163,7 @@ impl Intake {
         &self,
         table: &str,
         batch: BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
@@ -160,7 +171,7 @@ impl Intake {
         let look_up = || ledger.catalog().table(table).cloned();
         let known = look_up();
         let verdict = match &known {
-            Ok(table) => self.save_in(table, &batch, format, &body).await,
+            Ok(table) => self.save_in(table, &batch, clause, format, &body).await,
             Err(unknown) => Err(unknown.clone()),
         };
         if verdict.as_ref().map_or_else(|e| e.code.is_retryable(), |it| !it.duplicate) {
@@ -169,7 +180,7 @@ impl Intake {
         ledger.newest().await?;
         match look_up() {
             newest if newest == known => verdict,
-            newest => self.save_in(&newest?, &batch, format, &body).await,
+            newest => self.save_in(&newest?, &batch, clause, format, &body).await,
         }
     }
 
@@ -177,11 +188,13 @@ impl Intake {
         &self,
         table: &Arc<Table>,
         batch: &BatchId,
+        clause: Option<&Clause>,
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
         // Only a shortcut: if this node cannot tell, the commit will.
-        let saved = match self.0.ledger.may_be_replay(table.id, batch) {
+        let is_replacement = matches!(clause, Some(Clause::Replaces(_)));
+        let saved = match !is_replacement && self.0.ledger.may_be_replay(table.id, batch) {
             true => self.0.ledger.find(table.id, batch).await.unwrap_or_default(),
             false => None,
         };
@@ -189,7 +202,7 @@ impl Intake {
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel, turn).await,
+            None => self.0.write(table, parcel, clause, turn).await,
             Some((_, entry)) if entry.digest == parcel.digest => {
                 Ok(Receipt { snapshot: entry.snapshot, rows: entry.rows, duplicate: true })
             }
@@ -197,31 +210,19 @@ impl Intake {
         }
     }
 
-    /// The rows of a saved batch, proven against the ledger's digest.
-    pub async fn fetch(&self, table: &str, batch: &BatchId) -> Result<RecordBatch> {
-        let Shared { host, net, ledger, .. } = &*self.0;
-        ledger.newest().await?;
-        let table = ledger.catalog().table(table)?.clone();
-        let (partition, entry) = ledger.find(table.id, batch).await?.ok_or_else(|| {
-            Error::new(
-                Code::UnknownBatch,
-                format!("batch {batch} has not been saved, or has expired or been given up"),
-            )
-        })?;
-        let shard = Shard { table: table.id, partition };
-        let fetch = Fetch { shard, wanted: vec![(&entry).into()] };
-        let holders = copies::holders(net, &ledger.layout(), shard);
-        let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
-        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
-            let reply = fetch.ask(net, holder, timeout).await;
-            let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
-            let table = table.clone();
-            let decode = move || copies::decode(&table.spec, &copy, entry.digest);
-            if let Ok(rows) = host.compute(decode).await {
-                return Ok(rows);
-            }
+    /// Has a saved batch stop counting, and gives the first snapshot that does without it. It is safe
+    /// to repeat, and the batch's identity stays taken.
+    pub async fn retract(&self, table: &str, batch: &BatchId) -> Result<Snapshot> {
+        let ledger = &self.0.ledger;
+        let retracting = async {
+            ledger.newest().await?;
+            ledger.retract(ledger.catalog().table(table)?.id, batch).await
+        };
+        tokio::select! {
+            biased;
+            verdict = retracting => verdict,
+            error = ledger.cut_off() => Err(error),
         }
-        Err(Error::unavailable(format!("no good copy of batch {batch} is within reach")))
     }
 }
 

@@ -38,6 +38,7 @@ impl State {
             self.seals.remove(&id);
         }
         self.homes.remove(&table);
+        self.offsets.remove(&table);
         self.removals.remove(&table);
         self.last_discard = at;
     }

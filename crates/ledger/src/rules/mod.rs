@@ -1,8 +1,9 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit or a retraction is recognised by its batch's identity, fences, floors, seals and erasures only ever rise, and a home is
-//! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
+//! commit or a retraction is recognised by its batch's identity. Fences, floors, seals, offsets and
+//! erasures only ever rise, and a home is claimed only once.
+//! Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
 mod amendment;
@@ -16,6 +17,7 @@ mod histogram;
 mod homes;
 mod layout;
 mod losses;
+mod offsets;
 mod removals;
 mod seats;
 #[cfg(test)]
@@ -35,7 +37,7 @@ use tallyfold_model::{
 };
 
 pub(crate) use amendment::{Amendment, Stamps};
-pub use batches::{Commit, Outcome, ShardStatus};
+pub use batches::{Clause, Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, TableSeals};
@@ -43,6 +45,8 @@ pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
+pub(crate) use offsets::wrong_offset;
+pub use offsets::{Advance, Offset, Offsets};
 pub(crate) use removals::Retraction;
 pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, choose_voters};
@@ -82,6 +86,13 @@ pub(crate) enum Command {
     Close(Closing),
     /// Seals a shard's closed epochs through a snapshot.
     Seal(Shard, Snapshot),
+    /// A [`Self::CheckedCommit`] with a clause.
+    CommitWith {
+        commit: Commit,
+        checked: Snapshot,
+        clause: Clause,
+    },
+    Advance(Advance),
     Retract(Retraction),
     /// A `CheckedCommit` and a `Retract`, of which both take effect or neither.
     Replace {
@@ -124,6 +135,11 @@ pub(crate) enum Done {
     Home(Option<PartitionId>),
     /// What the sender looked up is out of date: batches have been sealed or removed since.
     CheckAgain,
+    /// The producer is not at the offset that the commit begins at.
+    WrongOffset {
+        from: u64,
+        actual: u64,
+    },
 }
 
 pub(crate) fn unexpected(done: Done) -> Error {
@@ -150,6 +166,7 @@ pub(crate) struct State {
     /// The newest snapshot with a change that `answers` no longer holds.
     forgotten: Snapshot,
     seals: BTreeMap<TableId, Arc<TableSeals>>,
+    pub offsets: BTreeMap<TableId, Offsets>,
     /// Of the tables from which anything was ever removed.
     pub removals: BTreeMap<TableId, Arc<Removals>>,
 }
@@ -175,6 +192,13 @@ impl State {
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);
             }
+            Command::CommitWith { commit, checked, clause: Clause::FromOffset(from) } => {
+                return self.commit_from_offset(at, commit, checked, from, records);
+            }
+            Command::CommitWith { clause: Clause::Replaces(_), .. } => {
+                return Ok(Err(Error::new(Code::Internal, "the replaced batch was not looked up")));
+            }
+            Command::Advance(advance) => return Ok(self.advance(at, advance)),
             Command::Retract(retraction) => return self.retract(at, retraction, records).map(Ok),
             Command::Replace { commit, checked, retraction } => {
                 return self.replace(at, (commit, checked), retraction, records);

@@ -32,12 +32,14 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
         | Step::DropPlainView(_) => Right::Admin,
+        Step::Delete { .. } => Right::Remove,
     })
 }
 
 fn right_for(statement: &Statement) -> Right {
     match statement {
         Statement::Query(_) | Statement::Explain { .. } => Right::Read,
+        Statement::Delete { .. } | Statement::Truncate { .. } => Right::Remove,
         Statement::CreateTable { .. }
         | Statement::DropTable { .. }
         | Statement::CreateView { .. }

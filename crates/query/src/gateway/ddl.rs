@@ -82,6 +82,9 @@ fn step_of(statement: &Statement, catalog: &Catalog) -> Result<Option<Step>> {
             None if *if_exists => Ok(None),
             None => Err(Error::new(Code::UnknownTable, format!("there is no view {name:?}"))),
         },
-        Statement::Query(_) | Statement::Explain { .. } => Ok(None),
+        Statement::Query(_)
+        | Statement::Explain { .. }
+        | Statement::Delete { .. }
+        | Statement::Truncate { .. } => Ok(None),
     }
 }

@@ -169,12 +169,13 @@ impl<'a> Run<'a> {
                     );
                     return Err(Error::new(Code::WouldGoBackwards, message));
                 }
+                let removed = ledger.removals(*table).amount(partition, self.snapshot)?;
                 missing.push(Missing {
                     table: self.catalog.tables[table].clone(),
                     partition,
                     after: Snapshot::EMPTY,
-                    batches: shard.batches,
-                    rows: shard.rows,
+                    batches: shard.batches.saturating_sub(removed.batches),
+                    rows: shard.rows.saturating_sub(removed.rows),
                     extent: shard.extent,
                 });
             }

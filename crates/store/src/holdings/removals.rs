@@ -132,10 +132,10 @@ impl Holdings {
         retracted.chain(filters.filter_map(|filter| filter.extent().cloned())).collect()
     }
 
-    /// The deletions whose rows can still be looked for, and have not been.
-    pub fn unlocated(&self, through: Snapshot) -> Vec<Arc<Filter>> {
+    /// The first deletion whose rows can still be looked for, and have not been.
+    pub fn unlocated(&self, through: Snapshot) -> Option<Arc<Filter>> {
         let span = Span { after: self.removals.erasing(), through };
-        let filters = self.removals.filters.iter();
-        filters.filter(|it| span.contains(it.snapshot()) && !it.is_located()).cloned().collect()
+        let mut filters = self.removals.filters.iter();
+        filters.find(|it| span.contains(it.snapshot()) && !it.is_located()).cloned()
     }
 }
