@@ -10,7 +10,7 @@ use rand::{RngExt, seq::SliceRandom};
 use super::{Chance, Table, pick};
 
 /// Each key, with tests that look at nothing else.
-const KEYS: &[(&str, &[&str])] = &[
+pub(super) const KEYS: &[(&str, &[&str])] = &[
     ("zone", &["zone = 'a'", "zone IN ('b', '', 'é')", "zone NOT IN ('a', 'B')", "zone IS NULL"]),
     ("zone", &["zone > 'a'", "zone LIKE 'a%'", "(zone = 'b' OR zone IS NULL)", "zone <> ''"]),
     ("n", &["n = -3", "n IN (-2, 0, NULL)", "n BETWEEN -2 AND 4", "n < 0.5", "n = -3.0"]),
@@ -28,7 +28,7 @@ const KEYS: &[(&str, &[&str])] = &[
 ];
 
 /// Roughly from fine to coarse.
-const BUCKETS: &[&str] = &[
+pub(super) const BUCKETS: &[&str] = &[
     "@",
     "date_trunc('minute', @)",
     "date_bin('15 minutes', @, TIMESTAMP '2001-01-01')",
@@ -53,7 +53,7 @@ const BUCKETS: &[&str] = &[
     "extract(year FROM @)",
 ];
 
-const NUMBERS: &[&str] = &[
+pub(super) const NUMBERS: &[&str] = &[
     "n",
     "id",
     "amount",
@@ -69,7 +69,7 @@ const NUMBERS: &[&str] = &[
     "nullif(n, 0)",
     "CASE WHEN flag THEN x ELSE n END",
 ];
-const OTHERS: &[&str] = &["zone", "day", "ts", "zone || id"];
+pub(super) const OTHERS: &[&str] = &["zone", "day", "ts", "zone || id"];
 
 /// Aggregates of `@`, by the state that they share, and whether they take numbers only.
 const FAMILIES: &[(&[&str], bool)] = &[
@@ -218,7 +218,7 @@ pub fn draw(chance: &mut Chance, table: &Table, views: &[Shape]) -> String {
     }
 }
 
-fn any_test(chance: &mut Chance, table: &Table) -> String {
+pub(super) fn any_test(chance: &mut Chance, table: &Table) -> String {
     match chance.random_range(0..10) {
         0 => format!("({} OR {})", any_test(chance, table), any_test(chance, table)),
         1 => format!("NOT ({})", any_test(chance, table)),
