@@ -5,11 +5,11 @@ use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_net::Net;
-use tallyfold_store::{Erasure, Wanted, undeleted};
+use tallyfold_store::{Erasure, undeleted};
 
 use crate::{
     PredicateCompiler, compiler_for,
-    copies::{self, Fetch},
+    copies::Fetch,
 };
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
@@ -61,22 +61,13 @@ impl Fetcher {
         }
 
         let shard = Shard { table: table.id, partition };
-        let wanted = Wanted::from(&entry);
         let erasure = Erasure { clean: state.erased, erasing: state.erasing };
-        let fetch = Fetch { shard, wanted: vec![wanted], erasure };
-        let holders = copies::holders(net, &ledger.layout(), shard);
-        let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
-        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
-            let reply = fetch.ask(net, holder, timeout).await;
-            let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
-            let decoding = table.clone();
-            let decode = move || copies::decode_fetched(&decoding.spec, &copy, &wanted, erasure);
-            let Ok(rows) = host.compute(decode).await else { continue };
-            let compile = compiler_for(compiler, &table);
-            let later = Span { after: entry.snapshot, through: at };
-            let filter = move || undeleted(rows, state.deletions_in(later).cloned(), &compile);
-            return host.compute(filter).await;
-        }
-        Err(Error::unavailable(format!("no good copy of batch {batch} is within reach")))
+        let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure };
+        let rows = fetch.rows(host, net, &ledger.layout(), &table).await.ok_or_else(|| {
+            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+        })?;
+        let compile = compiler_for(compiler, &table);
+        let later = Span { after: entry.snapshot, through: at };
+        host.compute(move || undeleted(rows, state.deletions_in(later).cloned(), &compile)).await
     }
 }

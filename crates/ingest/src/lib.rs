@@ -29,9 +29,9 @@ use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
-pub use check::{Format, check};
+pub use check::{Format, check, conform};
 pub use fetcher::Fetcher;
-pub use intake::{Intake, Receipt};
+pub use intake::{Intake, Receipt, StagedBatch};
 pub use relay::Relay;
 pub use replica::Replica;
 pub use steward::{ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward};

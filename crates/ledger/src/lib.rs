@@ -32,7 +32,7 @@ pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
-ErasureStep, has_room_for,    Advance, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus, Step,
-    Transaction, too_old,
+ErasureStep, has_room_for,    Advance, AlterTable, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus,
+    Staged, Step, Transaction, too_old,
 };
 pub use sealing::{Inventory, Lost};

@@ -6,7 +6,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_ingest::{Fetcher, Intake, Steward};
-use tallyfold_ledger::{Advance, Ledger, Offsets};
+use tallyfold_ledger::{RemovedBatches, Advance, Ledger, Offsets};
 use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };

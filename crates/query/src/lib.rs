@@ -37,6 +37,7 @@ mod worker;
 pub use predicate::compile_predicate;
 pub use gateway::{
     Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Question, Stats,
+    authorize_step,
 };
 pub use log::QueryId;
 pub use memory::Memory;

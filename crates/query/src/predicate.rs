@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use datafusion::logical_expr::{Expr, lit, when};
 use tallyfold_codec::Condition;
 use tallyfold_model::{Catalog, Extent, Predicate, Result, Table, TimeSpan};
-use tallyfold_sql::{Fragment, Planner};
+use tallyfold_sql::{Fragment, Planner, error_of};
 
 use crate::{fold::condition, region::Region};
 
@@ -24,8 +25,20 @@ pub fn compile_predicate(
     table: &Table,
     predicate: &Predicate,
 ) -> Result<Vec<Condition>> {
-    let tables = [(table.id, Arc::new(table.clone()))].into();
-    let fragment = planner.decode(&predicate.fragment, &Catalog { tables, ..Catalog::default() })?;
     let schema = table.spec.arrow_schema();
-    fragment.filter.iter().map(|conjunct| condition(planner, &schema, conjunct)).collect()
+    let conjuncts = conjuncts_of(planner, table, predicate)?;
+    conjuncts.iter().map(|conjunct| condition(planner, &schema, conjunct)).collect()
+}
+
+/// The test that a row does not match a predicate. It is never NULL.
+pub fn mismatch(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Expr> {
+    let conjuncts = conjuncts_of(planner, table, predicate)?;
+    conjuncts.into_iter().try_rfold(lit(false), |rest, conjunct| {
+        when(conjunct, rest).otherwise(lit(true)).map_err(error_of)
+    })
+}
+
+fn conjuncts_of(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Vec<Expr>> {
+    let tables = [(table.id, Arc::new(table.clone()))].into();
+    Ok(planner.decode(&predicate.fragment, &Catalog { tables, ..Catalog::default() })?.filter)
 }

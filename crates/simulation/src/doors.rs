@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tallyfold_ingest::Format;
+use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
 use tallyfold_node::{Front, Node, json};
 use tallyfold_query::{OnUnreachable, Question};
 use tallyfold_workload::{
     client::{self, Answer, Failure, Listed, Receipt, Refusal},
-    faults::{Gateways, List, Save},
+    faults::{Correction, Gateways, List, Save},
 };
 use tokio::time::Instant;
 
@@ -74,6 +75,27 @@ impl Gateways for World {
         // Here a node's URL is its name.
         let home = home_url.and_then(|url| url.parse::<NodeId>().ok());
         Ok((receipt, home.map(|node| node.0 as usize)))
+    }
+
+    async fn correct(&self, node: usize, seed: u64, correction: Correction) -> Result<u64, Failure> {
+        let correcting = async move |node: Node| {
+            let intake = node.intake()?;
+            let (save, replaced) = match correction {
+                Correction::Save(save) => (save, None),
+                Correction::Replace(save, seq) => (save, Some(BatchId { producer: save.producer(), seq })),
+                Correction::Retract(it) => {
+                    let batch = BatchId { producer: it.producer_name(), seq: it.seq };
+                    return intake.retract(it.table.name(), &batch).await;
+                }
+                Correction::Delete(_) => unreachable!("a DELETE is asked as a question"),
+            };
+            let batch = BatchId { producer: save.producer(), seq: save.identity.seq };
+            let format = Format::of_content_type(save.format.content_type())?;
+            let clause = replaced.map(Clause::Replaces);
+            let table = save.identity.table.name();
+            Ok(intake.save_with(table, batch, clause.as_ref(), format, save.body(seed)).await?.snapshot)
+        };
+        self.visit_node(node, correcting).await.map(|snapshot| snapshot.0)
     }
 
     async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {

@@ -6,39 +6,50 @@
 use std::ops::ControlFlow;
 
 use datafusion::{error::Result, sql::sqlparser::ast};
-use tallyfold_model::Catalog;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Catalog, TableId};
 
 use crate::{
     Statement,
     ddl::relation_name,
-    error::{bad_sql, carry, unsupported},
+    error::{carry, unsupported},
     syntax::{self, sql_of},
 };
 
+/// A statement that removes rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delete {
+    /// The table.
+    pub table: TableId,
+    /// A query that counts the rows, whose fragment has the whole `WHERE`. A `TRUNCATE` has none.
+    pub count: Option<String>,
+}
+
 pub(crate) fn plan(delete: &ast::Delete, catalog: &Catalog) -> Result<Statement> {
     let (name, count) = count_query(delete)?;
-    let name = relation_name(name)?;
-    if catalog.table(&name).is_err() && catalog.has_name(&name) {
-        return Err(unsupported(format!("\"{name}\" is a view: delete from its table")));
-    }
-    Ok(Statement::Delete { table: catalog.table(&name).map_err(carry)?.id, count })
+    Ok(Statement::Delete(Delete { table: table_named(name, catalog)?, count: Some(count) }))
 }
 
 /// `CASCADE` and `RESTART IDENTITY` have nothing to do, since there are no foreign keys or sequences.
-pub(crate) fn plan_truncate(truncate: &ast::Truncate) -> Result<Statement> {
-    if truncate.partitions.is_some() || truncate.on_cluster.is_some() || truncate.if_exists {
-        return Err(unsupported("\"TRUNCATE\" takes a list of tables, and nothing else"));
-    }
-    let names = truncate.table_names.iter().map(|target| relation_name(&target.name));
-    Ok(Statement::Truncate { names: names.collect::<Result<_>>()? })
+pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Result<Statement> {
+    let ast::Truncate { table_names, partitions: None, on_cluster: None, if_exists: false, .. } = truncate else {
+        return Err(unsupported("\"TRUNCATE\" takes a table, and nothing else"));
+    };
+    let [target] = &table_names[..] else { return Err(unsupported("truncate one table at a time")) };
+    Ok(Statement::Delete(Delete { table: table_named(&target.name, catalog)?, count: None }))
 }
 
-/// The query whose parameters are those of a statement.
-pub(crate) fn query_in(statement: ast::Statement) -> Result<Box<ast::Query>> {
-    match statement {
-        ast::Statement::Query(query) => Ok(query),
-        ast::Statement::Delete(delete) => syntax::parse_query(&count_query(&delete)?.1),
-        _ => Err(bad_sql("a SELECT is needed")),
+pub(crate) fn query_with_same_parameters(delete: &ast::Delete) -> Result<Box<ast::Query>> {
+    syntax::parse_query(&count_query(delete)?.1)
+}
+
+fn table_named(name: &ast::ObjectName, catalog: &Catalog) -> Result<TableId> {
+    let name = relation_name(name)?;
+    match catalog.table(&name) {
+        Err(_) if catalog.has_name(&name) => {
+            Err(unsupported(format!("\"{name}\" is a view: remove the rows from its table")))
+        }
+        table => Ok(table.map_err(carry)?.id),
     }
 }
 

@@ -29,7 +29,9 @@
 mod accumulator;
 mod accuracy;
 mod aggregate;
+mod alter;
 mod clock;
+mod copy;
 mod cost;
 mod cut;
 mod ddl;
@@ -37,6 +39,7 @@ mod delete;
 mod error;
 mod expand;
 mod fragment;
+mod insert;
 mod lists;
 mod names;
 mod parameters;
@@ -64,10 +67,13 @@ mod typing;
 mod weight;
 mod wire;
 
+pub use delete::Delete;
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
+pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use error::error_of;
 pub use fragment::{Fragment, Measure, Shape, as_key};
+pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
@@ -81,7 +87,8 @@ pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, statements, words,
+    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
+    words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

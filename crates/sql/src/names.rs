@@ -209,7 +209,7 @@ impl ContextProvider for Names<'_> {
         if let (true, Some(view)) = (is_ours, self.catalog.plain_views.get(name.table())) {
             return self.plain_view(name.table(), &view.select);
         }
-        let tables = self.catalog.tables.values().map(|table| table.spec.name.as_str());
+        let tables = self.catalog.visible_tables().map(|table| table.spec.name.as_str());
         let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
         let known = known.chain(self.catalog.plain_views.keys().map(String::as_str));
         let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));

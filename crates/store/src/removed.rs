@@ -7,8 +7,9 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch},
-    compute::{concat, filter_record_batch, not, prep_null_mask_filter},
+    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array},
+    buffer::BooleanBuffer,
+    compute::{concat, filter, filter_record_batch, not, prep_null_mask_filter},
     datatypes::SchemaRef,
     error::ArrowError,
 };
@@ -92,13 +93,19 @@ impl Filter {
         let key_hashes = conjuncts.iter().find_map(|it| it.key_hashes.clone());
         let key_hashes = key_hashes.filter(|_| columns.len() == 1);
         let test = Expression::new(columns.clone(), move |values, rows| {
-            let mut matches = BooleanArray::from(vec![true; rows]).into_parts().0;
+            let mut matches = BooleanArray::new(BooleanBuffer::new_set(rows), None);
+            // As in a scan, a conjunct is tried only on the rows that have met those before it.
             for Condition { test, .. } in conjuncts.iter() {
-                let own = |column| values[columns.partition_point(|it| it < column)].clone();
-                let own = Vec::from_iter(test.columns().iter().map(own));
-                matches = &matches & holds(test, &own, rows)?.values();
+                let own = |column| filter(&values[columns.partition_point(|it| it < column)], &matches);
+                let own: Result<Vec<_>, _> = test.columns().iter().map(own).collect();
+                let truths = holds(test, &own.map_err(internal)?, matches.true_count())?;
+                let mut truths_in_order = truths.values().iter();
+                matches = match truths.len() == rows {
+                    true => truths.clone(),
+                    false => BooleanArray::from_unary(&matches, |it| it && truths_in_order.next() == Some(true)),
+                };
             }
-            Ok(Arc::new(BooleanArray::new(matches, None)))
+            Ok(Arc::new(matches))
         });
         Ok(Condition { key_hashes, ..Condition::new(test) })
     }
@@ -279,7 +286,11 @@ impl Removed {
     }
 
     fn survivors(&self, batch: &Batch, copy: &[u8]) -> Result<RecordBatch> {
-        surviving(Reader::new(copy).rows(self.schema()?, None)?, &self.filters_of(batch))
+        // A copy lacks the columns that were added to its table later.
+        let schema = self.schema()?;
+        let width = Reader::new(copy).column_count()?;
+        let stored = schema.project(&Vec::from_iter(0..width)).map_err(internal)?;
+        surviving(Reader::new(copy).rows(&stored.into(), None)?, schema, &self.filters_of(batch))
     }
 
     fn schema(&self) -> Result<&SchemaRef> {
@@ -294,13 +305,17 @@ pub fn undeleted(
     compile: &CompilePredicate,
 ) -> Result<RecordBatch> {
     let filters = deletions.filter_map(|deletion| Filter::new(&deletion, compile.clone()));
-    surviving(rows, &Vec::from_iter(filters.map(Arc::new)))
+    let schema = rows.schema();
+    surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)))
 }
 
-fn surviving(mut rows: RecordBatch, filters: &[Arc<Filter>]) -> Result<RecordBatch> {
+fn surviving(mut rows: RecordBatch, schema: &SchemaRef, filters: &[Arc<Filter>]) -> Result<RecordBatch> {
     for filter in filters {
         let Condition { test, .. } = filter.survives()?;
-        let columns = test.columns().iter().map(|&column| rows.column(column).clone());
+        let columns = test.columns().iter().map(|&column| {
+            let nulls = || new_null_array(schema.field(column).data_type(), rows.num_rows());
+            rows.columns().get(column).cloned().unwrap_or_else(nulls)
+        });
         let survives = test.apply(columns.collect(), rows.num_rows())?;
         rows = filter_record_batch(&rows, survives.as_boolean()).map_err(internal)?;
     }

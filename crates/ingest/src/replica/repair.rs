@@ -133,7 +133,7 @@ impl Sweep<'_> {
             let mut page = page.to_vec();
             let prove = move || {
                 page.retain(|(batch, copy)| {
-                    copies::decode_fetched(&table.spec, copy, batch, erasure).is_ok()
+                    copies::decode_fetched(&table, copy, batch, erasure).is_ok()
                 });
                 page
             };

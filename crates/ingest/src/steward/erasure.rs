@@ -86,7 +86,7 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, now_micros: i64, wait_
 
 pub async fn statuses(net: &Net, ledger: &Ledger) -> Vec<ErasureStatus> {
     let catalog = ledger.catalog();
-    let statuses = Vec::from_iter(catalog.tables.values().map(|table| status(net, ledger, table)));
+    let statuses = Vec::from_iter(catalog.visible_tables().map(|table| status(net, ledger, table)));
     join_all(statuses).await.into_iter().flatten().collect()
 }
 

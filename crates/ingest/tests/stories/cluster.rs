@@ -1,10 +1,11 @@
 //! A whole cluster in one thread: real ledgers, stores and ingest, on machines and wires in memory.
 
+use arrow::array::RecordBatch;
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
-    ClusterStatus, Config, DeltaBases, Format, Intake, Receipt, Relay, Replica, Steward,
+    ClusterStatus, Config, DeltaBases, Format, Fetcher, Intake, PredicateCompiler, Receipt, Relay, Replica, Steward,
 };
 use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
@@ -27,6 +28,7 @@ pub struct Node {
     pub machine: MemoryMachine,
     host: Host,
     intake: Intake,
+    fetcher: Option<Fetcher>,
     gateway: Option<(Ledger, Steward)>,
     store: Option<Store>,
 }
@@ -89,16 +91,17 @@ impl Cluster {
             let ledger = ledger.await.unwrap();
             let intake =
                 Intake::on_gateway(config, host.clone(), net.clone(), ledger.clone(), None);
-            let steward = Steward::start(config, host.clone(), net, ledger.clone());
-            Node { machine, host, intake, gateway: Some((ledger, steward)), store: None }
+            let steward = Steward::start(config, host.clone(), net.clone(), ledger.clone());
+            let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), no_predicates()));
+            Node { machine, host, intake, fetcher, gateway: Some((ledger, steward)), store: None }
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
             let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
             let bases = DeltaBases::open(config, host.clone()).await;
             let relay = Relay::new(net.clone(), follower.clone());
             let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
-            Replica::start(config, host.clone(), net, store.clone(), follower, bases);
-            Node { machine, host, intake, gateway: None, store: Some(store) }
+            Replica::start(config, host.clone(), net, store.clone(), follower, bases, no_predicates());
+            Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
         };
         self.nodes.insert(id, node);
     }
@@ -108,6 +111,10 @@ impl Cluster {
         let node = self.nodes.remove(&id).unwrap();
         node.host.stop();
         node.machine.power_loss()
+    }
+
+    pub async fn fetch(&self, gateway: u32, seq: u64) -> Result<RecordBatch> {
+        self.nodes[&gateway].fetcher.as_ref().unwrap().fetch("t", &batch(seq), None).await
     }
 
     pub fn machine(&self, id: u32) -> &MemoryMachine {
@@ -181,7 +188,7 @@ impl Cluster {
     pub async fn assert_holds(&self, batches: u64) {
         assert_eq!(self.total(held), 3 * batches);
         for seq in 0..batches {
-            let rows = self.intake(0).fetch("t", &batch(seq)).await.unwrap();
+            let rows = self.fetch(0, seq).await.unwrap();
             assert_eq!(rows.column(0).as_ref(), &arrow::array::Int64Array::from(vec![seq as i64]));
         }
     }
@@ -201,4 +208,8 @@ pub async fn replace_table(ledger: &Ledger, spec: TableSpec) {
     for step in [Step::DropTable { id, name: "t".into() }, Step::CreateTable(spec)] {
         ledger.transact(step.into()).await.unwrap();
     }
+}
+
+fn no_predicates() -> PredicateCompiler {
+    std::sync::Arc::new(|_, _| unreachable!("these stories delete no rows"))
 }

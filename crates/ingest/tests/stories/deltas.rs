@@ -8,7 +8,7 @@ use tallyfold_host::{Disk, MemoryMachine};
 use tallyfold_model::{Placement, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 
-use crate::cluster::{Cluster, batch, held, replace_table, seconds, table_of};
+use crate::cluster::{Cluster, held, replace_table, seconds, table_of};
 
 const METERS: u64 = 500;
 
@@ -78,7 +78,7 @@ fn stored_bases_bytes(cluster: &Cluster, worker: u32) -> usize {
 async fn assert_all_are_held(cluster: &Cluster, batches: u64) {
     assert_eq!(cluster.total(held), 3 * batches);
     for seq in 0..batches {
-        let back = cluster.intake(0).fetch("t", &batch(seq)).await.unwrap();
+        let back = cluster.fetch(0, seq).await.unwrap();
         let column = |at| back.column(at).as_primitive::<Int64Type>().values().to_vec();
         assert_eq!((column(0), column(1)), rows(seq).into_iter().unzip());
     }

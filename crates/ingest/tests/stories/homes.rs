@@ -160,7 +160,7 @@ async fn a_workers_own_copy_alone_is_never_acknowledged() {
     cluster.machine(4).fail_syncs(true);
     cluster.machine(5).set_capacity(Some(0));
     assert_eq!(cluster.save_csv(3, 1, "v\n1").await.unwrap_err().code, Code::Disk);
-    assert_eq!(cluster.intake(0).fetch("t", &batch(1)).await.unwrap_err().code, Code::UnknownBatch);
+    assert_eq!(cluster.fetch(0, 1).await.unwrap_err().code, Code::UnknownBatch);
 }
 
 #[tokio::test(start_paused = true)]

@@ -119,8 +119,9 @@ impl State {
         if self.removals(shard.table).is_none_or(|it| it.tombstones_after.is_none()) {
             self.removals_mut(at, shard.table).tombstones_after = Some(Snapshot(at.0 - 1));
         }
+        let table = self.catalog.tables[&shard.table].clone();
         let shard = Shard { table: shard.table.tombstones(), ..shard };
-        self.add_record(shard, Entry { snapshot: at, ..tombstone.0 }, records);
+        records.add(shard, self.count_entry(&table, shard, Entry { snapshot: at, ..tombstone.0 }));
     }
 
     /// Removes the matching rows of all the batches before this snapshot.

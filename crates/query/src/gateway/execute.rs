@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
 use tallyfold_sql::Fragment;
 use tokio::time::Instant;
@@ -124,10 +125,17 @@ impl Run<'_> {
     pub fn statistics(&self, fragment: &Fragment) -> Result<Statistics> {
         let gateway = self.gateway;
         let table = self.catalog.tables[&fragment.table].clone();
-        if self.snapshot < table.created {
+        if !table.was_visible_at(self.snapshot) && !Transaction::is_pending(table.id) {
             let name = &table.spec.name;
             let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
             return Err(Error::new(Code::UnknownTable, message));
+        }
+        if self.transaction.as_ref().is_some_and(|it| it.has_written(table.id)) {
+            let message = format!(
+                "a transaction cannot read {:?} after writing to it; commit first",
+                table.spec.name
+            );
+            return Err(Error::new(Code::Unsupported, message));
         }
         let may_cache = self.may_cache && gateway.cache.is_enabled();
         let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));

@@ -35,19 +35,19 @@ impl Run<'_> {
         &mut self,
         query: &PlannedQuery,
         session: &Session,
-        is_look_back: bool,
+        keeps_snapshot: bool,
     ) -> Result<(Rows, Vec<Missing>)> {
         loop {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
             let is_erased = |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
-            let is_overtaken = has_expired && !is_look_back && self.catalog.tables.values().any(is_erased);
+            let is_overtaken = has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
             if raised.is_none() && !is_overtaken {
                 return outcome;
             }
             self.catalog = raised.unwrap_or_else(|| self.catalog.clone());
-            if !is_look_back {
+            if !keeps_snapshot {
                 self.snapshot = self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
             }
             self.left_out.clear();
@@ -118,7 +118,12 @@ impl Shared {
     fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
         let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
         for table in raised.tables.values_mut() {
-            *table = newest.tables.get(&table.id).unwrap_or(table).clone();
+            // The query was planned for these columns, whatever they are called by now.
+            if let Some(now) = newest.tables.get(&table.id) {
+                let spec = table.spec.clone();
+                let history = table.history.clone();
+                *table = Arc::new(Table { spec, history, ..Table::clone(now) });
+            }
         }
         (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
     }

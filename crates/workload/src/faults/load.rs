@@ -19,9 +19,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    check, clients,
+    check, clients, correctors,
     data::Table,
-    history::{Ask, Call, Expect, Fault, History, List, Moment, Save, Visit},
+    history::{Ask, Call, Correction, Expect, Fault, History, List, Moment, Save, Visit},
     question::Question,
 };
 use crate::client::{self, Answer, Failure, Listed, OnUnreachable, Receipt};
@@ -38,6 +38,8 @@ pub trait Gateways: Send + Sync + 'static {
     /// Saves a batch at a gateway or a worker. Its rows are those that `seed` gives. Also gives the
     /// node that the reply names as the producer's home.
     fn save(&self, node: usize, seed: u64, save: Save) -> impl Reply<(Receipt, Option<usize>)>;
+    /// Has a gateway or a worker make a correction that is no `DELETE`, and gives its snapshot.
+    fn correct(&self, node: usize, seed: u64, correction: Correction) -> impl Reply<u64>;
     /// Asks a question, or runs DDL.
     fn ask(&self, gateway: usize, question: client::Question) -> impl Reply<Answer>;
     /// Lists batches.
@@ -90,6 +92,8 @@ impl<G: Gateways> Load<G> {
             recorder.define(&table.create()).await?;
         }
         recorder.define(&Table::Packed.create_rollup()).await?;
+        recorder.define(&Table::Corrected.create()).await?;
+        recorder.define(&Table::Corrected.create_rollup()).await?;
         let mut clients = JoinSet::new();
         for producer in 0..pace.producers {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
@@ -100,6 +104,10 @@ impl<G: Gateways> Load<G> {
         for producer in pace.producers..pace.producers + pace.homing_producers {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
         }
+        for producer in 0..correctors::PRODUCERS {
+            clients.spawn(correctors::correct(recorder.clone(), producer, rng.random()));
+        }
+        clients.spawn(correctors::inquire(recorder.clone(), rng.random()));
         Ok(Self { recorder, clients })
     }
 
@@ -218,15 +226,26 @@ impl<G: Gateways> Recorder<G> {
         token: Option<String>,
     ) -> Result<Answer, Failure> {
         let sql = self.history().questions[ask.question].sql();
-        let question = client::Question {
-            session: token,
-            as_of: ask.as_of,
-            on_unreachable: Some(ask.on_unreachable),
-            timeout_ms: Some(ask.timeout_ms),
-            ..client::Question::new(sql)
-        };
+        let question = client::Question { session: token, ..ask.with_sql(sql) };
         let request = async { self.gateways.ask(errand.gateway, question).await };
         self.record(errand, ask, request, |history| &mut history.asks).await
+    }
+
+    pub async fn correct(&self, errand: Errand, correction: Correction) -> Result<u64, Failure> {
+        let seed = self.history().seed;
+        let request = async {
+            match correction.sql().map(client::Question::new) {
+                Some(delete) => Ok(self.gateways.ask(errand.gateway, delete).await?.snapshot),
+                None => self.gateways.correct(errand.gateway, seed, correction.clone()).await,
+            }
+        };
+        self.record(errand, correction.clone(), request, |history| &mut history.corrections).await
+    }
+
+    pub async fn ask_corrected(&self, errand: Errand, ask: Ask) -> Result<Answer, Failure> {
+        let question = ask.with_sql(self.history().corrected_question(&ask).sql());
+        let request = async { self.gateways.ask(errand.gateway, question).await };
+        self.record(errand, ask, request, |history| &mut history.corrected_asks).await
     }
 
     pub async fn list(&self, errand: Errand, list: List) -> Result<Vec<Listed>, Failure> {
@@ -304,6 +323,10 @@ impl<G: Gateways> Recorder<G> {
         for question in 0..questions {
             let ask = |errand| self.ask(errand, self.plain(question), None);
             snapshot = self.insist(question, ask).await?.snapshot;
+        }
+        let corrected = correctors::questions(&self.history());
+        for question in corrected {
+            self.insist(question, |errand| self.ask_corrected(errand, self.plain(question))).await?;
         }
         for table in Table::ALL {
             let list = List { table, after: 0, snapshot, closing: true };

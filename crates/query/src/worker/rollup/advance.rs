@@ -66,7 +66,8 @@ impl Rollup {
     /// recomputed. Doing either may make the other void.
     pub fn tasks(&self, reader: &ShardReader) -> Vec<Task> {
         let table = self.table.read();
-        if table.floor != reader.floor() || table.as_of != reader.last_removal() {
+        let has_same_removals = (reader.last_removal()..=reader.through()).contains(&table.as_of);
+        if table.floor != reader.floor() || !has_same_removals {
             return Vec::new();
         }
         let mut progress = self.progress.lock();
