@@ -184,7 +184,13 @@ impl Fetch {
     }
 
     /// The rows of the first batch, from the first holder that has a good copy.
-    pub async fn rows(&self, host: &Host, net: &Net, layout: &Layout, table: &Arc<Table>) -> Option<RecordBatch> {
+    pub async fn rows(
+        &self,
+        host: &Host,
+        net: &Net,
+        layout: &Layout,
+        table: &Arc<Table>,
+    ) -> Option<RecordBatch> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
         let holders = holders(net, layout, self.shard);

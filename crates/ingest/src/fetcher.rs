@@ -7,10 +7,7 @@ use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_net::Net;
 use tallyfold_store::{Erasure, undeleted};
 
-use crate::{
-    PredicateCompiler, compiler_for,
-    copies::Fetch,
-};
+use crate::{PredicateCompiler, compiler_for, copies::Fetch};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -46,7 +43,8 @@ impl Fetcher {
         let table = ledger.catalog().table(table)?.clone();
         let found = ledger.find(table.id, batch).await?.filter(|(_, entry)| entry.snapshot <= at);
         let (partition, entry) = found.ok_or_else(|| {
-            let message = format!("batch {batch} has not been saved, or has expired or been given up");
+            let message =
+                format!("batch {batch} has not been saved, or has expired or been given up");
             Error::new(Code::UnknownBatch, message)
         })?;
         let removals = ledger.removals(table.id);

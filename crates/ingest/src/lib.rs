@@ -37,7 +37,8 @@ pub use replica::Replica;
 pub use steward::{ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward};
 
 /// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
-pub type PredicateCompiler = Arc<dyn Fn(&Table, &Predicate) -> Result<Vec<Condition>> + Send + Sync>;
+pub type PredicateCompiler =
+    Arc<dyn Fn(&Table, &Predicate) -> Result<Vec<Condition>> + Send + Sync>;
 
 /// What an operator may tune.
 #[derive(Clone, Debug)]

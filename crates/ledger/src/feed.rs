@@ -16,7 +16,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span, TableId,
+    Catalog, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span,
+    TableId,
 };
 use tallyfold_net::Linger;
 use tokio::{

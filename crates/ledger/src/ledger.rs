@@ -236,6 +236,12 @@ impl Ledger {
         })
     }
 
+    /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.
+    pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
+        let at = span.through.max(self.catalog().version);
+        self.0.read_view(at, |view| view.end_of_first_rows(shard, span, rows))
+    }
+
     /// The batch with this identity, and its partition. If that may be sealed its partition is asked,
     /// and it is `Unavailable` if the partition is out of reach.
     pub async fn find(
@@ -251,6 +257,11 @@ impl Ledger {
     /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
     pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
         self.0.entries(shard, span, limit).await
+    }
+
+    /// A snapshot through which this replica's disk has no entry of the log any more.
+    pub fn log_erased_through(&self) -> Snapshot {
+        self.0.life().map_or(Snapshot::EMPTY, |life| life.log_erased_through())
     }
 
     /// What has been removed from a table, and the means to remove more.
@@ -330,7 +341,9 @@ impl Ledger {
     pub async fn commit_with(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         check_producer(&commit.batch.producer)?;
         match clause {
-            Some(Clause::Replaces(old)) => self.removals(commit.shard.table).replace(commit, &old).await,
+            Some(Clause::Replaces(old)) => {
+                self.removals(commit.shard.table).replace(commit, &old).await
+            }
             clause => self.0.commit(commit, clause).await,
         }
     }

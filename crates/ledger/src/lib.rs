@@ -32,7 +32,7 @@ pub use follower::{Cursor, Follower, Progress, Update};
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
-ErasureStep, has_room_for,    Advance, AlterTable, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus,
-    Staged, Step, Transaction, too_old,
+    Advance, AlterTable, Clause, Commit, Epoch, ErasureStep, Fences, Offset, Offsets, Outcome,
+    ShardStatus, Staged, Step, Transaction, has_room_for, too_old,
 };
 pub use sealing::{Inventory, Lost};

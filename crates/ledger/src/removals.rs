@@ -88,11 +88,7 @@ impl TableRemovals {
     }
 
     /// Commits a batch and retracts another in one snapshot, or does neither.
-    pub(crate) async fn replace(
-        &self,
-        commit: Commit,
-        replaced: &BatchId,
-    ) -> Result<Outcome> {
+    pub(crate) async fn replace(&self, commit: Commit, replaced: &BatchId) -> Result<Outcome> {
         check_producer(&replaced.producer)?;
         let batch = &commit.batch;
         if batch == replaced {
@@ -216,11 +212,16 @@ impl TableRemovals {
             return Ok(Fate::Truncated(snapshot));
         }
         let tombstone = Tombstone::of(&entry, replacement.map_or(0, hash_of));
-        Ok(Fate::Counts(Retraction { shard: Shard { table: *table, partition }, tombstone, checked }))
+        Ok(Fate::Counts(Retraction {
+            shard: Shard { table: *table, partition },
+            tombstone,
+            checked,
+        }))
     }
 
     fn may_have_expired(&self) -> bool {
-        self.node.state(|state| state.table(self.table).is_some_and(|it| it.spec.retention.is_some()))
+        self.node
+            .state(|state| state.table(self.table).is_some_and(|it| it.spec.retention.is_some()))
     }
 
     /// Waits until this replica shows what the command did.

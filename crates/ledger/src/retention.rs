@@ -107,6 +107,9 @@ async fn sweep(node: Arc<Node>) {
         sleep(SWEEP_PAUSE).await;
         let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
         life.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
+        if let Some(through) = view.head.state.last_forgotten_predicate() {
+            life.erase_log(through).await;
+        }
         let replica = life.replica.clone();
         drop(life);
         if replica.needs_sweep(&view) {

@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot, TableId,
-    TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot,
+    TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -109,7 +109,11 @@ impl Table {
     }
 
     /// Whether the batch that an attempt committed at a snapshot has been given up.
-    pub fn has_lost(&self, partition: PartitionId, (snapshot, attempt): (Snapshot, Attempt)) -> bool {
+    pub fn has_lost(
+        &self,
+        partition: PartitionId,
+        (snapshot, attempt): (Snapshot, Attempt),
+    ) -> bool {
         self.losses_in(partition).any(|loss| loss.has(snapshot, attempt))
     }
 

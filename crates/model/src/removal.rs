@@ -126,12 +126,22 @@ pub struct Removals {
     pub erasing_since: Snapshot,
     /// Every worker has erased the rows of all removals through this snapshot.
     pub erased: Snapshot,
+    /// The snapshot at which a predicate was last forgotten. Every replica of the ledger erases its
+    /// log and checkpoint through there, since they have the predicate too.
+    pub forgotten_at: Option<Snapshot>,
+    /// Until all have done so, the last removal before the predicates that they may still have.
+    pub lingering_after: Option<Snapshot>,
 }
 
 impl Removals {
     /// The deletions that took effect in a span, unless they are forgotten.
     pub fn deletions_in(&self, span: Span) -> impl Iterator<Item = &Arc<Deletion>> {
         self.deletions.iter().filter(move |deletion| span.contains(deletion.snapshot))
+    }
+
+    /// The snapshot through which no node has a removed row, nor the predicate that removed it.
+    pub fn erased_everywhere(&self) -> Snapshot {
+        self.lingering_after.unwrap_or(self.erased)
     }
 
     /// The last `TRUNCATE` through a snapshot that is not before `erased`.

@@ -6,7 +6,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_ingest::{Fetcher, Intake, Steward};
-use tallyfold_ledger::{RemovedBatches, Advance, Ledger, Offsets};
+use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
@@ -82,8 +82,11 @@ impl Front {
             let shard = Shard { table, partition: status.partition };
             async move {
                 let removals = front.ledger.removals(table);
-                let removed = Arc::new(removals.batches(shard.partition, Span { after, through }).await?);
-                let page = move |after| front.clone().page(shard, Span { after, through }, removed.clone());
+                let removed =
+                    Arc::new(removals.batches(shard.partition, Span { after, through }).await?);
+                let page = move |after| {
+                    front.clone().page(shard, Span { after, through }, removed.clone())
+                };
                 Result::<_>::Ok(stream::try_unfold(after, page))
             }
         });
@@ -91,7 +94,12 @@ impl Front {
     }
 
     /// The first batches of a span, if it has any, and the snapshot that they end with.
-    async fn page(self, shard: Shard, span: Span, removed: Arc<RemovedBatches>) -> Result<Option<(Vec<Listed>, Snapshot)>> {
+    async fn page(
+        self,
+        shard: Shard,
+        span: Span,
+        removed: Arc<RemovedBatches>,
+    ) -> Result<Option<(Vec<Listed>, Snapshot)>> {
         if span.is_empty() {
             return Ok(None);
         }
@@ -115,8 +123,10 @@ impl Front {
         if self.ledger.lost(table, span)?.is_empty() {
             return Ok(());
         }
-        let message =
-            format!("retention, a loss or an erasure has removed batches of snapshot {}", span.through);
+        let message = format!(
+            "retention, a loss or an erasure has removed batches of snapshot {}",
+            span.through
+        );
         Err(Error::new(Code::Expired, message))
     }
 

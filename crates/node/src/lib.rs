@@ -108,7 +108,12 @@ impl Node {
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
-                    fetcher: Fetcher::new(host.clone(), net.clone(), ledger.clone(), compiler.clone()),
+                    fetcher: Fetcher::new(
+                        host.clone(),
+                        net.clone(),
+                        ledger.clone(),
+                        compiler.clone(),
+                    ),
                     intake: Intake::on_gateway(
                         &ingest,
                         host.clone(),

@@ -64,7 +64,8 @@ pub async fn replicated(world: &World) -> Result<()> {
                 let replicas = &layout.partitions[&status.partition].replicas;
                 same_manifests(world, shard, replicas)?;
                 // The ledger does not know how many rows a `DELETE` took, but the replicas must agree.
-                let mut expected = ledger.removals(table.id).state().is_none().then_some(status.rows);
+                let mut expected =
+                    ledger.removals(table.id).state().is_none().then_some(status.rows);
                 for &replica in replicas {
                     let count = async {
                         let node = world.node(replica).context("it is down")?;
@@ -77,7 +78,10 @@ pub async fn replicated(world: &World) -> Result<()> {
                         batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()
                     };
                     let rows = count.await.with_context(|| format!("{shard} on {replica}"))?;
-                    ensure!(rows == *expected.get_or_insert(rows), "{replica} has {rows} rows of {shard}");
+                    ensure!(
+                        rows == *expected.get_or_insert(rows),
+                        "{replica} has {rows} rows of {shard}"
+                    );
                 }
             }
         }

@@ -77,23 +77,36 @@ impl Gateways for World {
         Ok((receipt, home.map(|node| node.0 as usize)))
     }
 
-    async fn correct(&self, node: usize, seed: u64, correction: Correction) -> Result<u64, Failure> {
+    async fn correct(
+        &self,
+        node: usize,
+        seed: u64,
+        correction: Correction,
+    ) -> Result<u64, Failure> {
         let correcting = async move |node: Node| {
             let intake = node.intake()?;
             let (save, replaced) = match correction {
                 Correction::Save(save) => (save, None),
-                Correction::Replace(save, seq) => (save, Some(BatchId { producer: save.producer(), seq })),
+                Correction::Replace(save, seq) => {
+                    (save, Some(BatchId { producer: save.producer(), seq }))
+                }
                 Correction::Retract(it) => {
                     let batch = BatchId { producer: it.producer_name(), seq: it.seq };
                     return intake.retract(it.table.name(), &batch).await;
                 }
-                Correction::Delete(_) => unreachable!("a DELETE is asked as a question"),
+                Correction::Delete(deletion) => {
+                    let question = Question::new(deletion.question().sql);
+                    return Ok(node.front()?.gateway.ask(question).await?.snapshot);
+                }
             };
             let batch = BatchId { producer: save.producer(), seq: save.identity.seq };
             let format = Format::of_content_type(save.format.content_type())?;
             let clause = replaced.map(Clause::Replaces);
             let table = save.identity.table.name();
-            Ok(intake.save_with(table, batch, clause.as_ref(), format, save.body(seed)).await?.snapshot)
+            Ok(intake
+                .save_with(table, batch, clause.as_ref(), format, save.body(seed))
+                .await?
+                .snapshot)
         };
         self.visit_node(node, correcting).await.map(|snapshot| snapshot.0)
     }

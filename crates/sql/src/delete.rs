@@ -32,10 +32,14 @@ pub(crate) fn plan(delete: &ast::Delete, catalog: &Catalog) -> Result<Statement>
 
 /// `CASCADE` and `RESTART IDENTITY` have nothing to do, since there are no foreign keys or sequences.
 pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Result<Statement> {
-    let ast::Truncate { table_names, partitions: None, on_cluster: None, if_exists: false, .. } = truncate else {
+    let ast::Truncate { table_names, partitions: None, on_cluster: None, if_exists: false, .. } =
+        truncate
+    else {
         return Err(unsupported("\"TRUNCATE\" takes a table, and nothing else"));
     };
-    let [target] = &table_names[..] else { return Err(unsupported("truncate one table at a time")) };
+    let [target] = &table_names[..] else {
+        return Err(unsupported("truncate one table at a time"));
+    };
     Ok(Statement::Delete(Delete { table: table_named(&target.name, catalog)?, count: None }))
 }
 
@@ -56,7 +60,8 @@ fn table_named(name: &ast::ObjectName, catalog: &Catalog) -> Result<TableId> {
 /// The table's name, and the text of the query.
 fn count_query(delete: &ast::Delete) -> Result<(&ast::ObjectName, String)> {
     let form = || unsupported("\"DELETE\" takes FROM one table and a WHERE, and nothing else");
-    let ast::Delete { tables, from, using, selection, returning, output, order_by, limit, .. } = delete;
+    let ast::Delete { tables, from, using, selection, returning, output, order_by, limit, .. } =
+        delete;
     let has_more = !tables.is_empty() || using.is_some() || returning.is_some() || output.is_some();
     if has_more || !order_by.is_empty() || limit.is_some() {
         return Err(form());

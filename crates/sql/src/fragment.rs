@@ -1,6 +1,6 @@
 //! The part of a query that runs where the rows are.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::{
     compute::SortOptions,
@@ -16,7 +16,7 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{Sieve, error_of, type_name, typing::Typer};
+use crate::{RowStream, Sieve, error_of, type_name, typing::Typer};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -30,6 +30,15 @@ pub struct Fragment {
     pub shape: Shape,
     /// Which groups are needed. More may be given. It is open unless there are keys.
     pub sieve: Sieve,
+    /// If there are any, each row counts in one group of each, and the first key is the set's position here.
+    pub grouping_sets: Vec<GroupingSet>,
+}
+
+/// One of several ways in which a fragment groups its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GroupingSet {
+    /// The positions of the keys that it does not group by. They are NULL in its groups.
+    pub left_out: BTreeSet<usize>,
 }
 
 /// What a fragment yields.
@@ -51,6 +60,8 @@ pub enum Shape {
         /// How many are needed, counting those that `OFFSET` skips.
         limit: usize,
     },
+    /// Any number of rows, which are streamed.
+    Stream(Box<RowStream>),
 }
 
 /// A statistic of an expression.
@@ -63,6 +74,16 @@ pub struct Measure {
 }
 
 impl Fragment {
+    /// A fragment that yields all its groups or rows, and has no grouping sets.
+    pub fn new(table: TableId, filter: Vec<Expr>, shape: Shape) -> Self {
+        Self { table, filter, shape, sieve: Sieve::default(), grouping_sets: Vec::new() }
+    }
+
+    /// The name of a column of the rows that it yields.
+    pub(crate) fn column_name(at: usize) -> String {
+        format!("c{at}")
+    }
+
     /// The shape of the rows that it yields.
     pub fn output_schema(&self, table: &Table) -> Result<SchemaRef> {
         let rows = DFSchema::try_from(table.spec.arrow_schema()).map_err(error_of)?;
@@ -73,20 +94,23 @@ impl Fragment {
                 keys.iter().map(type_of).chain(measures.iter().map(finished)).collect()
             }
             Shape::Rows { columns, .. } => columns.iter().map(type_of).collect(),
+            Shape::Stream(stream) => stream.output_types(rows.as_arrow()),
         };
-        let field = |(at, data_type)| Field::new(format!("c{at}"), data_type, true);
+        let field = |(at, data_type)| Field::new(Self::column_name(at), data_type, true);
         Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
     }
 
     /// All of its expressions, with those of its sieve.
     pub(crate) fn expressions(&self) -> impl Iterator<Item = &Expr> {
-        let (plain, measures) = match &self.shape {
-            Shape::Groups { keys, measures } => (keys, &measures[..]),
-            Shape::Rows { columns, .. } => (columns, &[][..]),
+        let shaped: Vec<_> = match &self.shape {
+            Shape::Groups { keys, measures } => {
+                keys.iter().chain(measures.iter().map(|measure| &measure.argument)).collect()
+            }
+            Shape::Rows { columns, .. } => columns.iter().collect(),
+            Shape::Stream(stream) => stream.expressions().collect(),
         };
-        let arguments = measures.iter().map(|measure| &measure.argument);
         let order = self.sieve.order.iter().map(|(value, _)| value);
-        self.filter.iter().chain(plain).chain(arguments).chain(&self.sieve.having).chain(order)
+        self.filter.iter().chain(shaped).chain(&self.sieve.having).chain(order)
     }
 
     pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
@@ -95,6 +119,7 @@ impl Fragment {
                 keys.iter_mut().chain(measures.iter_mut().map(|m| &mut m.argument)).collect()
             }
             Shape::Rows { columns, .. } => columns.iter_mut().collect(),
+            Shape::Stream(stream) => stream.expressions_mut().collect(),
         };
         self.filter.iter_mut().chain(shaped).collect()
     }
@@ -116,7 +141,14 @@ impl fmt::Display for Fragment {
                 let measure =
                     |m: &Measure| format!("{:?} of {}", m.statistic, written(&m.argument));
                 write!(f, "[{}]", measures.iter().map(measure).collect::<Vec<_>>().join(", "))?;
-                if !keys.is_empty() {
+                let set = |set: &GroupingSet| {
+                    let kept = (1..keys.len()).filter(|at| !set.left_out.contains(at));
+                    format!("({})", list(&Vec::from_iter(kept.map(|at| keys[at].clone())), ", "))
+                };
+                if !self.grouping_sets.is_empty() {
+                    let sets = Vec::from_iter(self.grouping_sets.iter().map(set));
+                    write!(f, " by the sets {}", sets.join(", "))?;
+                } else if !keys.is_empty() {
                     write!(f, " by {}", list(keys, ", "))?;
                 }
             }
@@ -127,6 +159,7 @@ impl fmt::Display for Fragment {
                     write!(f, "{lead} {} {options}", written(&columns[at]))?;
                 }
             }
+            Shape::Stream(stream) => write!(f, "{stream}")?,
         }
         if !self.filter.is_empty() {
             write!(f, " where {}", list(&self.filter, " AND "))?;
@@ -145,7 +178,7 @@ impl fmt::Display for Fragment {
 }
 
 /// Replaces constants and operators by columns named as SQL would write them, and prints that.
-fn written(expr: &Expr) -> String {
+pub(crate) fn written(expr: &Expr) -> String {
     let named = expr.clone().transform_up(|node| {
         let text = match &node {
             Expr::Literal(value, _) if value.is_null() => type_name(&value.data_type()),

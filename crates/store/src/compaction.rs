@@ -37,7 +37,11 @@ const NARROW_TEXT_BYTES: usize = 48;
 /// Where a batch lies.
 enum Origin {
     Log(Place),
-    Segment { source: usize, unit: usize, place: usize },
+    Segment {
+        source: usize,
+        unit: usize,
+        place: usize,
+    },
     /// All its rows are erased.
     Nowhere,
 }
@@ -142,7 +146,16 @@ impl Compaction {
         let listing = Listing { span, batches };
         let contents = Contents { listing, weights, stored_order: units.concat() };
         let loaded = Mutex::default();
-        Ok(Self { folder: folder.clone(), sources, contents, origins, trimmed, removed, units, loaded })
+        Ok(Self {
+            folder: folder.clone(),
+            sources,
+            contents,
+            origins,
+            trimmed,
+            removed,
+            units,
+            loaded,
+        })
     }
 
     async fn make_unit(self: Arc<Self>, unit: usize) -> Result<CodedUnit> {

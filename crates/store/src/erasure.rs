@@ -85,10 +85,14 @@ impl Folder {
         let mut is_clean = holdings.floor() <= segment.outline.first_expiry;
         drop(holdings);
         if is_clean {
-            removed.visit_trimmed(&Source::open(self, segment)?, |_| true, |_, _| {
-                is_clean = false;
-                ControlFlow::Break(())
-            })?;
+            removed.visit_trimmed(
+                &Source::open(self, segment)?,
+                |_| true,
+                |_, _| {
+                    is_clean = false;
+                    ControlFlow::Break(())
+                },
+            )?;
         }
         Ok(is_clean)
     }
@@ -101,7 +105,8 @@ impl Folder {
     ) -> Result<BTreeMap<Position, u32>> {
         let erasure = self.holdings.lock().erasure();
         let mut rows_left = BTreeMap::new();
-        for (batch, place) in logged.iter().filter(|it| erasure.may_have_trimmed(it.0.id.snapshot)) {
+        for (batch, place) in logged.iter().filter(|it| erasure.may_have_trimmed(it.0.id.snapshot))
+        {
             let copy = self.read_committed(batch, place)?;
             let rows = removed.rows_left(batch, &copy)?;
             if rows != batch.rows || rows as usize != Reader::new(&copy).row_count()? {

@@ -114,13 +114,15 @@ impl Folder {
         if holdings.cursor() < span.through {
             return Err(self.damaged());
         }
-        if holdings.floor() != selection.floor || selection.is_overtaken_by(holdings.removals.erasing()) {
+        if holdings.floor() != selection.floor
+            || selection.is_overtaken_by(holdings.removals.erasing())
+        {
             return Err(self.overtaken());
         }
         selection.losses = holdings.losses().to_vec();
         if let Some(as_of) = selection.as_of {
- selection.removed = holdings.removed_from(span, as_of);
-}
+            selection.removed = holdings.removed_from(span, as_of);
+        }
         let mut logged = Vec::new();
         for (batch, place) in holdings.loose(span) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.

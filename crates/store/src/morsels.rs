@@ -4,7 +4,11 @@
 //! unit, it opens it and puts what is in it at the front of the queue, until the first is a tile.
 //! So each row is read once, few files are open, and nobody has a share that others must wait for.
 
-use std::{borrow::Cow, collections::{BTreeSet, VecDeque}, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
@@ -87,7 +91,9 @@ impl Morsels {
                 Morsel::Tile(tile) => return Ok(Some(*tile)),
                 Morsel::Failure(error) => return Err(error),
                 Morsel::Segment(segment) => request().units_of(&segment)?,
-                Morsel::Unit(source, at, filters) => as_morsels(request().tiles_of_unit(&source, at, &filters)?),
+                Morsel::Unit(source, at, filters) => {
+                    as_morsels(request().tiles_of_unit(&source, at, &filters)?)
+                }
                 Morsel::Logged(batch, place) => {
                     let copy = request().folder.read_committed(&batch, &place)?;
                     as_morsels(request().tiles_of_copy(&batch, copy)?)
@@ -127,13 +133,19 @@ impl Request {
         Ok(units.map(|(at, filters)| Morsel::Unit(source.clone(), at, filters)).collect())
     }
 
-    fn tiles_of_unit(&self, source: &Arc<Source>, at: usize, filters: &[Arc<Filter>]) -> Result<Vec<Tile>> {
+    fn tiles_of_unit(
+        &self,
+        source: &Arc<Source>,
+        at: usize,
+        filters: &[Arc<Filter>],
+    ) -> Result<Vec<Tile>> {
         let unit = &source.units()?[at];
         let is_filtered_alike = filters.iter().all(|it| unit.unit.snapshots.1 < it.snapshot());
-        let is_wanted = match unit.is_block() && is_filtered_alike && self.selection.covers_unit(&unit.unit) {
-            true => None,
-            false => Some(self.wanted_batches(source, unit)?),
-        };
+        let is_wanted =
+            match unit.is_block() && is_filtered_alike && self.selection.covers_unit(&unit.unit) {
+                true => None,
+                false => Some(self.wanted_batches(source, unit)?),
+            };
         if is_wanted.as_ref().is_some_and(|is_wanted| !is_wanted.contains(&true)) {
             return Ok(Vec::new());
         }
@@ -144,11 +156,16 @@ impl Request {
                 return Err(Error::corrupt("a block has other batches than its segment lists"));
             }
             let Some(is_wanted) = is_wanted.as_deref().filter(|_| !is_filtered_alike) else {
-                return Tile::all_of(&block, is_wanted.as_deref(), &self.conditions_after(filters)?);
+                return Tile::all_of(
+                    &block,
+                    is_wanted.as_deref(),
+                    &self.conditions_after(filters)?,
+                );
             };
             // A deletion spares the later batches, so those on each side of one are read apart.
             let batches = source.contents()?.stored(unit.places.clone());
-            let spared_by = |it: Snapshot| filters.partition_point(|filter| filter.snapshot() <= it);
+            let spared_by =
+                |it: Snapshot| filters.partition_point(|filter| filter.snapshot() <= it);
             let firsts = Vec::from_iter(batches.map(|(batch, _)| spared_by(batch.id.snapshot)));
             let mut tiles = Vec::new();
             for first in BTreeSet::from_iter(&firsts) {

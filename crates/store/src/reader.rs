@@ -190,7 +190,12 @@ impl ShardReader {
         conditions: Vec<Condition>,
     ) -> Morsels {
         let Scan { span, times, keys, columns } = scan;
-        let mut selection = Selection { times, keys, as_of: Some(self.as_of), ..Selection::everything(span, self.floor) };
+        let mut selection = Selection {
+            times,
+            keys,
+            as_of: Some(self.as_of),
+            ..Selection::everything(span, self.floor)
+        };
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    ops::{Bound::{Excluded, Unbounded}, ControlFlow},
+    ops::{
+        Bound::{Excluded, Unbounded},
+        ControlFlow,
+    },
     sync::{Arc, OnceLock},
 };
 
@@ -96,13 +99,16 @@ impl Filter {
             let mut matches = BooleanArray::new(BooleanBuffer::new_set(rows), None);
             // As in a scan, a conjunct is tried only on the rows that have met those before it.
             for Condition { test, .. } in conjuncts.iter() {
-                let own = |column| filter(&values[columns.partition_point(|it| it < column)], &matches);
+                let own =
+                    |column| filter(&values[columns.partition_point(|it| it < column)], &matches);
                 let own: Result<Vec<_>, _> = test.columns().iter().map(own).collect();
                 let truths = holds(test, &own.map_err(internal)?, matches.true_count())?;
                 let mut truths_in_order = truths.values().iter();
                 matches = match truths.len() == rows {
                     true => truths.clone(),
-                    false => BooleanArray::from_unary(&matches, |it| it && truths_in_order.next() == Some(true)),
+                    false => BooleanArray::from_unary(&matches, |it| {
+                        it && truths_in_order.next() == Some(true)
+                    }),
                 };
             }
             Ok(Arc::new(matches))
@@ -125,7 +131,8 @@ impl Filter {
     /// Whether it may match a row of some batches, the first of which has this snapshot.
     fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
         let meets = |extent: &Extent| {
-            let in_time = |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
+            let in_time =
+                |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
             extent.times.is_none_or(in_time) && extent.keys.overlaps(keys)
         };
         first < self.snapshot() && self.extent().is_some_and(meets)
@@ -184,7 +191,11 @@ impl Removed {
     }
 
     /// For each of some units of a segment, the filters that its zone maps and key index leave.
-    pub fn filters_by_unit(&self, source: &Source, wanted: &[usize]) -> Result<Vec<Vec<Arc<Filter>>>> {
+    pub fn filters_by_unit(
+        &self,
+        source: &Source,
+        wanted: &[usize],
+    ) -> Result<Vec<Vec<Arc<Filter>>>> {
         let units = source.units()?;
         let mut by_unit = vec![Vec::new(); wanted.len()];
         for filter in &self.filters {
@@ -194,7 +205,8 @@ impl Removed {
                 filter.touches(unit.snapshots.0, unit.extent.times, &unit.extent.keys)
             });
             for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
-                if let (Some(hashes), &[column], [_, ..]) = (key_hashes, test.columns(), &touched[..])
+                if let (Some(hashes), &[column], [_, ..]) =
+                    (key_hashes, test.columns(), &touched[..])
                     && let Some(may_have) = source.may_have(column, hashes)
                 {
                     touched.retain(|&nth| may_have[wanted[nth]]);
@@ -309,7 +321,11 @@ pub fn undeleted(
     surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)))
 }
 
-fn surviving(mut rows: RecordBatch, schema: &SchemaRef, filters: &[Arc<Filter>]) -> Result<RecordBatch> {
+fn surviving(
+    mut rows: RecordBatch,
+    schema: &SchemaRef,
+    filters: &[Arc<Filter>],
+) -> Result<RecordBatch> {
     for filter in filters {
         let Condition { test, .. } = filter.survives()?;
         let columns = test.columns().iter().map(|&column| {

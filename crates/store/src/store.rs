@@ -379,7 +379,9 @@ impl Store {
             });
             if let Some((reader, (counted, uncounted))) = reader {
                 if through < reader.erasing() {
-                    return Err(Error::unavailable(format!("{shard} has erased rows of {through}")));
+                    return Err(Error::unavailable(format!(
+                        "{shard} has erased rows of {through}"
+                    )));
                 }
                 let held = count_rest(&folder, counted, uncounted, through, reader.floor()).await?;
                 if held == batches {

@@ -76,7 +76,12 @@ pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result
     Ok(rows)
 }
 
-async fn one_batch(client: &Client, table: &str, batch: &Listed, snapshot: u64) -> Result<RecordBatch> {
+async fn one_batch(
+    client: &Client,
+    table: &str,
+    batch: &Listed,
+    snapshot: u64,
+) -> Result<RecordBatch> {
     let body = client.fetch_at(table, batch, snapshot).await?;
     let reader = StreamReader::try_new(&body[..], None)?;
     let rows =

@@ -171,8 +171,14 @@ impl Client {
     }
 
     /// The same, less only the rows that had been deleted by a snapshot.
-    pub async fn fetch_at(&self, table: &str, batch: &Listed, snapshot: u64) -> Result<Bytes, Failure> {
-        self.get(&format!("{}?snapshot={snapshot}", batch_path(table, &batch.producer, batch.seq))).await
+    pub async fn fetch_at(
+        &self,
+        table: &str,
+        batch: &Listed,
+        snapshot: u64,
+    ) -> Result<Bytes, Failure> {
+        self.get(&format!("{}?snapshot={snapshot}", batch_path(table, &batch.producer, batch.seq)))
+            .await
     }
 
     /// The tables, with their columns and views.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, Snapshot, TableId,
+    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, Snapshot,
+    TableId,
 };
 
 use super::{

@@ -33,10 +33,7 @@ use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
     stage::SqlProducer, window::Window, writer::Writer,
 };
-use crate::{
-    Config, DeltaBases, Format, Relay,
-    budget::ByteBudget,
-};
+use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;

@@ -13,12 +13,12 @@ use tallyfold_model::{BatchId, Code, Error, NodeId, Result, Snapshot, Table, Tab
 use tallyfold_store::{Erasure, Wanted};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::copies::Fetch;
-use super::{Shared, 
-    Intake,
+use super::{
+    Intake, Shared,
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
+use crate::copies::Fetch;
 
 /// A batch that is durable on its replicas, and counts once a transaction commits it. The replicas
 /// keep it for as long as this value lives.

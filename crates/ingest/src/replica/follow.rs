@@ -11,7 +11,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::{Cursor, Progress, Update};
-use tallyfold_model::{Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId, Tombstone};
+use tallyfold_model::{
+    Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId, Tombstone,
+};
 use tallyfold_store::RemovalNews;
 
 use super::{Replica, View};

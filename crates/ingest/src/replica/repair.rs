@@ -126,7 +126,11 @@ impl Sweep<'_> {
     }
 
     /// Stores those of some copies that hash to the ledger's digests, or that erasure has trimmed.
-    pub(super) async fn prove_and_put(&self, copies: Vec<(Wanted, Bytes)>, erasure: Erasure) -> Result<()> {
+    pub(super) async fn prove_and_put(
+        &self,
+        copies: Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Result<()> {
         let Self { replica, shard, .. } = *self;
         for page in copies.chunks(PAGE_BATCHES) {
             let table = self.table.clone();
@@ -138,7 +142,9 @@ impl Sweep<'_> {
                 page
             };
             let proven = replica.host.bulk(prove).await;
-            let put = |(it, copy): (Wanted, _)| replica.put(shard, it.attempt, erasure.digest_of(&it), copy);
+            let put = |(it, copy): (Wanted, _)| {
+                replica.put(shard, it.attempt, erasure.digest_of(&it), copy)
+            };
             join_all(proven.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())

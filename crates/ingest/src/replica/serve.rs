@@ -4,7 +4,9 @@ use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyfold_codec::DeltaContext;
 use tallyfold_ledger::Inventory;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId};
+use tallyfold_model::{
+    Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};

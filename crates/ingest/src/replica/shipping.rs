@@ -105,7 +105,8 @@ impl Sweep<'_> {
         let Some(first) = store.lacking(shard, None, 1).pop() else { return Ok(None) };
         let after = Snapshot(first.snapshot.0.saturating_sub(1));
         let erasure = store.erasure(shard);
-        let list = ListSegments { shard, span: Span { after, through: store.cursor(shard) }, erasure };
+        let list =
+            ListSegments { shard, span: Span { after, through: store.cursor(shard) }, erasure };
         for offer in copies::ask_holder(net, holder, &list, self.timeout).await? {
             if tried.contains(&offer.id) {
                 continue;

@@ -19,7 +19,10 @@ use tallyfold_model::{Layout, NodeId};
 use tallyfold_net::Net;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::{erasure::ErasureStatus, status::{ClusterStatus, NodeStatus, PartitionStatus}};
+pub use self::{
+    erasure::ErasureStatus,
+    status::{ClusterStatus, NodeStatus, PartitionStatus},
+};
 use self::{
     plan::{Change, Facts, Standing, plan},
     survey::{ProbeLedger, Survey},
@@ -48,9 +51,17 @@ impl Steward {
     pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
         let probed = ledger.clone();
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
+        net.serve_with(ledger.clone(), |ledger, _, erasure::ProbeLogErasure| {
+            std::future::ready(Ok(ledger.log_erased_through()))
+        });
         let steward = Self { net, ledger, last_status: Arc::default() };
         host.spawn(steward.clone().keep_watch(config.replace_after));
-        host.spawn(erasure::keep_erasing(host.clone(), steward.net.clone(), steward.ledger.clone(), config.erase_within));
+        host.spawn(erasure::keep_erasing(
+            host.clone(),
+            steward.net.clone(),
+            steward.ledger.clone(),
+            config.erase_within,
+        ));
         steward
     }
 

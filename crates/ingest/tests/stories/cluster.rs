@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
-    ClusterStatus, Config, DeltaBases, Format, Fetcher, Intake, PredicateCompiler, Receipt, Relay, Replica, Steward,
+    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, Receipt, Relay,
+    Replica, Steward,
 };
 use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
@@ -100,7 +101,15 @@ impl Cluster {
             let bases = DeltaBases::open(config, host.clone()).await;
             let relay = Relay::new(net.clone(), follower.clone());
             let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
-            Replica::start(config, host.clone(), net, store.clone(), follower, bases, no_predicates());
+            Replica::start(
+                config,
+                host.clone(),
+                net,
+                store.clone(),
+                follower,
+                bases,
+                no_predicates(),
+            );
             Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
         };
         self.nodes.insert(id, node);

@@ -6,9 +6,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{
-    Code, Error, Extent, Loss, Result, Snapshot, Span, Table, TableId,
-};
+use tallyfold_model::{Code, Error, Extent, Loss, Result, Snapshot, Span, Table, TableId};
 
 use super::{ShardStatus, State, catalog::dropped};
 

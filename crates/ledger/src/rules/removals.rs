@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Entry, Error, PartitionId, Predicate, Removals, Result, Shard, Snapshot,
+    Code, Deletion, Entry, Error, PartitionId, Predicate, Removals, Result, Shard, Snapshot, Span,
     TableId, Tombstone,
 };
 
@@ -43,6 +43,8 @@ pub enum ErasureStep {
         /// The version of the layout whose workers have all said so.
         layout: Snapshot,
     },
+    /// Records that no replica of the ledger has an entry of the log through this snapshot on its disk.
+    Confirm(Snapshot),
 }
 
 impl State {
@@ -70,6 +72,11 @@ impl State {
     /// The last snapshot at which any table's [`Removals`] changed.
     pub fn removals_version(&self) -> Snapshot {
         self.removals.values().map(|removals| removals.version).max().unwrap_or_default()
+    }
+
+    /// The last snapshot at which the predicate of any table's deletion was forgotten.
+    pub fn last_forgotten_predicate(&self) -> Option<Snapshot> {
+        self.removals.values().filter_map(|removals| removals.forgotten_at).max()
     }
 
     /// The sender learns the outcome by looking the batch up again.
@@ -166,12 +173,21 @@ impl State {
             {
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
+                if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
+                    removals.lingering_after.get_or_insert(removals.erased);
+                    removals.forgotten_at = Some(at);
+                }
                 removals.truncated = removals.last_truncation(through);
                 removals.deletions.retain(|deletion| through < deletion.snapshot);
                 removals.tombstones_after =
                     removals.tombstones_after.max(Some(through)).filter(|_| has_later_tombstones);
                 removals.erased = through;
                 self.last_discard = at;
+            }
+            ErasureStep::Confirm(through)
+                if removals.lingering_after.is_some() && removals.forgotten_at <= Some(through) =>
+            {
+                self.removals_mut(at, table).lingering_after = None;
             }
             _ => {}
         }
@@ -188,7 +204,12 @@ impl State {
 
     /// A snapshot through `at` after which nothing was removed from a shard, and its workers heard
     /// nothing about an erasure.
-    pub fn removals_changed(&self, table: TableId, partition: PartitionId, at: Snapshot) -> Snapshot {
+    pub fn removals_changed(
+        &self,
+        table: TableId,
+        partition: PartitionId,
+        at: Snapshot,
+    ) -> Snapshot {
         let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
         let tombstones = self.status(Shard { table: table.tombstones(), partition });
         tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)

@@ -175,7 +175,10 @@ impl View {
             else {
                 break;
             };
-            let open = Span { after: seals.closed, through: self.head.snapshot().min(state.sealable_through(shard)) };
+            let open = Span {
+                after: seals.closed,
+                through: self.head.snapshot().min(state.sealable_through(shard)),
+            };
             let mut records = Vec::<Record>::new();
             for record in self.live_records(shard, open) {
                 let record = record?;

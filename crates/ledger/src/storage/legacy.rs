@@ -9,7 +9,8 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_model::{
-    Catalog, Error, Floor, Removals, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, View, ViewId,
+    Catalog, Error, Floor, Removals, Result, Shard, Snapshot, Span, Table, TableId, TableSpec,
+    View, ViewId,
 };
 
 use super::{Head, Index, Writes, decode, encode, lsm_index::blame};

@@ -23,7 +23,8 @@ use crate::{
 
 const PROTOCOL: &str = "postgres";
 /// The first words of the statements that a read-only transaction refuses.
-const WRITING_VERBS: &[&str] = &["insert", "delete", "truncate", "create", "alter", "drop", "undrop"];
+const WRITING_VERBS: &[&str] =
+    &["insert", "delete", "truncate", "create", "alter", "drop", "undrop"];
 
 pub struct Session {
     door: Arc<Door>,

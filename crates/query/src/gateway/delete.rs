@@ -18,7 +18,10 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
     let name = table.spec.name.clone();
     let earlier = question.transaction.clone().unwrap_or_default();
     if question.as_of.is_some() {
-        return Err(Error::new(Code::BadRequest, "rows cannot be removed as_of an earlier snapshot"));
+        return Err(Error::new(
+            Code::BadRequest,
+            "rows cannot be removed as_of an earlier snapshot",
+        ));
     }
     if earlier.has_inserted(table.id) {
         let message = format!(
@@ -76,7 +79,8 @@ async fn count_rows(
     let mut run = statement.start()?;
     run.may_cache = false;
     run.transaction = None;
-    let rows: Vec<_> = run.answer(&query, question, session.clone()).await?.rows.try_collect().await?;
+    let rows: Vec<_> =
+        run.answer(&query, question, session.clone()).await?.rows.try_collect().await?;
     let counts = rows.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values());
     Ok((removal, Some(counts.sum::<i64>() as u64)))
 }

@@ -12,8 +12,8 @@ use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
-use super::{Missing, Shared, run::Run, session::Session, shuffle::Rows};
-use crate::region::Region;
+use super::{Missing, Shared, run::Run, session::Session};
+use crate::{region::Region, stream::Rows};
 
 impl Run<'_> {
     /// Partitions may seem out of reach only because their workers heard of an expiry or an erasure sooner.
@@ -41,14 +41,17 @@ impl Run<'_> {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
-            let is_erased = |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
-            let is_overtaken = has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
+            let is_erased =
+                |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
+            let is_overtaken =
+                has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
             if raised.is_none() && !is_overtaken {
                 return outcome;
             }
             self.catalog = raised.unwrap_or_else(|| self.catalog.clone());
             if !keeps_snapshot {
-                self.snapshot = self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
+                self.snapshot =
+                    self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
             }
             self.left_out.clear();
             self.tables.clear();

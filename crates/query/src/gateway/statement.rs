@@ -146,7 +146,8 @@ impl<'a> Statement<'a> {
                 ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
             },
             Planned::Change(tallyfold_sql::Statement::Delete(delete)) => {
-                let deleting = timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));
+                let deleting =
+                    timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));
                 deleting.await.map_err(|_| self.question.too_late())??
             }
             Planned::Change(change) => {

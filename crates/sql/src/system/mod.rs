@@ -81,8 +81,8 @@ impl Subject {
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {
-        // What does not parse is refused when it is planned.
-        let statement = Self::may_be_system(sql).then(|| syntax::parse(sql).ok()).flatten();
+        let may_be_system = Self::may_be_system(sql) && syntax::parse_undrop(sql).is_none();
+        let statement = may_be_system.then(|| syntax::parse(sql)).transpose()?;
         let Some(ast::Statement::Query(mut query)) = statement else {
             return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
         };

@@ -121,7 +121,14 @@ impl Incoming {
             self.folder.delete(&self.path)?;
             return Err(Error::corrupt(format!("{} has no sound index", self.path)));
         };
-        Ok(Checked { folder: self.folder, path: self.path, open, is_damaged, lost, erasure: self.erasure })
+        Ok(Checked {
+            folder: self.folder,
+            path: self.path,
+            open,
+            is_damaged,
+            lost,
+            erasure: self.erasure,
+        })
     }
 }
 
@@ -168,7 +175,10 @@ impl Checked {
     fn fits(&self) -> Result<bool> {
         let span = self.open.outline.span;
         let holdings = self.folder.holdings.lock();
-        if !holdings.knows(span) || holdings.is_straddled(span) || holdings.erasure().clean != self.erasure.clean {
+        if !holdings.knows(span)
+            || holdings.is_straddled(span)
+            || holdings.erasure().clean != self.erasure.clean
+        {
             return Ok(false);
         }
         let floor = holdings.floor();

@@ -22,7 +22,9 @@ pub use self::{
     incoming::{Arrival, Incoming},
     unpacker::Unpacker,
 };
-use crate::{Blobs, Erasure, Store, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment};
+use crate::{
+    Blobs, Erasure, Store, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment,
+};
 
 /// A holder gives no larger chunk, whatever it is asked for.
 const LARGEST_CHUNK_BYTES: u64 = 16 << 20;

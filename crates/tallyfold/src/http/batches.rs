@@ -44,13 +44,17 @@ pub struct Conditions {
 
 impl Conditions {
     fn clause(self, rights: &Rights) -> Reply<Option<Clause>> {
-        let Some(replaced) = self.replaces else { return Ok(self.from_offset.map(Clause::FromOffset)) };
+        let Some(replaced) = self.replaces else {
+            return Ok(self.from_offset.map(Clause::FromOffset));
+        };
         rights.require(Right::Remove)?;
         let refuse = |why: &str| Failure::new(Code::BadRequest, format!("replaces: {why}"));
         if self.from_offset.is_some() {
             return Err(refuse("it cannot be combined with from_offset"));
         }
-        let parts = replaced.rsplit_once('/').and_then(|(producer, seq)| Some((producer, seq.parse().ok()?)));
+        let parts = replaced
+            .rsplit_once('/')
+            .and_then(|(producer, seq)| Some((producer, seq.parse().ok()?)));
         let (producer, seq) = parts.ok_or_else(|| refuse("a batch is named like producer/7"))?;
         Ok(Some(Clause::Replaces(BatchId { producer: producer.into(), seq })))
     }
@@ -134,7 +138,12 @@ pub struct AsOf {
     snapshot: Option<Snapshot>,
 }
 
-pub async fn fetch(State(app): Shared, Path(name): Path<Name>, Query(as_of): Query<AsOf>, headers: HeaderMap) -> Reply {
+pub async fn fetch(
+    State(app): Shared,
+    Path(name): Path<Name>,
+    Query(as_of): Query<AsOf>,
+    headers: HeaderMap,
+) -> Reply {
     let batch = BatchId { producer: name.producer, seq: name.seq };
     let fetching = app.node.front()?.fetcher.fetch(&name.table, &batch, as_of.snapshot);
     let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;

@@ -24,7 +24,9 @@ use crate::harness::{Cluster, eventually, refusal, signal, text};
 const TOTALS: &str = "SELECT count(*), min(n), max(n), approx_count_distinct(who) FROM t";
 
 async fn create(cluster: &Cluster) {
-    cluster.ask("CREATE TABLE t (n BIGINT, who TEXT, ts TIMESTAMP) WITH (time_column = 'ts')").await;
+    cluster
+        .ask("CREATE TABLE t (n BIGINT, who TEXT, ts TIMESTAMP) WITH (time_column = 'ts')")
+        .await;
     cluster
         .ask(
             "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', ts), count(*), min(n), max(n), \
@@ -38,7 +40,12 @@ fn csv(rows: impl IntoIterator<Item = (u64, impl std::fmt::Display)>) -> String 
     format!("n,who,ts\n{}", String::from_iter(rows.into_iter().map(line)))
 }
 
-async fn replace(cluster: &Cluster, node: usize, seqs: (u64, u64), csv: String) -> Result<u64, Failure> {
+async fn replace(
+    cluster: &Cluster,
+    node: usize,
+    seqs: (u64, u64),
+    csv: String,
+) -> Result<u64, Failure> {
     let saved = cluster.client(node).replace("t", "p", seqs, Format::Csv, csv.into()).await?;
     Ok(saved.receipt.snapshot)
 }
@@ -71,8 +78,14 @@ async fn batches_are_retracted_and_replaced_once_even_after_they_are_sealed() {
 
     let replaced = replace(&cluster, worker, (10, 1), csv([(50, 7)])).await.unwrap();
     assert_eq!(replace(&cluster, 2, (10, 1), csv([(50, 7)])).await.unwrap(), replaced);
-    for (seqs, status) in [((11, 1), 409), ((11, 0), 409), ((10, 2), 409), ((11, 99), 404), ((2, 2), 400)] {
-        assert_eq!(refusal(replace(&cluster, 0, seqs, csv([(50, 7)])).await).status, status, "{seqs:?}");
+    for (seqs, status) in
+        [((11, 1), 409), ((11, 0), 409), ((10, 2), 409), ((11, 99), 404), ((2, 2), 400)]
+    {
+        assert_eq!(
+            refusal(replace(&cluster, 0, seqs, csv([(50, 7)])).await).status,
+            status,
+            "{seqs:?}"
+        );
     }
     assert_eq!(cluster.rows(TOTALS).await, json!([[7, 2, 50, 6]]));
     assert_eq!(as_of(&cluster, replaced - 1).await.unwrap(), json!([[7, 1, 7, 7]]));
@@ -90,7 +103,10 @@ async fn delete_and_truncate_take_only_earlier_rows_and_verify_agrees() {
     let reply = cluster.client(0).post("/v1/query", &request).await.unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&reply).unwrap()["rows_affected"], 1);
     cluster.put(0, 1, &csv([(2, "ann")])).await.unwrap();
-    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n LIMIT 9").await, json!([[0], [1], [2], [3]]));
+    assert_eq!(
+        cluster.rows("SELECT n FROM t ORDER BY n LIMIT 9").await,
+        json!([[0], [1], [2], [3]])
+    );
     let verified = cluster.run(&["verify", TOTALS], b"");
     assert!(verified.status.success(), "{}", text(&verified.stderr));
 
@@ -134,7 +150,8 @@ fn files_with(wanted: &str, folder: &Path) -> Vec<PathBuf> {
     let mut files = files_in(folder);
     files.retain(|path| {
         let bytes = fs::read(path).unwrap_or_default();
-        let starts_frame = |&at: &usize| bytes[at..].starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        let starts_frame =
+            |&at: &usize| bytes[at..].starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
         has(&bytes) || (0..bytes.len()).filter(starts_frame).any(|at| has_in_frame(&bytes[at..]))
     });
     files
@@ -151,7 +168,9 @@ async fn numbers_in(folder: &Path) -> BTreeSet<i64> {
     let mut numbers = BTreeSet::new();
     for reader in store.shards().into_iter().map(|shard| store.local_reader(shard).unwrap()) {
         let span = Span::through(reader.through());
-        for rows in reader.scan(Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }, &schema) {
+        for rows in
+            reader.scan(Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }, &schema)
+        {
             numbers.extend(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
         }
     }
@@ -211,7 +230,9 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
         for (number, name) in [DELETED, RETRACTED] {
             for folder in &folders {
                 if has_old_disk {
-                    eventually("the old disk is erased too", || files_with(name, folder).is_empty());
+                    eventually("the old disk is erased too", || {
+                        files_with(name, folder).is_empty()
+                    });
                 }
                 assert_eq!(files_with(name, folder), [] as [PathBuf; 0]);
                 assert!(!numbers_in(folder).await.contains(&(number as i64)));

@@ -14,7 +14,7 @@ use super::{
     clients::Client,
     data::{Column, Content, HOUR, Identity, START, Table},
     encode::FORMATS,
-    history::{Ask, Correction, History, Save},
+    history::{Ask, Correction, Deletion, History, Save},
     load::{Errand, Gateways, Recorder},
     question::Filter,
 };
@@ -48,7 +48,7 @@ pub(super) async fn correct<G: Gateways>(recorder: Arc<Recorder<G>>, producer: u
             (0..15, _, Some(earlier)) => earlier.clone(),
             (15..27, Some(&batch), _) => Correction::Retract(batch),
             (27..45, Some(batch), _) => Correction::Replace(save, batch.seq),
-            (45..53, ..) => Correction::Delete(filters(rng, producer, serial)),
+            (45..53, ..) => Correction::Delete(Deletion(filters(rng, producer, serial))),
             _ => Correction::Save(save),
         };
         match insist(&mut client, &correction).await {
@@ -84,7 +84,7 @@ fn filters(rng: &mut impl RngExt, producer: u32, serial: u64) -> Vec<Filter> {
 async fn insist<G: Gateways>(client: &mut Client<G>, correction: &Correction) -> Option<bool> {
     loop {
         let mut errand = client.errand();
-        if correction.sql().is_none() && client.rng.random_bool(0.4) {
+        if !matches!(correction, Correction::Delete(_)) && client.rng.random_bool(0.4) {
             errand = Errand { gateway: some_worker(client).unwrap_or(errand.gateway), ..errand };
         }
         match client.recorder.correct(errand, correction.clone()).await {
@@ -111,7 +111,10 @@ pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, seed: u64) 
         let rng = &mut client.rng;
         let among = if rng.random_bool(0.6) { &favourites } else { &all };
         let ask = Ask {
-            as_of: seen[seen.len().saturating_sub(12)..].choose(rng).copied().filter(|_| rng.random_bool(0.2)),
+            as_of: seen[seen.len().saturating_sub(12)..]
+                .choose(rng)
+                .copied()
+                .filter(|_| rng.random_bool(0.2)),
             on_unreachable: [OnUnreachable::Wait, OnUnreachable::Refuse][rng.random_range(0..2)],
             ..recorder.plain(among[rng.random_range(0..among.len())])
         };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    data::{Content, Identity, Table},
+    data::{Content, Identity, Row, Table},
     encode::encode,
     question::{Filter, Question},
     sql,
@@ -43,7 +43,17 @@ impl History {
     /// A history in which nothing has happened yet.
     pub fn new(seed: u64, questions: Vec<Question>) -> Self {
         let (saves, asks, lists, faults) = Default::default();
-        Self { version: VERSION, seed, questions, saves, asks, lists, corrections: Vec::new(), corrected_asks: Vec::new(), faults }
+        Self {
+            version: VERSION,
+            seed,
+            questions,
+            saves,
+            asks,
+            lists,
+            corrections: Vec::new(),
+            corrected_asks: Vec::new(),
+            faults,
+        }
     }
 
     /// The question of one of [`Self::corrected_asks`].
@@ -164,17 +174,23 @@ pub enum Correction {
     Replace(Save, u64),
     /// Retracts a batch.
     Retract(Identity),
-    /// Deletes the rows that pass all these filters, which no later batch's do.
-    Delete(Vec<Filter>),
+    /// Deletes rows.
+    Delete(Deletion),
 }
 
-impl Correction {
-    /// The statement, if it is a `DELETE`.
-    pub fn sql(&self) -> Option<String> {
-        match self {
-            Self::Delete(filters) => Some(sql::delete(Table::Corrected, filters)),
-            _ => None,
-        }
+/// The rows that pass all these filters, which no later batch's do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletion(pub Vec<Filter>);
+
+impl Deletion {
+    /// The request.
+    pub fn question(&self) -> client::Question {
+        client::Question::new(sql::delete(Table::Corrected, &self.0))
+    }
+
+    /// Whether it removes a row.
+    pub fn takes(&self, row: &Row) -> bool {
+        self.0.iter().all(|filter| filter.holds(row))
     }
 }
 

@@ -38,7 +38,7 @@ pub trait Gateways: Send + Sync + 'static {
     /// Saves a batch at a gateway or a worker. Its rows are those that `seed` gives. Also gives the
     /// node that the reply names as the producer's home.
     fn save(&self, node: usize, seed: u64, save: Save) -> impl Reply<(Receipt, Option<usize>)>;
-    /// Has a gateway or a worker make a correction that is no `DELETE`, and gives its snapshot.
+    /// Makes a correction, and gives its snapshot. A worker takes any but a `DELETE`.
     fn correct(&self, node: usize, seed: u64, correction: Correction) -> impl Reply<u64>;
     /// Asks a question, or runs DDL.
     fn ask(&self, gateway: usize, question: client::Question) -> impl Reply<Answer>;
@@ -233,13 +233,9 @@ impl<G: Gateways> Recorder<G> {
 
     pub async fn correct(&self, errand: Errand, correction: Correction) -> Result<u64, Failure> {
         let seed = self.history().seed;
-        let request = async {
-            match correction.sql().map(client::Question::new) {
-                Some(delete) => Ok(self.gateways.ask(errand.gateway, delete).await?.snapshot),
-                None => self.gateways.correct(errand.gateway, seed, correction.clone()).await,
-            }
-        };
-        self.record(errand, correction.clone(), request, |history| &mut history.corrections).await
+        let sent = correction.clone();
+        let request = async { self.gateways.correct(errand.gateway, seed, correction).await };
+        self.record(errand, sent, request, |history| &mut history.corrections).await
     }
 
     pub async fn ask_corrected(&self, errand: Errand, ask: Ask) -> Result<Answer, Failure> {
@@ -326,7 +322,8 @@ impl<G: Gateways> Recorder<G> {
         }
         let corrected = correctors::questions(&self.history());
         for question in corrected {
-            self.insist(question, |errand| self.ask_corrected(errand, self.plain(question))).await?;
+            self.insist(question, |errand| self.ask_corrected(errand, self.plain(question)))
+                .await?;
         }
         for table in Table::ALL {
             let list = List { table, after: 0, snapshot, closing: true };

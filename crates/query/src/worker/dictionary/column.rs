@@ -1,9 +1,13 @@
 //! One column's dictionary and presence, and how they follow the shard.
 
-use std::{ops::RangeInclusive, sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-}, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::{Mutex, RwLock};
 use tallyfold_model::{Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table, TimeSpan};
@@ -107,7 +111,9 @@ impl ColumnKeys {
         *self.last_used.lock() = Instant::now();
         let is_behind = || {
             let (read, floor) = self.position();
-            read < through || floor != reader.floor() || self.state.read().erasing != reader.erasing()
+            read < through
+                || floor != reader.floor()
+                || self.state.read().erasing != reader.erasing()
         };
         while is_behind() {
             let mut stride = self.stride.lock().await;
@@ -171,10 +177,12 @@ impl ColumnKeys {
             (presence.through, *erasing, presence.has_untimed_rows)
         };
         let removed = reader.removed_between(erasing, reader.erasing());
-        let times = removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
+        let times =
+            removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {
             // All slots are filled again if some have keys of batches that this reader lacks.
-            let retention = table.spec.retention.filter(|_| !has_untimed_rows && through <= reader.through());
+            let retention =
+                table.spec.retention.filter(|_| !has_untimed_rows && through <= reader.through());
             let (slots, times) = slots_of(times, retention, reader.floor());
             let through = through.min(reader.through());
             let step = Step { span: Span::through(through), is_last: true };
@@ -216,7 +224,8 @@ impl ColumnKeys {
         let timed = table.spec.time_column.zip(table.spec.retention);
         let columns = [self.column].into_iter().chain(timed.map(|(column, _)| column)).collect();
         let scan = Scan { span: step.span, times, keys: KeySet::Any, columns };
-        let rows = reader.with_unerased_rows().scan_where(scan, &table.spec.arrow_schema(), Vec::new());
+        let rows =
+            reader.with_unerased_rows().scan_where(scan, &table.spec.arrow_schema(), Vec::new());
         let fold = KeyScan {
             dictionary: self.dictionary(),
             column: self.column,

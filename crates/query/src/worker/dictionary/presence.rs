@@ -147,7 +147,13 @@ impl Presence {
     }
 
     /// Forgets the keys of some slots. `remaining` must have all the rows up to `through` that belong there.
-    pub fn refill(&mut self, slots: RangeInclusive<Floor>, through: Snapshot, remaining: Seen, rows: u64) {
+    pub fn refill(
+        &mut self,
+        slots: RangeInclusive<Floor>,
+        through: Snapshot,
+        remaining: Seen,
+        rows: u64,
+    ) {
         self.slots.retain(|floor, _| !slots.contains(floor));
         self.extend(through, remaining, rows);
         self.recount();

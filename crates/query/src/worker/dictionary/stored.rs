@@ -143,7 +143,14 @@ impl Dictionaries {
                     .insert(column, StoredValues { lineage: dictionary.lineage, version, blob });
                 drafted.lineages.push(dictionary.lineage);
             }
-            drafted.entries.push(StoredKeys { column, retention, is_built, erasing, presence, values });
+            drafted.entries.push(StoredKeys {
+                column,
+                retention,
+                is_built,
+                erasing,
+                presence,
+                values,
+            });
         }
         Ok(drafted)
     }

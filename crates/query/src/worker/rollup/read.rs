@@ -81,7 +81,8 @@ pub async fn take(
     (plan, folder): (&Arc<Plan>, &Folder),
     reader: &ShardReader,
 ) -> Result<Option<Taken>> {
-    let request = Arc::new(Request { plan: plan.clone(), folder: folder.clone(), reader: reader.clone() });
+    let request =
+        Arc::new(Request { plan: plan.clone(), folder: folder.clone(), reader: reader.clone() });
     loop {
         let (request, rollups) = (request.clone(), rollups.clone());
         let Some(begun) = context.host.compute(move || request.begin(rollups)).await? else {
@@ -182,7 +183,8 @@ impl Request {
                 cover.add_gap(Span::through(cut), times, true);
                 continue;
             }
-            let mut skipped = Vec::from_iter(touched.iter().copied().filter(|it| it.overlaps(range)));
+            let mut skipped =
+                Vec::from_iter(touched.iter().copied().filter(|it| it.overlaps(range)));
             for &buckets in &skipped {
                 let is_long = buckets.first == i64::MIN || buckets.last == i64::MAX;
                 cover.add_gap(Span::through(cut), buckets.intersection(times), is_long);
@@ -243,7 +245,8 @@ impl Begun {
             let Some((page, skipped)) = loaded else { return Ok(None) };
             let mapping = mapping.clone();
             let merge = move || {
-                page.answer(&mapping.fit, &mapping.states, &skipped, &mut taken.cells).map(|()| taken)
+                page.answer(&mapping.fit, &mapping.states, &skipped, &mut taken.cells)
+                    .map(|()| taken)
             };
             taken = rollup.context.host.compute(merge).await?;
             rollup.context.scanner.note_progress();

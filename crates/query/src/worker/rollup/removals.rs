@@ -108,7 +108,9 @@ impl Rollup {
                     None => Contents::Empty,
                 };
                 parts.push((Some(times.first), Page { contents, ..*page }));
-                parts.extend((times.last < range.last).then(|| (Some(times.last + 1), Page::default())));
+                parts.extend(
+                    (times.last < range.last).then(|| (Some(times.last + 1), Page::default())),
+                );
             }
             table.pages.extend(parts);
             Ok(())
@@ -117,7 +119,8 @@ impl Rollup {
     }
 
     fn part_of(&self, cells: &PageCells, times: TimeSpan) -> Result<Contents> {
-        let within = cells.buckets().enumerate().filter(|(_, it)| (times.first..=times.last).contains(it));
+        let within =
+            cells.buckets().enumerate().filter(|(_, it)| (times.first..=times.last).contains(it));
         Ok(match &Vec::from_iter(within.map(|(cell, _)| cell))[..] {
             [] => Contents::Empty,
             chosen => Contents::Dirty(Box::new(cells.copy(&self.layout, chosen)?)),
@@ -133,7 +136,8 @@ mod tests {
     fn touched_buckets_and_the_rest_cover_a_range_once() {
         let second = 1_000_000;
         let span = |first, last| TimeSpan { first, last };
-        let removed = [span(5 * second, 6 * second), span(i64::MIN, 7), span(6 * second + 1, 6 * second + 2)];
+        let removed =
+            [span(5 * second, 6 * second), span(i64::MIN, 7), span(6 * second + 1, 6 * second + 2)];
         let removed = removed.map(|times| Extent { times: Some(times), ..Extent::default() });
         let touched = touched_buckets(Some(Grain::SECOND), &removed);
         assert_eq!(touched, [span(i64::MIN, second - 1), span(5 * second, 7 * second - 1)]);

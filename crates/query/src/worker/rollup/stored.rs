@@ -58,7 +58,8 @@ impl Rollup {
         };
         let pages: BTreeMap<_, _> = stored.pages.iter().map(|(key, it)| (*key, page(it))).collect();
         self.lost.lock().extend(pages.values().filter_map(Page::blob).filter(|&it| !has_file(it)));
-        *self.table.write() = PageTable { through: untimed.through, floor: stored.floor, as_of: stored.as_of, pages };
+        *self.table.write() =
+            PageTable { through: untimed.through, floor: stored.floor, as_of: stored.as_of, pages };
     }
 
     /// What a checkpoint would spare a restart, and what it would have to encode.

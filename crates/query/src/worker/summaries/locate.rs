@@ -21,7 +21,9 @@ async fn try_locate(context: &Context, shard: Shard, table: &Table) -> Result<()
     let reader = context.store.local_reader(shard)?;
     let time_column = table.spec.time_column;
     let schema = table.spec.arrow_schema();
-    while let Some((deletion, rows)) = reader.unlocated_deletion(&schema, Vec::from_iter(time_column))? {
+    while let Some((deletion, rows)) =
+        reader.unlocated_deletion(&schema, Vec::from_iter(time_column))?
+    {
         let fold = TimesFold { time_column, times: None };
         let span = Span::through(deletion);
         let (times, _) = context.scanner.fold(span, fold, rows, |fold| Ok(fold.times)).await?;

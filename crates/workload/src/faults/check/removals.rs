@@ -61,7 +61,9 @@ fn effects<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Effect<'a>> {
     for call @ Call { visit, sent: correction, got } in &history.corrections {
         let (new, old) = match correction {
             Correction::Save(save) => (Some(save.identity), None),
-            Correction::Replace(save, seq) => (Some(save.identity), Some(Identity { seq: *seq, ..save.identity })),
+            Correction::Replace(save, seq) => {
+                (Some(save.identity), Some(Identity { seq: *seq, ..save.identity }))
+            }
             Correction::Retract(batch) => (None, Some(*batch)),
             Correction::Delete(_) => (None, None),
         };
@@ -69,7 +71,8 @@ fn effects<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Effect<'a>> {
             Some(new) => saved.get(&new),
             None => old.and_then(|old| removed.get(&old)),
         };
-        let is_second_rival = first_reply.is_none() && old.is_some_and(|old| removed.contains_key(&old));
+        let is_second_rival =
+            first_reply.is_none() && old.is_some_and(|old| removed.contains_key(&old));
         let text = format!("{correction:?}");
         let fault = match got {
             Ok(snapshot) if first_reply.is_some_and(|first| first != snapshot) => {
@@ -134,7 +137,10 @@ fn check_answer(
             break;
         }
     }
-    outcome.map_err(|(_, fault)| (Promise::Removed, format!("{fault} at snapshot {snapshot},")))
+    outcome.map_err(|(promise, fault)| {
+        let promise = if promise == Promise::Exact { Promise::Removed } else { promise };
+        (promise, format!("{fault} at snapshot {snapshot},"))
+    })
 }
 
 /// The order does not matter, since no correction touches the rows of a later one.
@@ -149,11 +155,11 @@ fn rows_after(corrections: &[&Correction], batches: &BTreeMap<Identity, Vec<Row>
                 counts.insert(Identity { seq: *seq, ..save.identity }, false);
             }
             Correction::Retract(batch) => _ = counts.insert(*batch, false),
-            Correction::Delete(filters) => deletions.push(filters),
+            Correction::Delete(deletion) => deletions.push(deletion),
         }
     }
     let rows = counts.iter().filter(|(_, counts)| **counts).flat_map(|(batch, _)| &batches[batch]);
-    let is_deleted = |row| deletions.iter().any(|all| all.iter().all(|filter| filter.holds(row)));
+    let is_deleted = |row| deletions.iter().any(|deletion| deletion.takes(row));
     rows.filter(|row| !is_deleted(row)).copied().collect()
 }
 
@@ -162,7 +168,11 @@ fn check_erased(effects: &[Effect], ask: &Ask) -> Result<(), Complaint> {
     let mut removals = effects.iter().filter(|it| !matches!(it.correction, Correction::Save(_)));
     match ask.as_of {
         // A try of a `DELETE` that was given up may have taken effect at any later time.
-        Some(snapshot) if removals.any(|it| snapshot < it.uncertain.end || !it.uncertain.is_empty()) => Ok(()),
+        Some(snapshot)
+            if removals.any(|it| snapshot < it.uncertain.end || !it.uncertain.is_empty()) =>
+        {
+            Ok(())
+        }
         as_of => Err((Promise::Available, format!("as of {as_of:?} is called erased"))),
     }
 }
@@ -176,14 +186,18 @@ mod tests {
         client::{Format, OnUnreachable},
         faults::{
             data::{Column, Content, Table},
-            history::{Moment, Save, Visit},
+            history::{Deletion, Moment, Save, Visit},
             question::{Cut, Filter, Question, Statistic},
         },
     };
 
     fn save(seq: u64, rows: u32) -> Save {
         let identity = Identity { table: Table::Corrected, producer: 0, seq };
-        Save { identity, content: Content { serial: seq, rows, reversed: false }, format: Format::Csv }
+        Save {
+            identity,
+            content: Content { serial: seq, rows, reversed: false },
+            format: Format::Csv,
+        }
     }
 
     fn call<Sent, Got>(order: u64, sent: Sent, got: Result<Got, Failure>) -> Call<Sent, Got> {
@@ -193,9 +207,19 @@ mod tests {
 
     /// The promises that are broken if these corrections get these snapshots, and then a count of all
     /// rows is answered so at a snapshot.
-    fn broken(corrections: &[(Correction, Option<u64>)], snapshot: u64, count: u64) -> Vec<Promise> {
+    fn broken(
+        corrections: &[(Correction, Option<u64>)],
+        snapshot: u64,
+        count: u64,
+    ) -> Vec<Promise> {
         let measures = vec![(Statistic::Rows, Column::Mark)];
-        let question = Question { table: Table::Packed, filters: vec![], keys: vec![], measures, cut: Cut::All };
+        let question = Question {
+            table: Table::Packed,
+            filters: vec![],
+            keys: vec![],
+            measures,
+            cut: Cut::All,
+        };
         let mut history = History::new(1, vec![question]);
         for (order, (correction, snapshot)) in (0..).zip(corrections) {
             let got = snapshot.ok_or(Failure::Unanswered("reset".into()));
@@ -229,7 +253,10 @@ mod tests {
 
     #[test]
     fn half_a_replacement_and_a_second_rival_are_caught() {
-        let replaced = [(Correction::Save(save(1, 3)), Some(10)), (Correction::Replace(save(2, 5), 1), Some(11))];
+        let replaced = [
+            (Correction::Save(save(1, 3)), Some(10)),
+            (Correction::Replace(save(2, 5), 1), Some(11)),
+        ];
         assert_eq!([5, 8, 0].map(|count| broken(&replaced, 11, count).len()), [0, 1, 1]);
         let rival = [&replaced[..], &[(Correction::Replace(save(3, 7), 1), Some(12))]].concat();
         assert_eq!(broken(&rival, 12, 5), [Promise::Removed]);
@@ -237,7 +264,7 @@ mod tests {
 
     #[test]
     fn a_delete_whose_outcome_is_unknown_may_count_or_not_until_it_is_answered() {
-        let delete = Correction::Delete(vec![Filter::Is(Column::Serial, 1)]);
+        let delete = Correction::Delete(Deletion(vec![Filter::Is(Column::Serial, 1)]));
         let unknown = [(Correction::Save(save(1, 3)), Some(10)), (delete.clone(), None)];
         assert_eq!([3, 0, 1].map(|count| broken(&unknown, 20, count).len()), [0, 0, 1]);
         let answered = [&unknown[..], &[(delete, Some(15))]].concat();

@@ -54,7 +54,8 @@ pub async fn produce(world: Arc<World>, producer: i64, mut chance: Chance) {
                     match replaced {
                         None => client.put(request.0, request.1, seq, format, request.2).await,
                         Some(old) => {
-                            let saved = client.replace(request.0, request.1, (seq, old), format, request.2);
+                            let saved =
+                                client.replace(request.0, request.1, (seq, old), format, request.2);
                             saved.await.map(|saved| saved.receipt)
                         }
                     }
@@ -64,7 +65,9 @@ pub async fn produce(world: Arc<World>, producer: i64, mut chance: Chance) {
                 Ok(receipt) => {
                     if world.is_current(&table) {
                         table.note_saved((name.clone(), seq), receipt, &rows);
-                        replaced.into_iter().for_each(|old| table.note_retracted((name.clone(), old), receipt.snapshot));
+                        replaced.into_iter().for_each(|old| {
+                            table.note_retracted((name.clone(), old), receipt.snapshot)
+                        });
                     }
                     world.acknowledge(receipt.snapshot);
                     world.findings.lock().verdict.batches += usize::from(!receipt.duplicate);

@@ -122,7 +122,10 @@ fn settings(chance: &mut Chance) -> Vec<String> {
     let choices = [&CRAMPED[..], &["--set=cache_budget_bytes=1000000"], &["--set=fan_in=2"]];
     let chosen = choices.into_iter().filter(|_| chance.random_ratio(1, 4));
     let mut settings = Vec::from_iter(chosen.flatten().map(ToString::to_string));
-    settings.push(format!("--set=erase_within_ms={}", pick(chance, &[6_000, 6_000, 20_000, 3_600_000])));
+    settings.push(format!(
+        "--set=erase_within_ms={}",
+        pick(chance, &[6_000, 6_000, 20_000, 3_600_000])
+    ));
     settings
 }
 

@@ -42,7 +42,8 @@ impl Incarnation {
         let Some(removals) = &self.removals else { return Some(false) };
         let Removals { retracted, deletions } = &*removals.lock();
         let truncations = deletions.iter().filter(|(filters, _)| filters.is_empty());
-        let truncations = truncations.map(|(_, at)| *at).filter(|at| at.is_none_or(|at| batch.snapshot < at));
+        let truncations =
+            truncations.map(|(_, at)| *at).filter(|at| at.is_none_or(|at| batch.snapshot < at));
         let all = Vec::from_iter(truncations.chain(retracted.get(&batch.identity).copied()));
         let is_removed = all.iter().flatten().any(|&at| at <= snapshot);
         (is_removed || !all.contains(&None)).then_some(is_removed)
@@ -61,7 +62,9 @@ impl Incarnation {
         let has_no_filters = |(filters, _): &(Vec<Filter>, _)| filters.is_empty();
         match code(failure) {
             "unknown_batch" => self.retention.is_some(),
-            "conflict" => self.removals.iter().any(|it| it.lock().deletions.iter().any(has_no_filters)),
+            "conflict" => {
+                self.removals.iter().any(|it| it.lock().deletions.iter().any(has_no_filters))
+            }
             _ => false,
         }
     }
@@ -76,7 +79,10 @@ impl World {
         chance: &mut Chance,
     ) -> Option<u64> {
         // Most turns have no removal, so that caches grow warm before the next.
-        let removals = table.removals.as_ref().filter(|_| self.turn() % 3 == 1 && chance.random_ratio(1, 4))?;
+        let removals = table
+            .removals
+            .as_ref()
+            .filter(|_| self.turn() % 3 == 1 && chance.random_ratio(1, 4))?;
         let mut own = Vec::from_iter(table.saved.lock().iter().map(|saved| saved.identity.clone()));
         own.retain(|batch| batch.0 == producer && !removals.lock().retracted.contains_key(batch));
         let batch = own.choose(chance)?.clone();
@@ -87,7 +93,10 @@ impl World {
         }
         let seq = batch.1;
         let retract = async |client: Client| {
-            client.with_timeout(Duration::from_secs(3)).retract(table.table.name(), producer, seq).await
+            client
+                .with_timeout(Duration::from_secs(3))
+                .retract(table.table.name(), producer, seq)
+                .await
         };
         match self.insist(chance.random_range(0..3), retract).await {
             _ if !self.is_current(table) => {}
@@ -97,7 +106,9 @@ impl World {
                 self.count("retractions");
             }
             Err(failure) if table.excuses(&failure) => {}
-            Err(failure) => self.broken((Promise::Available, format!("retracting {batch:?}: {failure}"))),
+            Err(failure) => {
+                self.broken((Promise::Available, format!("retracting {batch:?}: {failure}")))
+            }
         }
         None
     }
@@ -107,8 +118,12 @@ impl World {
         let table = pick(chance, &Table::ALL);
         let Some(incarnation) = self.catalog.lock().table(table) else { return };
         let Some(removals) = &incarnation.removals else { return };
-        let filters = (0..pick(chance, &[0, 1, 2, 2, 2, 2, 2, 2, 3, 3])).map(|_| family::filter(chance));
-        let query = Question { filters: filters.collect(), ..pick(chance, &self.families.lock()).query(chance) };
+        let filters =
+            (0..pick(chance, &[0, 1, 2, 2, 2, 2, 2, 2, 3, 3])).map(|_| family::filter(chance));
+        let query = Question {
+            filters: filters.collect(),
+            ..pick(chance, &self.families.lock()).query(chance)
+        };
         let filters = query.at(now()).filters;
         let (sql, what) = match filters.is_empty() {
             true => (format!("TRUNCATE {}", table.name()), "truncations"),
@@ -118,7 +133,8 @@ impl World {
         let client = pick(chance, &self.clients).with_timeout(PATIENCE);
         match client.ask(&client::Question::new(&sql)).await {
             Ok(answer) => {
-                removals.lock().deletions.last_mut().expect("it was added above").1 = Some(answer.snapshot);
+                removals.lock().deletions.last_mut().expect("it was added above").1 =
+                    Some(answer.snapshot);
                 self.acknowledge(answer.snapshot);
                 self.count(what);
             }

@@ -69,18 +69,26 @@ impl Gateways for Doors {
         Ok((saved.receipt, saved.home.and_then(|url| self.node_at(&url))))
     }
 
-    async fn correct(&self, node: usize, seed: u64, correction: Correction) -> Result<u64, Failure> {
+    async fn correct(
+        &self,
+        node: usize,
+        seed: u64,
+        correction: Correction,
+    ) -> Result<u64, Failure> {
         let client = self.client(node);
         match correction {
             Correction::Save(save) => Ok(self.save(node, seed, save).await?.0.snapshot),
             Correction::Replace(save @ Save { identity, format, .. }, old) => {
                 let producer = save.producer();
                 let table = identity.table.name();
-                let saved = client.replace(table, &producer, (identity.seq, old), format, save.body(seed));
+                let saved =
+                    client.replace(table, &producer, (identity.seq, old), format, save.body(seed));
                 Ok(saved.await?.receipt.snapshot)
             }
-            Correction::Retract(it) => client.retract(it.table.name(), &it.producer_name(), it.seq).await,
-            Correction::Delete(_) => unreachable!("a DELETE is asked as a question"),
+            Correction::Retract(it) => {
+                client.retract(it.table.name(), &it.producer_name(), it.seq).await
+            }
+            Correction::Delete(deletion) => Ok(client.ask(&deletion.question()).await?.snapshot),
         }
     }
 
