@@ -55,6 +55,8 @@ impl Run<'_> {
             }
             self.left_out.clear();
             self.tables.clear();
+            self.is_pinned = false;
+            self.assumed_unchanged.clear();
         }
     }
 }

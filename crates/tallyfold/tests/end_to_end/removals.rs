@@ -240,7 +240,8 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
         }
     }
     // The replica that had an old disk is now the only one with rows, and fills the two others.
-    while !cluster.client(0).status().await.unwrap().healthy {
+    let client = cluster.client(0);
+    while client.status().await.unwrap().partitions.iter().any(|each| each.under_replicated) {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     cluster.local.command(&["down"]).unwrap();
