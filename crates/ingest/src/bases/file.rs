@@ -40,11 +40,11 @@ impl BaseFile {
 
     pub fn rewrite(&mut self, bases: &[(Key, Base)]) -> io::Result<()> {
         self.limit_bytes = None;
+        let records = records(bases);
+        self.disk.replace(PATH, &records)?;
         if bases.is_empty() {
             return self.disk.remove(PATH);
         }
-        let records = records(bases);
-        self.disk.replace(PATH, &records)?;
         self.bytes = records.len() as u64;
         self.limit_bytes = Some(2 * self.bytes);
         Ok(())

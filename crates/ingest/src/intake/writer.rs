@@ -92,10 +92,20 @@ impl Writer {
         let serials = self.open(count.max(1).into());
         let first = serials.start;
         self.host.clone().spawn(async move {
-            sleep(Lease::HELD_FOR).await;
+            sleep(Lease::HELD_FOR / 2).await;
+            if !self.is_erasing() {
+                sleep(Lease::HELD_FOR / 2).await;
+            }
             self.serials.lock().open.remove(&first);
         });
         Ok(Lease { writer, serials })
+    }
+
+    /// An erasure waits for the garbage, which may have rows of the batches that were removed.
+    fn is_erasing(&self) -> bool {
+        let is_unfinished =
+            |&table| self.ledger.removals(table).state().is_some_and(|it| it.erased < it.erasing);
+        self.ledger.catalog().tables.keys().any(is_unfinished)
     }
 
     /// Takes the next serials. The fence stays below them until the first is no longer open.
@@ -120,10 +130,10 @@ impl Writer {
         let (mut fence, mut raised) = (0, Instant::now());
         loop {
             sleep(FENCE_ABANDONED_EVERY).await;
+            let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || self.is_erasing();
             let is_due = {
                 let serials = self.serials.lock();
-                serials.highest_abandoned >= Some(fence)
-                    || (serials.next > fence && raised.elapsed() >= FENCE_ALL_EVERY)
+                serials.highest_abandoned >= Some(fence) || (serials.next > fence && is_urgent)
             };
             if is_due && let Ok(higher) = self.raise_fence().await {
                 (fence, raised) = (higher, Instant::now());

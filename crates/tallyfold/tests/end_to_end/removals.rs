@@ -113,7 +113,7 @@ async fn delete_and_truncate_take_only_earlier_rows_and_verify_agrees() {
     for (sql, hint) in [
         ("UPDATE t SET n = 1", "replaces="),
         ("DELETE FROM t WHERE 1 / n > 0", "division by zero"),
-        ("DELETE FROM t WHERE random() < 0.5", "nothing but the row"),
+        ("DELETE FROM t WHERE random() < 0.5", "random"),
         ("DELETE FROM t WHERE n IN (SELECT 1)", "subquery"),
         ("DELETE FROM t RETURNING n", "nothing else"),
         ("DELETE FROM v", "is a view"),

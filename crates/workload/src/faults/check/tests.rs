@@ -297,7 +297,7 @@ caught! {
     an_estimate_twice_as_far_off_as_it_may_be_is_caught: WildEstimate breaks Bounded;
     a_wait_that_does_not_wait_is_caught: ImpatientWait breaks Available;
     a_failure_without_a_fault_is_caught: FailureForNoReason breaks Available;
-    a_removed_batch_that_a_retry_brings_back_is_caught: RetryRevivesBatch breaks Bounded, Removed;
+    a_removed_batch_that_a_retry_brings_back_is_caught: RetryRevivesBatch breaks Removed;
 }
 
 #[test]
