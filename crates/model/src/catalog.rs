@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot, TableId,
-    TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot,
+    TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -105,7 +105,16 @@ impl Table {
     /// Whether a committed batch has neither expired nor been given up.
     pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
         !self.floor.is_above(entry.extent.times)
-            && !self.losses_in(partition).any(|loss| loss.has(entry.snapshot, entry.attempt))
+            && !self.has_lost(partition, (entry.snapshot, entry.attempt))
+    }
+
+    /// Whether the batch that an attempt committed at a snapshot has been given up.
+    pub fn has_lost(
+        &self,
+        partition: PartitionId,
+        (snapshot, attempt): (Snapshot, Attempt),
+    ) -> bool {
+        self.losses_in(partition).any(|loss| loss.has(snapshot, attempt))
     }
 
     /// The highest floor that this table can have without a batch expiring. It is rounded by the
@@ -162,8 +171,9 @@ pub struct Catalog {
 /// What an open transaction has added to a table, which no worker knows of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Uncommitted {
-    /// How many of the table's columns are committed.
-    pub committed_width: usize,
+    /// How many of the table's columns are committed. It is `None` if the transaction has truncated
+    /// the table, so that no committed row counts.
+    pub committed_width: Option<usize>,
     /// The transaction's rows, as an Arrow stream.
     pub rows: Vec<u8>,
 }

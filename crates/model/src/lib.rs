@@ -12,6 +12,7 @@ mod history;
 mod ids;
 mod layout;
 mod loss;
+mod removal;
 mod schema;
 
 pub use access::{Right, Rights, TableScope, Token, TokenHash};
@@ -24,4 +25,5 @@ pub use history::{Alteration, Hidden, HiddenReason, History};
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
 pub use loss::{Amount, Loss};
+pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

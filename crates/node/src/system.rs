@@ -10,7 +10,7 @@ use arrow::{
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
-use tallyfold_ingest::ClusterStatus;
+use tallyfold_ingest::{ClusterStatus, ErasureStatus};
 use tallyfold_model::{Code, Error, Result};
 
 /// Of a running query's text.
@@ -54,6 +54,7 @@ impl Drop for Listing {
 /// Without a status, the nodes and partitions have columns but no rows.
 pub fn tables(
     status: Option<&ClusterStatus>,
+    erasures: &[ErasureStatus],
     running: &[Query],
     now_micros: i64,
 ) -> Result<Vec<(String, RecordBatch)>> {
@@ -90,6 +91,17 @@ pub fn tables(
             ("under_replicated", Boolean),
         ],
     );
+    let erasures = table(
+        erasures.iter(),
+        [
+            ("table_name", Utf8),
+            ("last_removal", Int64),
+            ("erasing_through", Int64),
+            ("erased_through", Int64),
+            ("done", Boolean),
+            ("waiting_for", texts()),
+        ],
+    );
     let queries = running.iter().map(|Query { id, protocol, started_micros, sql }| {
         let elapsed_ms = (now_micros - started_micros) as f64 / 1000.0;
         json!({"id": id, "protocol": protocol, "started": started_micros, "elapsed_ms": elapsed_ms, "sql": sql})
@@ -106,6 +118,7 @@ pub fn tables(
         ],
     );
     Ok(vec![
+        ("erasures".into(), erasures?),
         ("nodes".into(), nodes?),
         ("partitions".into(), partitions?),
         ("queries".into(), queries?),

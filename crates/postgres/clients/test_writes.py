@@ -245,6 +245,23 @@ class Transactions(Writing):
         self.assertEqual((self.one("SHOW transaction_isolation", self.db), self.count(db=self.db)), (("repeatable read",), 2))
         self.assertRaises(errors.ActiveSqlTransaction, self.db.execute, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
 
+    def test_removals_are_steps_like_any_other(self):
+        self.fill()
+        with self.db.transaction():
+            self.db.execute(f"TRUNCATE {self.t}")
+            self.assertEqual(self.count(db=self.db), 0)
+            self.db.execute(f"INSERT INTO {self.t} (n) VALUES (7), (8)")
+            self.assertEqual((self.count(db=self.db), self.count()), (2, 3))
+        self.db.execute(f"DELETE FROM {self.t} WHERE n = 7; INSERT INTO {self.t} (n) VALUES (7)")
+        self.assertEqual([row[0] for row in self.rows()], [7, 8])
+        for first, second in [("DELETE FROM {} WHERE n = 7", "SELECT * FROM {}"), ("INSERT INTO {} VALUES (1)", "TRUNCATE {}"),
+                              ("ALTER TABLE {} ADD x INT", "DELETE FROM {} WHERE x = 1")]:
+            self.assertRaises(errors.FeatureNotSupported, self.db.execute, f"{first}; {second}".replace("{}", self.t))
+        self.db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM {self.t} WHERE n > 0")
+        self.other.execute(f"INSERT INTO {self.t} (n) VALUES (9)")
+        self.assertRaises(errors.SerializationFailure, self.db.execute, "COMMIT")
+        self.assertEqual(self.count(), 3)
+
     def test_serializable_prevents_write_skew(self):
         for db in self.db, self.other:
             db.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO {self.t} (n) SELECT count(*) FROM {self.t}")

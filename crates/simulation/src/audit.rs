@@ -63,6 +63,9 @@ pub async fn replicated(world: &World) -> Result<()> {
                 let shard = Shard { table: table.id, partition: status.partition };
                 let replicas = &layout.partitions[&status.partition].replicas;
                 same_manifests(world, shard, replicas)?;
+                // The ledger does not know how many rows a `DELETE` took, but the replicas must agree.
+                let mut expected =
+                    ledger.removals(table.id).state().is_none().then_some(status.rows);
                 for &replica in replicas {
                     let count = async {
                         let node = world.node(replica).context("it is down")?;
@@ -75,13 +78,31 @@ pub async fn replicated(world: &World) -> Result<()> {
                         batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()
                     };
                     let rows = count.await.with_context(|| format!("{shard} on {replica}"))?;
-                    ensure!(rows == status.rows, "{replica} has {rows} rows of {shard}");
+                    ensure!(
+                        rows == *expected.get_or_insert(rows),
+                        "{replica} has {rows} rows of {shard}"
+                    );
                 }
             }
         }
         Ok(())
     };
     eventually(is_replicated).await.context("the data is not on three disks")
+}
+
+/// Returns once all removed rows are said to be erased, if that is due soon.
+pub async fn erased(world: &World) -> Result<()> {
+    let is_erased = async || {
+        let gateway = world.node(NodeId(0)).context("a gateway is down")?;
+        gateway.ledger()?.newest().await?;
+        let erasures = gateway.front()?.steward.erasures().await;
+        ensure!(erasures.iter().all(|erasure| erasure.done), "{erasures:?}");
+        Ok(())
+    };
+    match world.erase_within() < PATIENCE {
+        true => eventually(is_erased).await.context("removed rows were not erased"),
+        false => Ok(()),
+    }
 }
 
 /// Fails unless all replicas have the same manifests of a shard, byte for byte.

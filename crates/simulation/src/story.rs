@@ -31,7 +31,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         _ => Fading::during(&world, trouble(&world, &load, seed)).await,
     };
     let history = load.finish().await;
-    let ending = trouble.and(audit::replicated(&world).await);
+    let ending = trouble.and(audit::erased(&world).await).and(audit::replicated(&world).await);
     world.end();
     Ok((history, ending))
 }

@@ -37,6 +37,7 @@ struct State {
     is_sliced: bool,
     /// So few that every seed seals, and most do so twice a second.
     epoch_batches: u64,
+    erase_within: Duration,
     slots: BTreeMap<NodeId, Slot>,
     /// How many nodes there have been: one that has retired takes its id with it.
     added: u32,
@@ -71,6 +72,7 @@ impl World {
             is_cramped,
             is_sliced,
             epoch_batches: [1, 2, 4, 8, 24][(seed % 5) as usize],
+            erase_within: Duration::from_secs([1, 3, 3, 6, 6, 12, 3600][(seed % 7) as usize]),
             slots: BTreeMap::new(),
             added: 0,
         }));
@@ -118,6 +120,11 @@ impl World {
         self.state.lock().slots.remove(&id);
     }
 
+    /// How long removed rows may stay on the disks.
+    pub fn erase_within(&self) -> Duration {
+        self.state.lock().erase_within
+    }
+
     /// Starts a node's process, unless it is running.
     pub fn start(&self, id: NodeId) {
         let state = &mut *self.state.lock();
@@ -129,6 +136,7 @@ impl World {
         let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
         config.ingest.url = Some(id.to_string());
         config.ingest.replace_after = REPLACE_AFTER;
+        config.ingest.erase_within = state.erase_within;
         config.ledger.replace_voter_after = REPLACE_AFTER;
         config.ledger.seal_without_after = REPLACE_AFTER;
         config.ledger.kept_log_bytes = 1024;

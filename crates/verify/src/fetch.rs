@@ -66,7 +66,7 @@ pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result
         listed.retain(|batch| is_covered(table, batch, &answer.missing));
         let progress = ProgressBar::new(listed.len() as u64);
         let fetches = futures::stream::iter(&listed).map(|batch| async {
-            let fetched = one_batch(client, table, batch).await;
+            let fetched = one_batch(client, table, batch, answer.snapshot).await;
             progress.inc(1);
             fetched.with_context(|| format!("batch {}/{} of {table}", batch.producer, batch.seq))
         });
@@ -76,13 +76,19 @@ pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result
     Ok(rows)
 }
 
-async fn one_batch(client: &Client, table: &str, batch: &Listed) -> Result<RecordBatch> {
-    let body = client.fetch(table, &batch.producer, batch.seq).await?;
+async fn one_batch(
+    client: &Client,
+    table: &str,
+    batch: &Listed,
+    snapshot: u64,
+) -> Result<RecordBatch> {
+    let body = client.fetch_at(table, batch, snapshot).await?;
     let reader = StreamReader::try_new(&body[..], None)?;
     let rows =
         arrow::compute::concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;
+    // A `DELETE` may have taken some.
     ensure!(
-        rows.num_rows() as u64 == batch.rows,
+        rows.num_rows() as u64 <= batch.rows,
         "it has {} rows, and is listed with {}",
         rows.num_rows(),
         batch.rows

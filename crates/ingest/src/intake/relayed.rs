@@ -38,6 +38,9 @@ struct Newest;
 struct Find(TableId, BatchId);
 
 #[derive(Serialize, Deserialize)]
+struct Retract(TableId, BatchId);
+
+#[derive(Serialize, Deserialize)]
 struct Place {
     table: TableId,
     batch: BatchId,
@@ -78,6 +81,11 @@ impl Request for Find {
     const METHOD: Method = method(51);
 }
 
+impl Request for Retract {
+    type Reply = Snapshot;
+    const METHOD: Method = method(57);
+}
+
 impl Request for Place {
     type Reply = Option<PartitionId>;
     const METHOD: Method = method(52);
@@ -107,6 +115,9 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     });
     net.serve_with(ledger.clone(), |ledger, _, Find(table, batch)| async move {
         ledger.find(table, &batch).await
+    });
+    net.serve_with(ledger.clone(), |ledger, _, Retract(table, batch)| async move {
+        ledger.removals(table).retract(&batch).await
     });
     net.serve_with(ledger.clone(), |ledger, _, place: Place| async move {
         ledger.home(place.table, &place.batch, &place.extent, place.rows).await
@@ -193,6 +204,10 @@ impl Relayed {
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
         self.relay.call(&Find(table, batch.clone())).await
+    }
+
+    pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {
+        self.relay.call(&Retract(table, batch.clone())).await
     }
 
     pub async fn home(

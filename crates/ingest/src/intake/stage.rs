@@ -13,15 +13,15 @@ use tallyfold_ledger::{Commit, Inventory};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
 };
-use tallyfold_store::Wanted;
+use tallyfold_store::{Erasure, Wanted};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
-    Intake,
+    Intake, Shared,
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::steward::losses::TakeInventory;
+use crate::{copies::Fetch, steward::losses::TakeInventory};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,8 +86,11 @@ impl Intake {
     /// The rows of a staged batch, read back from its replicas.
     pub async fn staged_rows(&self, staged: &StagedBatch) -> Result<RecordBatch> {
         let Commit { shard, attempt, digest, .. } = staged.commit;
-        let wanted = Wanted { snapshot: Snapshot::EMPTY, attempt, digest };
-        self.0.read_copy(&staged.table, shard, wanted).await.ok_or_else(|| {
+        // It will be committed after every snapshot that there is, so no erasure has touched it.
+        let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };
+        let fetch = Fetch { shard, wanted: vec![wanted], erasure: Erasure::default() };
+        let Shared { host, net, ledger, .. } = &*self.0;
+        fetch.rows(host, net, &ledger.layout(), &staged.table).await.ok_or_else(|| {
             let message = "rows that the transaction has written are out of reach";
             Error::new(Code::SerializationFailure, message)
         })

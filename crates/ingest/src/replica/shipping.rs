@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
-use tallyfold_store::{Arrival, Offer, SegmentId};
+use tallyfold_store::{Arrival, Erasure, Offer, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, repair::Sweep};
@@ -28,11 +28,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a file waits for the ledger's feed to bring its next entries.
 const FEED_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Asks which sound segments a holder has that overlap a span.
+/// Asks which sound segments a holder has that overlap a span. One that does not suit the asker's
+/// erasure offers none.
 #[derive(Serialize, Deserialize)]
 struct ListSegments {
     shard: Shard,
     span: Span,
+    erasure: Erasure,
 }
 
 impl Request for ListSegments {
@@ -56,8 +58,11 @@ impl Request for ReadChunk {
 impl Replica {
     pub(super) fn serve_segments(self: &Arc<Self>) {
         let store = self.store.clone();
-        self.net.serve(move |_, ListSegments { shard, span }| {
-            std::future::ready(Ok(store.offers(shard, span)))
+        self.net.serve(move |_, ListSegments { shard, span, erasure }| {
+            let suited = store.suits(shard, erasure);
+            let mut offers = store.offers(shard, span);
+            offers.retain(|_| suited && store.suits(shard, erasure));
+            std::future::ready(Ok(offers))
         });
         let store = self.store.clone();
         self.net.serve(move |_, ReadChunk { shard, id, range }| {
@@ -71,14 +76,14 @@ impl Sweep<'_> {
     /// Takes each of a holder's files that is the cheaper way to some lacking batches, oldest first.
     pub(super) async fn ship_from(&self, holder: NodeId) -> Result<()> {
         let mut tried = BTreeSet::new();
-        while let Some(id) = self.next_file(holder, &mut tried).await? {
+        while let Some((id, erasure)) = self.next_file(holder, &mut tried).await? {
             let _turn = self.replica.shipments.acquire().await;
             if self.replica.store.is_unfilled(self.shard)
                 && let Err(error) = self.ship_summaries(holder).await
             {
                 tracing::warn!(shard = %self.shard, %error, "summaries will be recomputed");
             }
-            match self.ship(holder, id).await {
+            match self.ship(holder, id, erasure).await {
                 // The holder may still have a newer file for the span, or most of its batches.
                 Err(error) if error.code == Code::Corrupt => {
                     tracing::info!(shard = %self.shard, %holder, %error, "a segment was not shipped");
@@ -94,12 +99,14 @@ impl Sweep<'_> {
         &self,
         holder: NodeId,
         tried: &mut BTreeSet<SegmentId>,
-    ) -> Result<Option<SegmentId>> {
+    ) -> Result<Option<(SegmentId, Erasure)>> {
         let Replica { net, store, .. } = self.replica;
         let shard = self.shard;
         let Some(first) = store.lacking(shard, None, 1).pop() else { return Ok(None) };
         let after = Snapshot(first.snapshot.0.saturating_sub(1));
-        let list = ListSegments { shard, span: Span { after, through: store.cursor(shard) } };
+        let erasure = store.erasure(shard);
+        let list =
+            ListSegments { shard, span: Span { after, through: store.cursor(shard) }, erasure };
         for offer in copies::ask_holder(net, holder, &list, self.timeout).await? {
             if tried.contains(&offer.id) {
                 continue;
@@ -107,7 +114,7 @@ impl Sweep<'_> {
             self.await_entries(offer.id.span.through).await;
             if store.is_worth_shipping(shard, &offer) {
                 tried.insert(offer.id);
-                return Ok(Some(offer.id));
+                return Ok(Some((offer.id, erasure)));
             }
         }
         Ok(None)
@@ -128,8 +135,8 @@ impl Sweep<'_> {
         }
     }
 
-    async fn ship(&self, holder: NodeId, id: SegmentId) -> Result<()> {
-        let mut incoming = self.replica.store.receive(self.shard, id).await?;
+    async fn ship(&self, holder: NodeId, id: SegmentId, erasure: Erasure) -> Result<()> {
+        let mut incoming = self.replica.store.receive(self.shard, id, erasure).await?;
         let ask = |range| self.read_chunk(holder, id, range).boxed();
         let chunks = stream::iter(incoming.missing_chunks()).map(ask);
         let mut chunks = chunks.buffered(CHUNKS_AT_ONCE).boxed();
@@ -138,7 +145,7 @@ impl Sweep<'_> {
         }
         if let Arrival::Unfit(mut unpacker) = incoming.finish().await? {
             while let Some(copies) = unpacker.next_copies().await? {
-                self.prove_and_put(copies).await?;
+                self.prove_and_put(copies, erasure).await?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, Table, TableId,
-    TimeSpan,
+    TimeSpan, Tombstone,
 };
 
 use super::{
@@ -37,6 +37,8 @@ pub struct Commit {
 pub enum Clause {
     /// The producer must be at this [offset](super::Offset), and moves on to the batch's seq.
     FromOffset(u64),
+    /// This other batch of the table still counts. It is retracted in the same snapshot.
+    Replaces(BatchId),
 }
 
 /// The ledger's verdict on a commit.
@@ -59,9 +61,10 @@ pub enum Outcome {
 pub struct ShardStatus {
     /// The partition.
     pub partition: PartitionId,
-    /// The snapshot of its last commit or loss, or of its table's last `ALTER`.
+    /// No commit, loss, removal or `ALTER` came after this snapshot. It is usually that of the last one.
     pub changed: Snapshot,
-    /// How many batches it has, not counting those that have expired or been given up.
+    /// How many batches it has, not counting those that have expired or been given up. Removed
+    /// ones are counted, as they are on its workers.
     pub batches: u64,
     /// How many rows.
     pub rows: u64,
@@ -135,13 +138,8 @@ impl State {
         let Some(table) = self.catalog.tables.get(&shard.table).filter(|it| it.is_visible()) else {
             return Ok(Err(dropped(shard.table)));
         };
-        // Replicas sweep sealed records at different times, so none may go by those that it still has.
-        let counts = |partition, entry: &Entry| {
-            self.seals(Shard { partition, ..shard }).sealed < entry.snapshot
-                && table.counts(partition, entry)
-        };
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
-        let refusal = match records.find(shard.table, &commit.batch, counts)? {
+        let refusal = match self.find_open(shard.table, &commit.batch, records)? {
             Some(saved) => Some(commit.verdict_beside(&saved)),
             None if checked < self.horizon(shard.table) => return Ok(Ok(Done::CheckAgain)),
             None if table.floor.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
@@ -165,17 +163,53 @@ impl State {
         if let Some(homes) = self.homes.get_mut(&shard.table) {
             homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
         }
+        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
+        self.count_entry(table, shard, entry)
+    }
+
+    /// The record with this identity that counts and is not sealed. Replicas sweep sealed records at
+    /// different times, so none may go by those that it still has.
+    pub(super) fn find_open(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        records: &impl Records,
+    ) -> Result<Option<Entry>> {
+        records.find(table, batch, |partition, entry| {
+            let shard = Shard { table, partition };
+            self.seals(shard).sealed < entry.snapshot && self.counts(shard, entry)
+        })
+    }
+
+    /// The table whose batches or tombstones have this id, unless it has been dropped.
+    pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.catalog.tables.get(&id.owner())
+    }
+
+    /// Whether the batch that a record is about has neither expired nor been given up.
+    pub fn counts(&self, shard: Shard, entry: &Entry) -> bool {
+        self.table(shard.table).is_some_and(|table| match shard.table.is_of_tombstones() {
+            false => table.counts(shard.partition, entry),
+            true => {
+                !table.floor.is_above(entry.extent.times)
+                    && !table.has_lost(shard.partition, Tombstone::batch_of(entry))
+            }
+        })
+    }
+
+    /// Adds a batch or a tombstone to the tallies of its shard, and gives its record.
+    pub(super) fn count_entry(&mut self, table: &Table, shard: Shard, entry: Entry) -> Record {
+        let Entry { snapshot: at, rows, ref extent, .. } = entry;
         let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
         let status = statuses.entry(shard.partition).or_default();
         status.partition = shard.partition;
         status.changed = at;
         status.batches += 1;
         status.rows += u64::from(rows);
-        Arc::make_mut(&mut status.extent).include(&extent);
+        Arc::make_mut(&mut status.extent).include(extent);
         if let Some(times) = extent.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
         status.enrol(table, &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
@@ -200,7 +234,7 @@ impl State {
 
     /// The newest status of each of a table's shards that has ever held anything.
     pub fn statuses(&self, table: TableId) -> Result<impl Iterator<Item = &ShardStatus>> {
-        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        self.table(table).ok_or_else(|| dropped(table))?;
         Ok(self.shards.get(&table).into_iter().flat_map(|statuses| statuses.values()))
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
-use tallyfold_model::{Catalog, Result, Table, Uncommitted};
+use tallyfold_model::{Catalog, Code, Error, Result, Table, Uncommitted};
 use tallyfold_sql::{PlannedQuery, encode_rows};
 
 use super::statement::Statement;
@@ -27,8 +27,14 @@ impl fmt::Debug for dyn OwnRows {
 }
 
 impl Statement<'_> {
+    /// How many of a table's columns the workers know of, or will if it is new.
+    pub(super) fn committed_width(&self, table: &Table) -> usize {
+        let committed = self.gateway.ledger.catalog();
+        committed.tables.get(&table.id).map_or(table, Arc::as_ref).spec.columns.len()
+    }
+
     /// The catalog under which a query must be planned again, if it reads a table that its
-    /// transaction has given rows or columns.
+    /// transaction has given rows or columns, or has truncated.
     pub(super) async fn catalog_with_own_writes(
         &self,
         query: &PlannedQuery,
@@ -38,15 +44,18 @@ impl Statement<'_> {
         else {
             return Ok(None);
         };
-        let committed = self.gateway.ledger.catalog();
         let first_tables = query.fragments.iter().map(|fragment| fragment.table);
         let mut catalog = None;
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
             let table = &self.catalog.tables[&id];
-            let width = table.spec.columns.len();
-            let committed_width =
-                committed.tables.get(&id).map_or(width, |it| it.spec.columns.len());
-            if transaction.has_inserted(id) || committed_width < width {
+            let name = &table.spec.name;
+            let is_truncated = transaction.deletions(id).any(|predicate| predicate.is_none());
+            if !is_truncated && transaction.deletions(id).next().is_some() {
+                let message = format!("a transaction cannot read {name:?} after a DELETE; commit first");
+                return Err(Error::new(Code::Unsupported, message));
+            }
+            let committed_width = (!is_truncated).then(|| self.committed_width(table));
+            if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
                 let rows = encode_rows(&own_rows.of(table).await?)?;
                 let catalog = catalog.get_or_insert_with(|| Catalog::clone(&self.catalog));
                 catalog.uncommitted.insert(id, Arc::new(Uncommitted { committed_width, rows }));

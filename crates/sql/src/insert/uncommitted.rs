@@ -27,18 +27,19 @@ pub(crate) fn with_uncommitted(
     uncommitted: &Uncommitted,
 ) -> Result<LogicalPlan> {
     let schema = stored.schema();
+    let rows = read_batch(uncommitted.rows.clone().into()).map_err(carry)?;
+    let has_own_rows = rows.num_rows() > 0;
+    let rows = in_memory(RecordBatch::try_new(schema.clone(), rows.columns().to_vec())?)?;
+    let own = LogicalPlanBuilder::scan("uncommitted", rows, None)?.build()?;
+    let Some(committed_width) = uncommitted.committed_width else { return Ok(own) };
+
     let columns = schema.fields().iter().enumerate().map(|(at, field)| {
-        Ok(match at < uncommitted.committed_width {
+        Ok(match at < committed_width {
             true => ident(field.name()),
             false => lit(ScalarValue::try_from(field.data_type())?).alias(field.name()),
         })
     });
     let columns = columns.collect::<Result<Vec<_>>>()?;
     let committed = LogicalPlanBuilder::scan("committed", stored, None)?.project(columns)?;
-    let rows = read_batch(uncommitted.rows.clone().into()).map_err(carry)?;
-    if rows.num_rows() == 0 {
-        return committed.build();
-    }
-    let rows = in_memory(RecordBatch::try_new(schema, rows.columns().to_vec())?)?;
-    committed.union(LogicalPlanBuilder::scan("uncommitted", rows, None)?.build()?)?.build()
+    if has_own_rows { committed.union(own)?.build() } else { committed.build() }
 }

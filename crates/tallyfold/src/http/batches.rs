@@ -1,11 +1,11 @@
-//! Saving a batch, listing a snapshot's batches, and fetching one's rows again.
+//! Saving and retracting a batch, listing a snapshot's batches, and fetching one's rows again.
 
 use arrow::{
     array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
     util::display::ArrayFormatter,
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::{
         Path, Query, Request, State,
         rejection::{PathRejection, QueryRejection},
@@ -18,7 +18,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_ledger::Clause;
-use tallyfold_model::{BatchId, Code, Error, Snapshot};
+use tallyfold_model::{BatchId, Code, Error, Right, Rights, Snapshot};
 use tallyfold_node::Listed;
 
 use super::{Failure, Reply, Shared, TIMEOUT, body, within};
@@ -38,10 +38,31 @@ pub struct Name {
 #[serde(deny_unknown_fields)]
 pub struct Conditions {
     from_offset: Option<u64>,
+    /// `{producer}/{seq}`.
+    replaces: Option<String>,
+}
+
+impl Conditions {
+    fn clause(self, rights: &Rights) -> Reply<Option<Clause>> {
+        let Some(replaced) = self.replaces else {
+            return Ok(self.from_offset.map(Clause::FromOffset));
+        };
+        rights.require(Right::Remove)?;
+        let refuse = |why: &str| Failure::new(Code::BadRequest, format!("replaces: {why}"));
+        if self.from_offset.is_some() {
+            return Err(refuse("it cannot be combined with from_offset"));
+        }
+        let parts = replaced
+            .rsplit_once('/')
+            .and_then(|(producer, seq)| Some((producer, seq.parse().ok()?)));
+        let (producer, seq) = parts.ok_or_else(|| refuse("a batch is named like producer/7"))?;
+        Ok(Some(Clause::Replaces(BatchId { producer: producer.into(), seq })))
+    }
 }
 
 pub async fn save(
     State(app): Shared,
+    Extension(rights): Extension<Rights>,
     name: Result<Path<Name>, PathRejection>,
     conditions: Result<Query<Conditions>, QueryRejection>,
     request: Request,
@@ -50,7 +71,7 @@ pub async fn save(
         let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
         let conditions =
             conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
-        let clause = conditions.from_offset.map(Clause::FromOffset);
+        let clause = conditions.0.clause(&rights)?;
         Ok((app.node.intake()?, name.0, clause, format(request.headers())?))
     };
     let (intake, Name { table, producer, seq }, clause, format) = match understood() {
@@ -66,6 +87,14 @@ pub async fn save(
     let hint = home.and_then(|url| HeaderValue::from_str(&url).ok()).map(|url| [(HOME, url)]);
     let receipt = json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate});
     Ok((hint, Json(receipt)).into_response())
+}
+
+pub async fn retract(State(app): Shared, Path(name): Path<Name>) -> Reply {
+    let batch = BatchId { producer: name.producer, seq: name.seq };
+    let retracting = app.node.intake()?.retract(&name.table, &batch);
+    let unknown = "the batch may or may not be retracted; ask again";
+    let snapshot = within(TIMEOUT, unknown, retracting).await?;
+    Ok(Json(json!({"snapshot": snapshot})).into_response())
 }
 
 fn format(headers: &HeaderMap) -> Reply<Format> {
@@ -103,9 +132,20 @@ pub async fn list(
     Ok(([("tallyfold-snapshot", snapshot.to_string())], response).into_response())
 }
 
-pub async fn fetch(State(app): Shared, Path(name): Path<Name>, headers: HeaderMap) -> Reply {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AsOf {
+    snapshot: Option<Snapshot>,
+}
+
+pub async fn fetch(
+    State(app): Shared,
+    Path(name): Path<Name>,
+    Query(as_of): Query<AsOf>,
+    headers: HeaderMap,
+) -> Reply {
     let batch = BatchId { producer: name.producer, seq: name.seq };
-    let fetching = app.node.front()?.intake.fetch(&name.table, &batch);
+    let fetching = app.node.front()?.fetcher.fetch(&name.table, &batch, as_of.snapshot);
     let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
     let (content_type, write): (_, fn(&_) -> _) = match text(&headers, header::ACCEPT) {
         accepted if accepted.contains("text/csv") => ("text/csv", csv),

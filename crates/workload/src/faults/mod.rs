@@ -6,6 +6,7 @@
 
 mod check;
 mod clients;
+mod correctors;
 mod data;
 pub mod differential;
 mod encode;
@@ -17,7 +18,7 @@ mod sql;
 mod transactions;
 
 pub use check::{Promise, Verdict, check};
-pub use history::{Expect, History, List, Save};
+pub use history::{Correction, Expect, History, List, Save};
 pub use load::{Gateways, Load, Pace};
 pub use run::{Args, run};
 pub use transactions::Connections;

@@ -148,7 +148,8 @@ impl Directory {
         status: ShardStatus,
         stats: &Stats,
     ) -> Result<()> {
-        let ShardStatus { partition, changed, batches, .. } = status;
+        let ShardStatus { partition, changed, batches, .. } =
+            since_erasure(ledger, self.table, status)?;
         let span = Span { after: self.register.lock().registered(partition), through: changed };
         let shard = Shard { table: self.table, partition };
         let is_trial = self.register.lock().is_trial;
@@ -309,6 +310,17 @@ impl Directories {
             found.register.lock().strays(partition).iter().copied().skip(from as usize),
         ))
     }
+}
+
+/// A worker that has erased some keys lists the others only for a snapshot at which every replica
+/// knows to do the same. Otherwise one might take a key for registered that the list had left out.
+fn since_erasure(ledger: &Ledger, table: TableId, status: ShardStatus) -> Result<ShardStatus> {
+    let since = ledger.removals(table).state().map_or(Snapshot::EMPTY, |it| it.erasing_since);
+    if since <= status.changed {
+        return Ok(status);
+    }
+    let mut later = ledger.shards(table, since)?.into_iter();
+    Ok(later.find(|later| later.partition == status.partition).unwrap_or(status))
 }
 
 fn total_rows(shards: &[ShardStatus]) -> u64 {

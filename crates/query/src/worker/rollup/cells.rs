@@ -1,12 +1,12 @@
 //! The contents of one page of a rollup, in memory.
 
 use arrow::{
-    array::{AsArray, RecordBatch, TimestampMicrosecondArray},
-    compute::{filter_record_batch, kernels::cmp::gt_eq},
+    array::{AsArray, BooleanArray, RecordBatch},
+    compute::filter_record_batch,
     datatypes::TimestampMicrosecondType,
 };
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::Result;
+use tallyfold_model::{Result, TimeSpan};
 
 use super::Layout;
 use crate::{cell_shape::Fit, error::OrModelError, fold::Cells};
@@ -53,17 +53,17 @@ impl PageCells {
         columns.flat_map(|it| it.as_primitive::<TimestampMicrosecondType>().values()).copied()
     }
 
-    /// Merges some states of the cells that a query wants into its groups. With `since`, the cells
-    /// of earlier buckets are left out.
+    /// Merges some states of the cells that a query wants into its groups. The cells of buckets that
+    /// begin at `skipped` times are left out.
     pub fn answer(
         &self,
         fit: &Fit,
         states: &[usize],
-        since: Option<i64>,
+        skipped: &[TimeSpan],
         into: &mut Cells,
     ) -> Result<()> {
         for keys in &self.keys {
-            let keys = since.map_or_else(|| Ok(keys.clone()), |since| from(since, keys))?;
+            let keys = without(skipped, keys)?;
             let (chosen, groups) = fit.choose(&keys)?;
             let states = states.iter().map(|&state| &self.cells.states()[state]);
             fit.sets.for_each(&groups, |keys| {
@@ -102,7 +102,11 @@ impl PageCells {
     }
 }
 
-fn from(since: i64, keys: &RecordBatch) -> Result<RecordBatch> {
-    let since = TimestampMicrosecondArray::new_scalar(since);
-    filter_record_batch(keys, &gt_eq(keys.column(0), &since).or_model()?).or_model()
+fn without(skipped: &[TimeSpan], keys: &RecordBatch) -> Result<RecordBatch> {
+    if skipped.is_empty() {
+        return Ok(keys.clone());
+    }
+    let is_kept = |bucket| !skipped.iter().any(|it| (it.first..=it.last).contains(&bucket));
+    let buckets = keys.column(0).as_primitive::<TimestampMicrosecondType>();
+    filter_record_batch(keys, &BooleanArray::from_unary(buckets, is_kept)).or_model()
 }

@@ -45,8 +45,9 @@ impl Lag {
 impl Past {
     fn step(&mut self, now: ShardReader, cursor: Snapshot) -> ShardReader {
         let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
-        // What was read under another floor, or before a loss, can be read no more.
-        past.retain(|then| then.floor() == now.floor() && then.losses() == now.losses());
+        // What was read under another floor, or before a loss or an erasure, can be read no more.
+        let terms = |reader: &ShardReader| (reader.floor(), reader.losses(), reader.erasing());
+        past.retain(|then| terms(then) == terms(&now));
         if Snapshot::EMPTY < due && due <= now.through() {
             let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();
             past.push_back(now.clone());

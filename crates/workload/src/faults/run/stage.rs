@@ -29,6 +29,8 @@ use crate::{
 const REPLACE_AFTER_MS: u64 = 12_000;
 /// So few that every partition seals an epoch during each fault.
 const EPOCH_BATCHES: u64 = 16;
+/// Short enough that most faults strike during an erasure.
+const ERASE_WITHIN_MS: u64 = 9_000;
 /// How long the cluster may take over anything that it must do by itself.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -52,6 +54,8 @@ impl Stage {
         spec.base_port = Some(base_port);
         spec.options.push(format!("--relay-base-port={relay_port}"));
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
+        // It comes first, so that the caller's own setting holds.
+        spec.options.insert(0, format!("--set=erase_within_ms={ERASE_WITHIN_MS}"));
         spec.options.push(format!("--set=epoch_batches={EPOCH_BATCHES}"));
         let cluster = block_in_place(|| LocalCluster::start(spec))?;
         let nodes = cluster.nodes()?;
