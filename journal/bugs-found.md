@@ -352,3 +352,12 @@ The bug came from a merge of two changes, and the stories asked only after the g
 **An epoch that had its rows and no manifest could not be given up.** After all of a partition's disks were rolled back, the table could never be listed again, and the cluster was never healthy. The stories destroyed rows, or rows and manifests, but never a manifest alone.
 
 **A worker named a home in another site** while its own site had no gateway, and the producer never came back. It now names itself.
+
+## While transactions joined the simulation
+
+**A scan of a shard left out rows with long texts** (12 of 60 seeds, before it was released). A tile whose texts are long is read in several slices, and `ShardReader::scan` took only the first.
+Queries read another way and were right. The audit, which reads every replica with that scan, missed rows as soon as the transactions' clients wrote such texts.
+No test of the scan had them. `a_scan_gives_all_the_slices_of_a_tile_with_long_texts` now does.
+
+**A long transaction could commit rows that no disk had** (by reading). Repair looks only after committed batches. If the replicas of a staged batch were replaced one after another
+while the transaction stayed open, the commit named copies that were gone. It now [asks the replicas first](writes.md#a-commit-counts-its-copies-again).

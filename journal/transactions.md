@@ -18,7 +18,7 @@ Queries in a transaction that has written pass the caches by, because these go b
 **Every statement is a transaction**, so the ledger has one command for all DDL. It still reads the four older commands from existing logs, and its checkpoints have not changed. An older node cannot read the new command,
 so the version between peers went from 5 to 6, and this upgrade cannot be a rolling one.
 
-**Rows** can join as another kind of step, which names copies that are already on their replicas.
+**Rows** are another kind of step, which names copies that are already on their replicas: see [writing through SQL](writes.md).
 
 **How it was checked.** [One test](../crates/postgres/clients/test_transactions.py) replaces tables in transactions while nodes are killed and paused, and looks for one that is lost, revived or seen in part.
 We also sent random sequences of statements to Tallyfold and to PostgreSQL 15, on both protocols, and compared results, SQLSTATEs and the transaction's status. Two differences showed, and both stay:
@@ -26,4 +26,4 @@ We also sent random sequences of statements to Tallyfold and to PostgreSQL 15, o
 - A view on a missing table, in a read-only transaction, is wrong twice. PostgreSQL names the table, and we name the mode.
 - After `AND CHAIN` ends a failed read-only transaction, PostgreSQL's next one may write. Ours stays read-only, which is what its manual says.
 
-**Left out.** `REPEATABLE READ` still gets a warning and reads the newest snapshot at each statement. HTTP has no transactions: it refuses `BEGIN`, and several statements in a request.
+**Left out.** HTTP has no transactions: it refuses `BEGIN`, and several statements in a request.

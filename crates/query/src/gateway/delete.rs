@@ -30,7 +30,8 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
         return Err(Error::new(Code::Unsupported, message));
     }
     if count.is_some() && statement.committed_width(table) < table.spec.columns.len() {
-        let message = format!("a transaction cannot DELETE from {name:?} after it has added a column");
+        let message =
+            format!("a transaction cannot DELETE from {name:?} after it has added a column");
         return Err(Error::new(Code::Unsupported, message));
     }
     let tables = Vec::from_iter(count.is_some().then(|| table.clone()));

@@ -51,7 +51,8 @@ impl Statement<'_> {
             let name = &table.spec.name;
             let is_truncated = transaction.deletions(id).any(|predicate| predicate.is_none());
             if !is_truncated && transaction.deletions(id).next().is_some() {
-                let message = format!("a transaction cannot read {name:?} after a DELETE; commit first");
+                let message =
+                    format!("a transaction cannot read {name:?} after a DELETE; commit first");
                 return Err(Error::new(Code::Unsupported, message));
             }
             let committed_width = (!is_truncated).then(|| self.committed_width(table));

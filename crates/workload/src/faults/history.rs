@@ -53,7 +53,7 @@ impl History {
             saves,
             asks,
             lists,
-transactions: Transactions::default(),
+            transactions: Transactions::default(),
             corrections: Vec::new(),
             corrected_asks: Vec::new(),
             faults,
