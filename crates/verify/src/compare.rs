@@ -16,6 +16,7 @@ use crate::{
     fetch::Rows,
     naive::Side,
     recompute::{opened, run},
+    ties,
 };
 
 /// The chance that one estimate misses its bound.
@@ -127,6 +128,12 @@ pub async fn judge(
         check.verdict.unchecked.push("the order of the rows, which rests on an estimate".into());
     }
     check.exact_columns(&truth, kept, is_order_sure, picked_by_estimate);
+    if !check.verdict.mismatches.is_empty() && ties::decide_the_answer(&plan, rows).await? {
+        let why =
+            "but rows tie in the order of a window or of DISTINCT ON; add a key to that order";
+        let Verdict { mismatches, unchecked, .. } = &mut check.verdict;
+        unchecked.extend(mismatches.drain(..).map(|mismatch| format!("{mismatch}, {why}")));
+    }
     for (at, column) in answer.columns.iter().enumerate().filter(|(_, column)| !column.exact) {
         match &column.bound {
             Some(bound) if bound.epsilon.is_some() => check.estimates(at, &least, &greatest),

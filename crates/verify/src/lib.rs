@@ -17,6 +17,7 @@ mod recompute;
 mod regression;
 #[cfg(test)]
 mod tests;
+mod ties;
 
 use std::ops::ControlFlow;
 

@@ -17,8 +17,9 @@ use datafusion::{
     execution::SessionStateBuilder,
     functions_aggregate::first_last::first_value_udaf,
     logical_expr::{
-        AggregateUDF, Expr, ExprSchemable, FetchType, LogicalPlan, Projection, SkipType,
-        WindowFunctionDefinition, expr::AggregateFunction, utils::grouping_set_to_exprlist,
+        AggregateUDF, Distinct, DistinctOn, Expr, ExprSchemable, FetchType, LogicalPlan,
+        Projection, SkipType, WindowFunctionDefinition, expr::AggregateFunction,
+        utils::grouping_set_to_exprlist,
     },
     optimizer::{Optimizer, analyzer::resolve_grouping_function::ResolveGroupingFunction},
     physical_plan::common::collect,
@@ -71,17 +72,22 @@ pub fn opened(plan: &LogicalPlan) -> Result<(LogicalPlan, Range<usize>)> {
 }
 
 fn with_sort_keys(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let named = |(at, key): (usize, &Expr)| key.clone().alias(format!("sort key {at}"));
+    if let LogicalPlan::Distinct(Distinct::On(on)) = plan
+        && on.sort_expr.is_some()
+    {
+        let DistinctOn { on_expr, mut select_expr, sort_expr, input, .. } = on.clone();
+        select_expr.extend(on_expr.iter().enumerate().map(named));
+        let widened = DistinctOn::try_new(on_expr, select_expr, sort_expr, input)?;
+        return Ok(LogicalPlan::Distinct(Distinct::On(widened)));
+    }
     let columns = |plan: &LogicalPlan| plan.schema().columns().into_iter().map(Expr::Column);
     let (shown, sorted) = match plan {
         LogicalPlan::Projection(projection) => (projection.expr.clone(), &*projection.input),
         _ => (columns(plan).collect(), plan),
     };
     let LogicalPlan::Sort(sort) = sorted else { return Ok(plan.clone()) };
-    let keys = sort
-        .expr
-        .iter()
-        .enumerate()
-        .map(|(at, key)| key.expr.clone().alias(format!("sort key {at}")));
+    let keys = sort.expr.iter().map(|key| &key.expr).enumerate().map(named);
     Ok(LogicalPlan::Projection(Projection::try_new(
         shown.into_iter().chain(keys).collect(),
         Arc::new(sorted.clone()),

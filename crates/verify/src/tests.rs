@@ -99,6 +99,28 @@ async fn ties_may_fall_either_way_but_the_order_counts() {
 }
 
 #[tokio::test]
+async fn rows_first_rows_and_windows_are_recomputed() {
+    let rows = "SELECT n FROM t WHERE n < 3";
+    accepts_only(rows, &[json!([[2], [1]])], &[json!([[1]]), json!([[1], [1]])]).await;
+
+    let last = "SELECT DISTINCT ON (k) n FROM t ORDER BY k, n DESC";
+    let wrong = [json!([[999], [997], [998]]), json!([[998], [999], [1000]])];
+    accepts_only(last, &[json!([[999], [1000], [998]])], &wrong).await;
+
+    let steps = "SELECT sum(step), count(*) FROM (SELECT n - lag(n) OVER (PARTITION BY k ORDER BY n) \
+        AS step, rank() OVER (PARTITION BY k ORDER BY x) FROM t) w";
+    accepts_only(steps, &[json!([["2991", 1000]])], &[json!([["2994", 1000]])]).await;
+}
+
+#[tokio::test]
+async fn a_row_that_only_a_tie_picked_is_not_called_wrong() {
+    let any = "SELECT DISTINCT ON (k) n FROM t WHERE k = 0 ORDER BY k, x";
+    let mut verdicts = [verdict(any, json!([[3]])).await, verdict(any, json!([[300]])).await];
+    verdicts.sort();
+    assert!(verdicts[0].starts_with("VERIFIED") && verdicts[1] == "VERIFIED IN PART");
+}
+
+#[tokio::test]
 async fn estimates_must_keep_their_bounds() {
     let one = |values: [i64; 2]| values.map(|value| json!([[value]]));
     accepts_only("SELECT approx_count_distinct(n) FROM t", &one([980, 1020]), &one([979, 1021]))
