@@ -17,7 +17,8 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
-    Fragment, Measure, Shape, Sieve, error_of,
+    Fragment, GroupingSet, Measure, Shape, Sieve, error_of,
+    lookup::{Lookup, Output, Side, SideName},
     names::FUNCTIONS,
     scalar, stream,
     types::{INTERVAL, TIMESTAMP},
@@ -32,6 +33,8 @@ const SHORT_BYTES: usize = 2 << 10;
 const GROUPS: u8 = 0;
 const ROWS: u8 = 1;
 const STREAM: u8 = 2;
+/// The sets follow this byte, and then the shape.
+const GROUPING_SETS: u8 = 15;
 
 // The first byte of an expression. The last four have a position added to them.
 const NOT: u8 = 0;
@@ -44,6 +47,7 @@ const FUNCTION: u8 = 6;
 const DECIMAL: u8 = 7;
 const OTHER_LITERAL: u8 = 8;
 const FAR_COLUMN: u8 = 9;
+const LOOKUP: u8 = 15;
 const LITERAL: u8 = 16;
 const OPERATOR: u8 = 32;
 const BUILTIN: u8 = 64;
@@ -88,6 +92,7 @@ impl Fragment {
         to.out.u8(VERSION);
         to.out.varint(self.table.0.into());
         to.list(&self.filter)?;
+        to.grouping_sets(&self.grouping_sets);
         match &self.shape {
             Shape::Groups { keys, measures } => {
                 to.out.u8(GROUPS);
@@ -149,6 +154,17 @@ struct Encoder<'a> {
 }
 
 impl Encoder<'_> {
+    fn grouping_sets(&mut self, sets: &[GroupingSet]) {
+        if !sets.is_empty() {
+            self.out.u8(GROUPING_SETS);
+            self.out.varint(sets.len() as u64);
+        }
+        for GroupingSet { left_out } in sets {
+            self.out.varint(left_out.len() as u64);
+            left_out.iter().for_each(|&at| self.out.varint(at as u64));
+        }
+    }
+
     fn sieve(&mut self, Sieve { having, order, limit }: &Sieve) -> Result<()> {
         self.list(having)?;
         self.list(order.iter().map(|(value, _)| value))?;
@@ -206,6 +222,7 @@ impl Encoder<'_> {
             Expr::Like(like @ Like { escape_char: None, case_insensitive: false, .. }) => {
                 self.node(&[LIKE, like.negated.into()], &[&like.expr, &like.pattern])
             }
+            _ if let Some((lookup, arguments)) = Lookup::of(expr) => self.lookup(lookup, arguments),
             Expr::ScalarFunction(call) => {
                 // The builtins for which no first byte is left go by name.
                 let mut numbered = scalar::builtins().iter().take((COLUMN - BUILTIN).into());
@@ -221,6 +238,27 @@ impl Encoder<'_> {
             }
             _ => Err(refuse()),
         }
+    }
+
+    fn lookup(&mut self, lookup: &Lookup, arguments: &[Expr]) -> Result<()> {
+        let SideName::Known(version) = lookup.side.name else {
+            return Err(Error::new(Code::Unsupported, "a join's small side has yet to be read"));
+        };
+        self.out.u8(LOOKUP);
+        let head = (version, lookup.keys, lookup.output);
+        self.out.bytes(&postcard::to_stdvec(&head).expect("it is plain data"));
+        self.list(arguments)?;
+        // The side's types travel as a NULL of each.
+        let nulls = lookup.side.types.iter().map(|it| ScalarValue::try_from(it).map(lit));
+        self.list(&nulls.collect::<Result<Vec<_>, _>>().map_err(error_of)?)?;
+
+        // Columns are written by position, so the types of the residual's do not matter here.
+        let pair = lookup.pair_schema(&vec![DataType::Null; arguments.len()]);
+        let mut residual =
+            Encoder { out: std::mem::replace(&mut self.out, Writer::new()), schema: &pair };
+        let outcome = residual.list(&lookup.residual);
+        self.out = residual.out;
+        outcome
     }
 
     fn literal(&mut self, value: &ScalarValue) -> Result<()> {
@@ -251,7 +289,11 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         table.ok_or_else(|| Error::new(Code::UnknownTable, format!("there is no table {id}")))?;
     let mut from = Decoder { input, schema: table.spec.arrow_schema() };
     let filter = from.list(0)?;
-    let shape = match from.input.u8()? {
+    let (grouping_sets, tag) = match from.input.u8()? {
+        GROUPING_SETS => (from.grouping_sets()?, from.input.u8()?),
+        tag => (Vec::new(), tag),
+    };
+    let shape = match tag {
         GROUPS => {
             let keys = from.list(0)?;
             let measures = (0..from.input.count()?).map(|_| {
@@ -275,13 +317,22 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
         STREAM => Shape::Stream(stream::wire::decode(&mut from.input, &from.schema)?.into()),
         _ => return Err(malformed()),
     };
-    let mut fragment = Fragment { table: id, filter, shape, sieve: Sieve::default() };
+    if !grouping_sets.iter().all(|set| fits(set, &shape)) {
+        return Err(malformed());
+    }
+    let mut fragment = Fragment { grouping_sets, ..Fragment::new(id, filter, shape) };
     let has_keys = matches!(&fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty());
     if has_keys && from.input.remaining() > 0 {
         from.schema = fragment.output_schema(table)?;
         fragment.sieve = from.sieve()?;
     }
     from.input.finish().map(|()| fragment)
+}
+
+/// Whether the shape has a first key for the set's number, and the keys that the set leaves out.
+fn fits(set: &GroupingSet, shape: &Shape) -> bool {
+    matches!(shape, Shape::Groups { keys, .. }
+        if keys.first() == Some(&lit(0i32)) && set.left_out.iter().all(|at| (1..keys.len()).contains(at)))
 }
 
 pub(crate) fn malformed() -> Error {
@@ -294,6 +345,15 @@ struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
+    fn grouping_sets(&mut self) -> Result<Vec<GroupingSet>> {
+        let count = self.input.count()?;
+        let set = |_| {
+            let left_out = (0..self.input.count()?).map(|_| self.input.count());
+            Ok(GroupingSet { left_out: left_out.collect::<Result<_>>()? })
+        };
+        (0..count).map(set).collect()
+    }
+
     fn sieve(&mut self) -> Result<Sieve> {
         let (mut having, values) = (self.list(0)?, self.list(0)?);
         if !matches!(self.types(&having)?[..], [] | [DataType::Boolean]) {
@@ -345,6 +405,7 @@ impl<'a> Decoder<'a> {
                 Expr::Like(Like::new(negated, text, self.expr(depth)?.into(), None, false))
             }
             FUNCTION => self.function(depth)?,
+            LOOKUP => self.lookup(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {
                 (precision @ 1..=38, scale) if scale <= precision => {
                     self.literal(&DataType::Decimal128(precision, scale as i8))?
@@ -379,6 +440,25 @@ impl<'a> Decoder<'a> {
             return Err(malformed());
         }
         Ok(function.call(arguments))
+    }
+
+    fn lookup(&mut self, depth: usize) -> Result<Expr> {
+        let (version, keys, output) =
+            postcard::from_bytes(self.input.bytes()?).map_err(|_| malformed())?;
+        let arguments = self.list(depth)?;
+        let given = self.types(&arguments)?;
+        let nulls = self.list(depth)?;
+        let side = Side { name: SideName::Known(version), types: self.types(&nulls)?.into() };
+        let keys_agree = given.get(..keys).is_some_and(|keys| side.types.starts_with(keys));
+        let is_beyond = matches!(output, Output::Column(at) if at >= side.types.len());
+        if !keys_agree || is_beyond || side.types.is_empty() || output == Output::In {
+            return Err(malformed());
+        }
+        let lookup = Lookup { side, keys, residual: None, output };
+        let rows = std::mem::replace(&mut self.schema, lookup.pair_schema(&given).into());
+        let residual = self.list(depth)?.pop();
+        self.schema = rows;
+        Ok(Lookup { residual, ..lookup }.call(arguments))
     }
 
     fn types<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<DataType>> {

@@ -63,6 +63,8 @@ pub enum Statistic {
     ArrayAgg,
     /// As [`Self::ArrayAgg`], with each pair once.
     ArrayAggDistinct,
+    /// The state itself, encoded, for a later step to merge with others before it is finished.
+    State(Kind),
 }
 
 /// The statistics of two variables, as the SQL standard defines them.
@@ -100,6 +102,7 @@ impl Statistic {
     /// The state that it is finished from.
     pub fn kind(&self) -> Kind {
         match self {
+            Self::State(kind) => *kind,
             Self::Count => Kind::Count,
             Self::Sum | Self::Avg => Kind::Sum,
             Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => Kind::Moments,
@@ -135,6 +138,7 @@ impl Statistic {
     pub fn result_type(&self, input: &DataType) -> Result<DataType> {
         self.kind().check_input(input)?;
         Ok(match self {
+            Self::State(_) => DataType::Binary,
             Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
             Self::RegrCount => DataType::Int64,
             Self::Regression(_) => DataType::Float64,

@@ -30,19 +30,21 @@ impl Run<'_> {
         &mut self,
         query: &PlannedQuery,
         session: &Session,
-        is_look_back: bool,
+        keeps_snapshot: bool,
     ) -> Result<(Rows, Vec<Missing>)> {
         loop {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
             let Some(raised) = raised else { return outcome };
-            if !is_look_back {
+            if !keeps_snapshot {
                 self.snapshot = self.snapshot.max(raised.version);
             }
             self.catalog = raised;
             self.left_out.clear();
             self.tables.clear();
+            self.is_pinned = false;
+            self.assumed_unchanged.clear();
         }
     }
 }
@@ -95,7 +97,12 @@ impl Shared {
     fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
         let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
         for table in raised.tables.values_mut() {
-            *table = newest.tables.get(&table.id).unwrap_or(table).clone();
+            // The query was planned for these columns, whatever they are called by now.
+            if let Some(now) = newest.tables.get(&table.id) {
+                let spec = table.spec.clone();
+                let history = table.history.clone();
+                *table = Arc::new(Table { spec, history, ..Table::clone(now) });
+            }
         }
         (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
     }

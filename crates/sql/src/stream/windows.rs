@@ -21,7 +21,7 @@ use datafusion::{
 };
 
 use super::{RankFunction, RowStream, Top, WindowPass, column_name};
-use crate::{Measure, cut::position};
+use crate::{Measure, cut::position, lookup::Lookup};
 
 /// How the name of a call's result begins. No name in a query can begin so.
 const RESULT: &str = "\0window ";
@@ -231,7 +231,7 @@ impl OpenPass {
 
 /// Whether an expression is carried to a pass as a column, rather than computed in it.
 pub(super) fn is_input(expr: &Expr) -> bool {
-    matches!(expr, Expr::Column(_))
+    matches!(expr, Expr::Column(_)) || Lookup::of(expr).is_some()
 }
 
 pub(super) fn column(position: usize) -> Expr {

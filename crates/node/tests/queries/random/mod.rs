@@ -4,6 +4,7 @@
 //! from one round is put to the test in the next. Some come while the rollups still lag.
 
 pub mod aggregates;
+pub mod joins;
 pub mod nested;
 mod postgres;
 mod query;
