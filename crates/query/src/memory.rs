@@ -89,6 +89,14 @@ impl Grant {
         }
         Err(self.memory.too_large("this query and those beside it need"))
     }
+
+    /// The same for a holder that can spill or do with less, and may stay for as long as a slow
+    /// client likes. It says whether the pool is at most half full, which leaves the rest to groups.
+    pub fn resize_modestly(&self, bytes: usize) -> bool {
+        let is_granted = self.resize(bytes).is_ok();
+        let is_plenty = self.memory.granted_bytes.load(Relaxed) <= self.memory.pool_bytes / 2;
+        is_granted && (is_plenty || bytes <= ALWAYS_GRANTED_BYTES)
+    }
 }
 
 impl Drop for Grant {

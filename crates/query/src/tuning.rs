@@ -211,8 +211,8 @@ pub mod sort {
     pub const SLICES_PER_RUN: usize = 2;
     /// A merge has one page of each run in memory.
     pub const RUN_PAGE_BYTES: usize = 32 << 10;
-    /// More runs than this are first merged into longer ones.
-    pub const MERGE_FAN_IN: usize = 128;
+    /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.
+    pub const MERGE_FAN_IN: usize = 32;
     /// For more rows of each key than this, cutoffs cost more than the sorting that they spare.
     pub const MOST_CUTOFF_RANKS: usize = 64;
 }
@@ -222,6 +222,10 @@ pub mod stream {
 
     /// The largest page. It is large enough that round trips take a small part of the time.
     pub const PAGE_BYTES: usize = 512 << 10;
+    /// To fill a page, a cursor looks through at most so many pages' worth of sorted rows.
+    pub const MOST_PAGES_READ: usize = 16;
+    /// What the pages of one stream may take on a gateway whose memory is scarce.
+    pub const SCARCE_PAGES_BYTES: usize = 512 << 10;
     /// What a row is taken to weigh before any has been seen. It is high, so that the first come soon.
     pub const FIRST_RANGE_ROW_BYTES: usize = 128;
     /// After a range that gave few rows, the next covers at most so many times more of the table.

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use arrow::{compute::SortOptions, datatypes::Field};
 use datafusion::{
     common::{
-        DFSchema,
+        DFSchema, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::{DataFusionError, Result},
     logical_expr::{
-        Aggregate, Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder,
-        SkipType, SortExpr, Subquery,
+        Aggregate, Distinct, Expr, ExprSchemable, FetchType, Filter, Limit, LogicalPlan,
+        LogicalPlanBuilder, SkipType, SortExpr, Subquery,
         expr::{Placeholder, WindowFunction},
         expr_rewriter::normalize_cols,
         lit,
@@ -27,9 +27,10 @@ use datafusion::{
 use tallyfold_model::{Error, Table};
 
 use crate::{
-    Fragment, Measure, RankFunction, Shape, Top, aggregate,
+    Fragment, Measure, RankFunction, Shape, Statistic, Top,
     error::{carry, unsupported},
     expand::call_of,
+    joins::combine,
     lookup::stages::Unstaged,
     session,
     shared_scans::share_scans,
@@ -423,21 +424,26 @@ impl Cutter {
         measures: Vec<Measure>,
         mut rows: Rows,
     ) -> Result<LogicalPlan> {
+        let schema = rows.schema()?;
         let windows = std::mem::take(&mut rows.windows);
         if windows.keeps_together(&keys) {
             let stream = windows.into_stream(keys, Some(measures))?;
             return self.slot(Shape::Stream(stream.into()), rows);
         }
-        let arguments = measures.iter().map(|measure| measure.argument.clone());
-        let columns = Vec::from_iter(keys.iter().cloned().chain(arguments).chain([lit(true)]));
-        let slot = self.slot(Shape::Stream(windows.into_stream(columns, None)?.into()), rows)?;
-        let mut columns = slot.schema().columns().into_iter().map(Expr::Column);
-        let keys = Vec::from_iter(columns.by_ref().take(keys.len()));
-        let measures = measures
-            .into_iter()
-            .zip(columns)
-            .map(|(measure, argument)| aggregate::call(measure.statistic, argument));
-        Aggregate::try_new(Arc::new(slot), keys, measures.collect()).map(LogicalPlan::Aggregate)
+        let key_count = keys.len();
+        let state_of = |measure: &Measure| Measure {
+            statistic: Statistic::State(measure.statistic.kind()),
+            argument: measure.argument.clone(),
+        };
+        let stream = windows.into_stream(keys, Some(measures.iter().map(state_of).collect()))?;
+        let slot = self.slot(Shape::Stream(stream.into()), rows)?;
+        let mut keys = Vec::from_iter(slot.schema().columns().into_iter().map(Expr::Column));
+        let merged = keys.split_off(key_count).into_iter().zip(measures).map(|(state, measure)| {
+            let no_value = lit(ScalarValue::try_from(measure.argument.get_type(&schema)?)?);
+            Ok(combine(&measure.statistic, state, no_value, lit(1i64)))
+        });
+        let merged = merged.collect::<Result<_>>()?;
+        Aggregate::try_new(Arc::new(slot), keys, merged).map(LogicalPlan::Aggregate)
     }
 
     fn first_rows(&mut self, step: &LogicalPlan, limit: &Limit, mut rows: Rows) -> Result<Part> {

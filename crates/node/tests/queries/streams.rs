@@ -210,9 +210,17 @@ async fn abandoned() -> Result<()> {
 async fn only_strays() -> Result<()> {
     let steps = "(SELECT meter, tick, v - lag(v, 1, 0) OVER (PARTITION BY meter ORDER BY tick) AS step FROM t) s";
     let steep = Vec::from_iter(truth(STEPS).into_iter().filter(|row| row[2] > 1_000_000));
+    let by_tick = |tick| {
+        let steps = truth(STEPS).into_iter().filter(move |row| row[1] == tick);
+        [tick, METERS, steps.map(|row| row[2]).max().expect("each tick has rows")]
+    };
     let by_meter = |meter| [meter, TICKS, value(meter, TICKS - 1)];
     let cases = [
         (format!("SELECT * FROM {steps} WHERE step > 1000000 ORDER BY 1, 2"), steep),
+        (
+            format!("SELECT tick, count(*), max(step) FROM {steps} GROUP BY 1 ORDER BY 1"),
+            (0..TICKS).map(by_tick).collect(),
+        ),
         (
             format!("SELECT meter, count(*), sum(step)::bigint FROM {steps} GROUP BY 1 ORDER BY 1"),
             (0..METERS).map(by_meter).collect(),

@@ -88,9 +88,19 @@ impl Cutoffs {
     }
 }
 
+/// The first 16 bytes, padded with zeros.
 fn prefix(row: &[u8]) -> u128 {
-    let mut first = [0; size_of::<u128>()];
-    let length = row.len().min(first.len());
-    first[..length].copy_from_slice(&row[..length]);
-    u128::from_be_bytes(first)
+    let first = &row[..row.len().min(size_of::<u128>())];
+    let padding_bits = 8 * (size_of::<u128>() - first.len()) as u32;
+    // Two words that may overlap are much quicker than a copy of unknown length.
+    match first.first_chunk().zip(first.last_chunk()) {
+        Some((&head, &tail)) => {
+            let [head, tail] = [head, tail].map(|word| u128::from(u64::from_be_bytes(word)));
+            head << u64::BITS | tail << padding_bits
+        }
+        None => first
+            .iter()
+            .fold(0, |so_far, &byte| so_far << 8 | u128::from(byte))
+            .unbounded_shl(padding_bits),
+    }
 }

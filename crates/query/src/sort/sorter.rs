@@ -62,7 +62,7 @@ impl Sorter {
             None => rows,
         };
         self.buffer.extend(&self.format.convert(rows)?);
-        let is_granted = self.grant.resize(self.heap_bytes()).is_ok();
+        let is_granted = self.grant.resize_modestly(self.heap_bytes());
         if !is_granted || self.cutoffs.as_ref().is_some_and(|it| it.heap_bytes() > self.run_bytes) {
             self.cutoffs = Cutoffs::new(&self.format)?;
         }
@@ -97,7 +97,7 @@ impl Sorter {
 
     fn end_last_run(&mut self) -> Result<()> {
         self.cutoffs = None;
-        if self.runs.is_empty() && self.grant.resize(self.buffer.size_bytes()).is_ok() {
+        if self.runs.is_empty() && self.grant.resize_modestly(self.buffer.size_bytes()) {
             self.runs
                 .push(SortedRun::InMemory(sorted_pages(mem::take(&mut self.buffer)).collect()));
             return Ok(());
@@ -109,7 +109,7 @@ impl Sorter {
         sorted_pages(mem::take(&mut self.buffer)).try_for_each(|page| self.writer.write(&page))?;
         self.runs.push(self.writer.end_run()?);
         // If even the cutoffs are too much, the next rows will find that out.
-        self.grant.resize(self.heap_bytes()).ok();
+        self.grant.resize_modestly(self.heap_bytes());
         Ok(())
     }
 

@@ -6,8 +6,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::{BooleanArray, RecordBatch},
-    compute::{concat_batches, filter_record_batch},
+    array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array},
+    buffer::BooleanBuffer,
+    compute::{concat_batches, filter_record_batch, partition, take},
 };
 use parking_lot::Mutex;
 use tallyfold_codec::{Tile, Writer};
@@ -30,7 +31,10 @@ use crate::{
     plan::Plan,
     sort::{Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
-    tuning::{stream::PAGE_BYTES, worker::ROWS_AT_ONCE},
+    tuning::{
+        stream::{MOST_PAGES_READ, PAGE_BYTES},
+        worker::ROWS_AT_ONCE,
+    },
 };
 
 /// All of one worker's open cursors, each with the time at which its lease was last renewed.
@@ -151,71 +155,76 @@ impl Worker {
 
     /// The rows from an offset on. The cursor is kept if more follow.
     async fn read_page(&self, ticket: Ticket, mut cursor: Cursor, offset: u64) -> Result<RowPage> {
-        let mut batches = Vec::new();
         loop {
-            let step = move || -> Result<_> {
-                let page = cursor.advance(offset, &mut batches)?;
-                Ok((page, cursor, batches))
-            };
             let page;
-            (page, cursor, batches) = self.tree.host.compute(step).await?;
+            (page, cursor) = self.tree.host.compute(move || (cursor.read(offset), cursor)).await;
             self.scanner.note_progress();
-            if let Some(page) = page {
+            let page = page?;
+            if cursor.position >= offset {
                 if !page.is_last {
                     self.cursors.0.lock().insert(ticket, (cursor, Instant::now()));
                 }
                 return Ok(page);
+            } else if page.is_last {
+                return Err(Error::corrupt("a replica has fewer rows than another has sent"));
             }
         }
     }
 }
 
 impl Cursor {
-    /// Adds some rows to `batches`, unless they lie before the offset. Gives them all once they are enough.
-    fn advance(&mut self, offset: u64, batches: &mut Vec<RecordBatch>) -> Result<Option<RowPage>> {
-        let mut rows = self.format.decode(&self.rows.next_page(self.page_bytes)?)?;
-        if let Some(ranker) = &mut self.ranker {
-            (rows, _) = ranker.keep_first(&rows)?;
-        }
-        let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
-        self.position += rows.num_rows() as u64;
-        if skipped < rows.num_rows() {
-            batches.push(rows.slice(skipped, rows.num_rows() - skipped));
-        }
-
-        let is_last =
-            self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished);
-        // Rows take less as columns, and a full page should need no second step.
-        let is_enough = 4 * batches.iter().map(batch_bytes).sum::<usize>() >= self.page_bytes;
-        if !is_last && !is_enough {
-            return Ok(None);
-        } else if self.position < offset {
-            return Err(Error::corrupt("a replica has fewer rows than another has sent"));
+    /// One step of work. The page is short or empty if most rows are not wanted, or lie before the offset.
+    fn read(&mut self, offset: u64) -> Result<RowPage> {
+        let mut batches = Vec::new();
+        let mut bytes = 0;
+        for _ in 0..MOST_PAGES_READ {
+            let mut rows = self.format.decode(&self.rows.next_page(self.page_bytes)?)?;
+            if let Some(ranker) = &mut self.ranker {
+                (rows, _) = ranker.keep_first(&rows)?;
+            }
+            let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
+            self.position += rows.num_rows() as u64;
+            bytes += batch_bytes(batches.push_mut(rows.slice(skipped, rows.num_rows() - skipped)));
+            // Rows take less as columns, and one full page should be enough.
+            if 4 * bytes >= self.page_bytes || self.is_finished() {
+                break;
+            }
         }
         let mut out = Writer::new();
-        out.rows(&concat_batches(&self.format.schema, &*batches).or_model()?)?;
-        Ok(Some(RowPage { rows: out.into_bytes().into(), is_last, rows_scanned: 0 }))
+        out.rows(&concat_batches(&self.format.schema, &batches).or_model()?)?;
+        Ok(RowPage { rows: out.into_bytes().into(), is_last: self.is_finished(), rows_scanned: 0 })
+    }
+
+    fn is_finished(&self) -> bool {
+        self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished)
     }
 }
 
 impl SortFold {
     fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
         let Some(strays) = &self.strays else { return Ok(rows) };
-        let mut is_stray = vec![true; rows.num_rows()];
+        let mut is_stray = BooleanBuffer::new_set(rows.num_rows());
         for (at, listed) in strays {
-            if listed.fingerprints.is_empty() {
-                is_stray.fill(false);
-                continue;
-            }
-            let fingerprints = fingerprint::of_column(rows.column(*at));
-            for (is_stray, fingerprint) in is_stray.iter_mut().zip(fingerprints) {
-                *is_stray &= listed.fingerprints.contains(fingerprint);
-            }
+            is_stray &= &are_listed(rows.column(*at), listed)?;
         }
-        let wants_strays = self.share == Share::Strays;
-        let is_own = Vec::from_iter(is_stray.into_iter().map(|it| it == wants_strays));
-        filter_record_batch(&rows, &BooleanArray::from(is_own)).or_model()
+        let is_own = if self.share == Share::Strays { is_stray } else { !&is_stray };
+        filter_record_batch(&rows, &is_own.into()).or_model()
     }
+}
+
+/// A tile has long runs of each key, so only the first row of each run is looked up.
+fn are_listed(keys: &ArrayRef, strays: &StraySet) -> Result<BooleanBuffer> {
+    if strays.fingerprints.is_empty() {
+        return Ok(BooleanBuffer::new_unset(keys.len()));
+    }
+    let runs = partition(std::slice::from_ref(keys)).or_model()?.ranges();
+    let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
+    let heads = take(keys, &heads, None).or_model()?;
+    let mut are_listed = BooleanBufferBuilder::new(keys.len());
+    for (run, fingerprint) in runs.iter().zip(fingerprint::of_column(&heads)) {
+        are_listed.append_n(run.len(), strays.fingerprints.contains(fingerprint));
+    }
+    Ok(are_listed.finish())
 }
 
 impl Fold for SortFold {

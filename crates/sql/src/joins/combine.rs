@@ -22,7 +22,7 @@ use tallyfold_summary::Statistic;
 
 use crate::{accumulator::Summarised, error::carry, scalar};
 
-pub(super) fn combine(statistic: &Statistic, state: Expr, value: Expr, repeats: Expr) -> Expr {
+pub(crate) fn combine(statistic: &Statistic, state: Expr, value: Expr, repeats: Expr) -> Expr {
     AggregateUDF::from(Combine(statistic.clone())).call(vec![state, value, repeats])
 }
 

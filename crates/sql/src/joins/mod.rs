@@ -23,6 +23,7 @@ mod pushdown;
 mod size;
 mod subqueries;
 
+pub(crate) use self::combine::combine;
 use std::sync::Arc;
 
 use datafusion::{

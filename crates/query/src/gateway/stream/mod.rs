@@ -28,11 +28,12 @@ use self::{
 };
 use super::{gathering::Scope, run::Run};
 use crate::{
+    memory::Grant,
     messages::{Piece, Privacy, Share, Task, Wording},
     plan::Plan,
     stream::{Pages, Rows, StreamPlan},
     tree::{Tree, is_out_of_reach},
-    tuning::stream::PAGE_BYTES,
+    tuning::stream::{PAGE_BYTES, SCARCE_PAGES_BYTES},
 };
 
 /// The fragment's rows. It returns once each partition has sent its first page or is left out.
@@ -69,6 +70,7 @@ async fn open_sources(
     let shares = Vec::from_iter(pieces.iter().flat_map(|piece| {
         shares_of(piece, &privacy, stream).iter().map(move |&share| (piece, share))
     }));
+    let (page_bytes, grant) = page_budget(&gateway.tree, shares.len());
     let terms = Arc::new(Terms {
         gateway: gateway.clone(),
         plan: plan.clone(),
@@ -81,7 +83,8 @@ async fn open_sources(
             privacy,
             extensions: Vec::new(),
         },
-        page_bytes: (gateway.tree.config.slice_bytes / shares.len().max(1)).min(PAGE_BYTES),
+        page_bytes,
+        _grant: grant,
         on_unreachable: run.on_unreachable,
         deadline: run.deadline,
         stats: run.stats.clone(),
@@ -106,6 +109,17 @@ async fn open_sources(
         run.react(unreached).await?;
         sources.retain(|source| !run.left_out.contains(&source.partition()));
     }
+}
+
+/// The size of each source's pages, and the memory for two of each: one in hand, and one ahead.
+fn page_budget(tree: &Tree, sources: usize) -> (usize, Grant) {
+    let grant = tree.memory.grant();
+    let mut all_bytes = tree.config.slice_bytes.min(sources * PAGE_BYTES);
+    if !grant.resize_modestly(2 * all_bytes) {
+        all_bytes = SCARCE_PAGES_BYTES;
+        grant.resize_modestly(2 * all_bytes);
+    }
+    (all_bytes / sources.max(1), grant)
 }
 
 /// The shares of a partition that may have rows.

@@ -37,6 +37,8 @@ pub struct Terms {
     pub stream: Arc<StreamPlan>,
     pub task: Task,
     pub page_bytes: usize,
+    /// For those pages.
+    pub _grant: Grant,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
