@@ -29,7 +29,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use super::{SortKey, WindowPass, column_name};
+use super::{SortKey, WindowPass, column_name, frames::FrameAggregate};
 use crate::{
     aggregate, batch_bytes,
     error::carry,
@@ -54,6 +54,7 @@ pub(crate) async fn run(
     let compile = |call| create_window_expr(call, &columns, &PROPERTIES, &Default::default());
     let functions = Functions {
         calls: pass.calls.iter().map(compile).collect::<Result<_>>()?,
+        aggregates: pass.calls.iter().map(|call| FrameAggregate::of(call, &columns)).collect(),
         order: pass.order.clone(),
         input,
         windowed: windowed.clone(),
@@ -84,6 +85,8 @@ fn following_steps(pass: &WindowPass, windowed: SchemaRef) -> Result<LogicalPlan
 #[derive(Clone)]
 struct Functions {
     calls: Vec<Arc<dyn WindowExpr>>,
+    /// For each call, a quicker way to evaluate it on whole partitions, if there is one.
+    aggregates: Vec<Option<FrameAggregate>>,
     order: Vec<SortKey>,
     input: SchemaRef,
     windowed: SchemaRef,
@@ -140,8 +143,11 @@ impl Functions {
     }
 
     fn partition_keys(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
-        let keys = &self.order[..self.calls[0].partition_by().len()];
-        keys.iter().map(|&(at, _)| rows.column(at).clone()).collect()
+        self.first_sort_keys(rows, self.calls[0].partition_by().len())
+    }
+
+    fn first_sort_keys(&self, rows: &RecordBatch, count: usize) -> Vec<ArrayRef> {
+        self.order[..count].iter().map(|&(at, _)| rows.column(at).clone()).collect()
     }
 
     /// The last row of a batch at which one partition ends and another begins.
@@ -168,15 +174,19 @@ impl Functions {
         let rows = concat_batches(&self.input, &batches)?;
         drop(batches);
         let partitions = match &self.partition_keys(&rows)[..] {
-            [] => vec![rows.clone()],
-            keys => {
-                let ranges = partition(keys)?.ranges().into_iter();
-                ranges.map(|range| rows.slice(range.start, range.len())).collect()
-            }
+            [] => Vec::from_iter(std::iter::once(0..rows.num_rows())),
+            keys => partition(keys)?.ranges(),
         };
+        let key_count = self.calls[0].partition_by().len() + self.calls[0].order_by().len();
+        let sort_keys = self.first_sort_keys(&rows, key_count);
         let mut columns = rows.columns().to_vec();
-        for call in &self.calls {
-            let results = partitions.iter().map(|rows| call.evaluate(rows));
+        for (call, aggregate) in self.calls.iter().zip(&self.aggregates) {
+            if let Some(aggregate) = aggregate {
+                columns.push(aggregate.evaluate(&rows, &partitions, &sort_keys)?);
+                continue;
+            }
+            let results =
+                partitions.iter().map(|it| call.evaluate(&rows.slice(it.start, it.len())));
             let results = results.collect::<Result<Vec<_>>>()?;
             columns.push(concat(&Vec::from_iter(results.iter().map(|it| &**it as &dyn Array)))?);
         }

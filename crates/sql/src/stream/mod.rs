@@ -2,10 +2,12 @@
 //! results of window functions.
 //!
 //! This file has the description that workers are sent. `windows` builds its window passes while a
-//! plan is cut, `cut` gives a stream its slot, `wire` encodes it, and `evaluate` runs one pass.
+//! plan is cut, `cut` gives a stream its slot, `wire` encodes it, and `evaluate` runs one pass,
+//! with the help of `frames`.
 
 pub(crate) mod cut;
 pub(crate) mod evaluate;
+mod frames;
 pub(crate) mod windows;
 pub(crate) mod wire;
 

@@ -33,6 +33,8 @@ const BY_POSITION: &[(&str, &str)] = &[
     ("sum(@)", "ROWS UNBOUNDED PRECEDING"),
     ("sum(@) FILTER (WHERE flag)", "ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING"),
     ("max(@)", "ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING"),
+    ("count(@)", "ROWS BETWEEN 2 FOLLOWING AND 5 FOLLOWING"),
+    ("var_pop(@)", "ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING"),
 ];
 /// Those that give the same to all rows that tie.
 const BY_VALUE: &[(&str, &str)] = &[
