@@ -191,10 +191,19 @@ impl Cutter {
             let step = step.map_children(|input| self.results(input).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
-        let (input, mut groups) = match self.part(input.clone())? {
-            Part::Rows(rows) => return self.over_rows(&step, input.schema(), rows),
-            Part::Results(input, groups) => (input, groups),
-        };
+        match self.part(input.clone())? {
+            Part::Rows(rows) => self.over_rows(&step, input.schema(), rows),
+            Part::Results(input, groups) => self.over_results(step, input, groups),
+        }
+    }
+
+    /// A step whose one input has been cut.
+    fn over_results(
+        &mut self,
+        step: LogicalPlan,
+        input: LogicalPlan,
+        mut groups: Option<Groups>,
+    ) -> Result<Part> {
         let schema = input.schema().clone();
         let step = match (step, &mut groups) {
             (LogicalPlan::Filter(filter), Some(from)) => {
@@ -255,7 +264,7 @@ impl Cutter {
                         && can_rank_at_gateway(&rows, &ranked.rank)
                 });
                 if let Some(ranked) = ranked {
-                    return self.first_of_each_key(step, ranked, rows);
+                    return self.filter_on_rank(step, ranked, rows);
                 }
                 for condition in conditions {
                     rows.filter.extend(rows.windows.add_filter(condition));
@@ -299,12 +308,10 @@ impl Cutter {
                 rows.order = order;
                 let top =
                     Top { keys: on.on_expr.len(), limit: 1, ranking: RankFunction::RowNumber };
-                return Ok(Part::Results(
-                    self.streamed(rows, step.schema(), Some(top), None)?,
-                    None,
-                ));
+                let (first, groups) = self.first_of_each_key(rows, step.schema(), top, None)?;
+                return Ok(Part::Results(first, groups));
             }
-            _ => return self.over_stream(step, rows, None, None),
+            _ => return self.over_stream(step, rows, None),
         }
         Ok(Part::Rows(rows))
     }
@@ -324,31 +331,38 @@ impl Cutter {
     }
 
     /// Has the gateway run a step on the streamed rows of its input.
-    fn over_stream(
+    fn over_stream(&mut self, step: &LogicalPlan, rows: Rows, top: Option<Top>) -> Result<Part> {
+        let input = self.streamed(rows, step.inputs()[0].schema(), top, None)?;
+        self.over_results(step.clone(), input, None)
+    }
+
+    /// As [`Self::streamed`]. The rows of a key are like a group, in that a later filter on the key
+    /// can move into the fragment.
+    fn first_of_each_key(
         &mut self,
-        step: &LogicalPlan,
         rows: Rows,
-        top: Option<Top>,
+        names: &DFSchema,
+        top: Top,
         rank: Option<&Expr>,
-    ) -> Result<Part> {
-        let input = self.streamed(rows, step.inputs()[0].schema(), top, rank)?;
-        let step = step.clone().map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
-        Ok(Part::Results(self.at_gateway(step)?, None))
+    ) -> Result<(LogicalPlan, Option<Groups>)> {
+        let is_key = |column: &Expr| rows.order[..top.keys].iter().any(|key| key.expr == *column);
+        let groups = rows.windows.is_empty().then(|| Groups {
+            fragment: self.fragments.len(),
+            columns: rows.columns.iter().map(|it| is_key(it).then(|| it.clone())).collect(),
+            trail: None,
+        });
+        Ok((self.streamed(rows, names, Some(top), rank)?, groups))
     }
 
     /// A filter that bounds a rank, as in `WHERE row_number <= 3`.
-    fn first_of_each_key(
-        &mut self,
-        filter: &LogicalPlan,
-        ranked: Ranked,
-        rows: Rows,
-    ) -> Result<Part> {
+    fn filter_on_rank(&mut self, filter: &LogicalPlan, ranked: Ranked, rows: Rows) -> Result<Part> {
         let Ranked { earlier, order, top, rank, is_whole_filter } = ranked;
         let rows = Rows { windows: earlier, order, ..rows };
-        if !is_whole_filter {
-            return self.over_stream(filter, rows, Some(top), Some(&rank));
+        let (first, groups) = self.first_of_each_key(rows, filter.schema(), top, Some(&rank))?;
+        match is_whole_filter {
+            true => Ok(Part::Results(first, groups)),
+            false => self.over_results(filter.clone(), first, groups),
         }
-        Ok(Part::Results(self.streamed(rows, filter.schema(), Some(top), Some(&rank))?, None))
     }
 
     /// An expression of a step, in terms of the table's columns and of earlier stages' results.
@@ -450,7 +464,7 @@ impl Cutter {
         let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
             (limit.get_skip_type()?, limit.get_fetch_type()?)
         else {
-            return self.over_stream(step, rows, None, None);
+            return self.over_stream(step, rows, None);
         };
         let needed = skip.saturating_add(fetch);
         if skip == 0 && fetch >= NO_LIMIT {
@@ -458,7 +472,7 @@ impl Cutter {
         } else if needed > MOST_GATHERED_ROWS || !rows.windows.is_empty() {
             let top = Top { keys: 0, limit: needed, ranking: RankFunction::RowNumber };
             let top = (!rows.order.is_empty() || !rows.windows.is_empty()).then_some(top);
-            return self.over_stream(step, rows, top, None);
+            return self.over_stream(step, rows, top);
         }
         let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
         let mut columns = Vec::new();

@@ -40,6 +40,7 @@ const ROWS: &str = "SELECT meter, tick, v FROM t";
 const IN_ORDER: &str = "SELECT meter, tick, v FROM t ORDER BY meter, tick";
 const STEPS: &str =
     "SELECT meter, tick, v - lag(v, 1, 0) OVER (PARTITION BY meter ORDER BY tick) FROM t";
+const JOINED: &str = "SELECT meter, tick, v FROM t JOIN meters USING (meter)";
 const LAST: &str = "SELECT DISTINCT ON (meter) meter, tick, v FROM t ORDER BY meter, tick DESC";
 
 type Row = [i64; 3];
@@ -74,6 +75,9 @@ async fn filled(placement: &str) -> Result<Cluster> {
         }
         cluster.save("t", &format!("p{producer}"), seq as u64, &csv).await?;
     }
+    cluster.ask("CREATE TABLE meters (meter BIGINT)", None).await?;
+    let meters: String = (0..METERS).map(|meter| format!("{meter}\n")).collect();
+    cluster.save("meters", "p", 0, &format!("meter\n{meters}")).await?;
     catch_up().await;
     Ok(cluster)
 }
@@ -101,7 +105,7 @@ async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<Row
 /// Reads the rest of an answer, holds all of it to the truth, and gives the bytes that it moved.
 async fn check(sql: &str, (mut answer, mut got): (Answer, Vec<Row>)) -> Result<u64> {
     while read_some(&mut answer, &mut got).await? {}
-    if sql == ROWS || sql == STEPS {
+    if [ROWS, STEPS, JOINED].contains(&sql) {
         got.sort_unstable();
     }
     ensure!(got == truth(sql), "{sql}: the {} rows are wrong, or out of order", got.len());
@@ -109,11 +113,14 @@ async fn check(sql: &str, (mut answer, mut got): (Answer, Vec<Row>)) -> Result<u
 }
 
 async fn a_death() -> Result<()> {
-    for (sql, placement) in [(ROWS, "packed"), (IN_ORDER, "scattered"), (STEPS, "packed")] {
+    let cases = [(ROWS, "packed"), (IN_ORDER, "scattered"), (STEPS, "packed"), (JOINED, "packed")];
+    for (sql, placement) in cases {
         for (victim, hangs) in [(NodeId(3), false), (NodeId(6), true)] {
             let cluster = filled(placement).await?;
             let begun = begun(&cluster, question(sql)).await?;
             let stats = begun.0.stats.clone();
+            // Whatever the query needs must outlast a client that takes its time.
+            sleep(Duration::from_secs(80)).await;
             let before = stats.tree().len();
             if hangs {
                 cluster.wires.pause(victim)
@@ -249,6 +256,14 @@ async fn only_first_rows() -> Result<()> {
         let all = check(IN_ORDER, begun(&cluster, question(IN_ORDER)).await?).await?;
         let last = check(LAST, begun(&cluster, question(LAST)).await?).await?;
         ensure!(last * 7 < all, "{placement}: {last} bytes for the last rows, and {all} for all");
+        let ranked = "SELECT *, rank() OVER (PARTITION BY meter ORDER BY tick DESC) AS r FROM t";
+        for one in [
+            format!("SELECT * FROM ({LAST}) l WHERE meter = 77"),
+            format!("SELECT meter, tick, v FROM ({ranked}) l WHERE r = 1 AND meter = 77"),
+        ] {
+            let (answer, got) = begun(&cluster, question(&one)).await?;
+            ensure!(got == [truth(LAST)[77]] && answer.stats.bytes_moved() * 3 < last, "{one}");
+        }
     }
     Ok(())
 }

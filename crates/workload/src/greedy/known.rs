@@ -191,6 +191,25 @@ fn on_workers() -> Vec<(&'static str, String)> {
             "wide rows",
             format!("SELECT {} FROM t LIMIT 200000", list(300, |n| format!("note || '{n}'"))),
         ),
+        (
+            "wide rows in order",
+            format!(
+                "SELECT {} FROM t ORDER BY x OFFSET 1000000",
+                list(300, |n| format!("note || '{n}'"))
+            ),
+        ),
+        (
+            "a running median of rows",
+            "SELECT max(m) FROM (SELECT median(x) OVER (PARTITION BY k ORDER BY id) m FROM t) w"
+                .into(),
+        ),
+        (
+            "many orders of rows",
+            format!(
+                "SELECT {} FROM t OFFSET 1000000",
+                list(60, |n| format!("lag(note) OVER (ORDER BY x * {n})"))
+            ),
+        ),
     ]
 }
 

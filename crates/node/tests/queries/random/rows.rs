@@ -73,7 +73,10 @@ pub fn draw(chance: &mut Chance, table: &Table) -> String {
                 ),
                 name => format!("{name}() OVER (PARTITION BY {key} ORDER BY {order})"),
             };
-            let bound = pick(chance, &["= 1", "<= 2", "< 4", "= 2", "<= 3 AND r > 1", "<= 100"]);
+            let bound = pick(
+                chance,
+                &["= 1", "<= 2", "< 4", "= 2", "<= 3 AND r > 1", "<= 100", "< 3 AND k IS NOT NULL"],
+            );
             let ranked = format!("SELECT {first_key} AS k, {value} AS v, {rank} AS r {from}");
             format!("SELECT k AS c0, v AS c1, r AS c2 FROM ({ranked}) w WHERE r {bound}")
         }
