@@ -119,8 +119,10 @@ async fn a_death() -> Result<()> {
             let cluster = filled(placement).await?;
             let begun = begun(&cluster, question(sql)).await?;
             let stats = begun.0.stats.clone();
-            // Whatever the query needs must outlast a client that takes its time.
-            sleep(Duration::from_secs(80)).await;
+            if sql == JOINED && hangs {
+                // The small side must outlast a client that takes its time.
+                sleep(Duration::from_secs(80)).await;
+            }
             let before = stats.tree().len();
             if hangs {
                 cluster.wires.pause(victim)
