@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::DataType};
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use tallyfold_host::aside;
@@ -230,7 +230,11 @@ impl Front {
         let status = if needs_survey { Some(self.steward.status().await) } else { None };
         let now_micros = self.host.wall_clock_micros();
         let running = may_see_cluster.map(|()| self.running.all()).unwrap_or_default();
-        let tables = move || system::tables(status.as_ref(), &running, now_micros);
+        let erasures = match named.contains("system.erasures") {
+            true => self.ledger.newest().and_then(|_| self.steward.erasures().map(Ok)).await?,
+            false => Vec::new(),
+        };
+        let tables = move || system::tables(status.as_ref(), &erasures, &running, now_micros);
         let system =
             System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };
         self.sandboxed.plan_system(&question.sql, &catalog, &system, now_micros).await

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, TableId,
+    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, Snapshot,
+    TableId,
 };
 
 use super::{
@@ -86,6 +87,13 @@ impl LedgerClient {
         match self {
             Self::Gateway { ledger, .. } => ledger.commit_with(commit, clause).await,
             Self::Worker(worker) => worker.commit(commit, clause).await,
+        }
+    }
+
+    pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.removals(table).retract(batch).await,
+            Self::Worker(worker) => worker.retract(table, batch).await,
         }
     }
 

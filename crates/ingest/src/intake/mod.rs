@@ -22,24 +22,18 @@ mod writer;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
 use tallyfold_ledger::{Clause, Ledger, too_old};
-use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Entry, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
-use tallyfold_store::Wanted;
 
 pub use self::stage::StagedBatch;
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
     stage::SqlProducer, window::Window, writer::Writer,
 };
-use crate::{
-    Config, DeltaBases, Format, Relay,
-    budget::ByteBudget,
-    copies::{self, Fetch},
-};
+use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;
@@ -248,7 +242,8 @@ impl Intake {
         body: &Bytes,
     ) -> Result<Receipt> {
         // Only a shortcut: if this node cannot tell, the commit will.
-        let saved = match self.0.ledger.may_be_replay(table.id, batch) {
+        let is_replacement = matches!(clause, Some(Clause::Replaces(_)));
+        let saved = match !is_replacement && self.0.ledger.may_be_replay(table.id, batch) {
             true => self.0.ledger.find(table.id, batch).await.unwrap_or_default(),
             false => None,
         };
@@ -262,46 +257,19 @@ impl Intake {
         }
     }
 
-    /// The rows of a saved batch, proven against the ledger's digest.
-    pub async fn fetch(&self, table: &str, batch: &BatchId) -> Result<RecordBatch> {
+    /// Has a saved batch stop counting, and gives the first snapshot that does without it. It is safe
+    /// to repeat, and the batch's identity stays taken.
+    pub async fn retract(&self, table: &str, batch: &BatchId) -> Result<Snapshot> {
         let ledger = &self.0.ledger;
-        ledger.newest().await?;
-        let table = ledger.catalog().table(table)?.clone();
-        let (partition, entry) = ledger.find(table.id, batch).await?.ok_or_else(|| {
-            Error::new(
-                Code::UnknownBatch,
-                format!("batch {batch} has not been saved, or has expired or been given up"),
-            )
-        })?;
-        let shard = Shard { table: table.id, partition };
-        let rows = self.0.read_copy(&table, shard, (&entry).into()).await;
-        rows.ok_or_else(|| {
-            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
-        })
-    }
-}
-
-impl Shared {
-    /// The rows of a copy, from the first holder that has a good one.
-    async fn read_copy(
-        &self,
-        table: &Arc<Table>,
-        shard: Shard,
-        wanted: Wanted,
-    ) -> Option<RecordBatch> {
-        let fetch = Fetch { shard, wanted: vec![wanted] };
-        let holders = copies::holders(&self.net, &self.ledger.layout(), shard);
-        let tries = Fetch::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
-        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
-            let reply = fetch.ask(&self.net, holder, timeout).await;
-            let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
-            let table = table.clone();
-            let decode = move || copies::decode(&table, &copy, wanted.digest);
-            if let Ok(rows) = self.host.compute(decode).await {
-                return Some(rows);
-            }
+        let retracting = async {
+            ledger.newest().await?;
+            ledger.retract(ledger.catalog().table(table)?.id, batch).await
+        };
+        tokio::select! {
+            biased;
+            verdict = retracting => verdict,
+            error = ledger.cut_off() => Err(error),
         }
-        None
     }
 }
 

@@ -1,8 +1,9 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit is recognised by its batch's identity, fences, floors, seals and offsets only ever rise, and a home is
-//! claimed only once. Every other change carries a nonce, and the state remembers the answers that it
+//! commit or a retraction is recognised by its batch's identity. Fences, floors, seals, offsets and
+//! erasures only ever rise, and a home is claimed only once.
+//! Every other change carries a nonce, and the state remembers the answers that it
 //! gave lately.
 
 mod alter;
@@ -19,6 +20,7 @@ mod homes;
 mod layout;
 mod losses;
 mod offsets;
+mod removals;
 mod seats;
 mod staged;
 #[cfg(test)]
@@ -33,8 +35,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Result, Shard,
-    Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
+    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Removals,
+    Result, Shard, Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub use alter::AlterTable;
@@ -49,6 +51,8 @@ pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets};
+pub(crate) use removals::Retraction;
+pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, choose_voters};
 pub use staged::Staged;
 pub use transaction::{Step, Transaction};
@@ -96,6 +100,14 @@ pub(crate) enum Command {
     Advance(Advance),
     /// Says that this time has come, for a hidden table's grace period.
     Purge(TableId, i64),
+    Retract(Retraction),
+    /// A `CheckedCommit` and a `Retract`, of which both take effect or neither.
+    Replace {
+        commit: Commit,
+        checked: Snapshot,
+        retraction: Retraction,
+    },
+    Erase(TableId, ErasureStep),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -129,7 +141,7 @@ pub(crate) enum Done {
     Changed(Snapshot),
     Writer(WriterId),
     Home(Option<PartitionId>),
-    /// Batches have been sealed that the commit's sender did not check.
+    /// What the sender looked up is out of date: batches have been sealed or removed since.
     CheckAgain,
     /// The producer is not at the offset that the commit begins at.
     WrongOffset {
@@ -164,6 +176,8 @@ pub(crate) struct State {
     forgotten: Snapshot,
     seals: BTreeMap<TableId, Arc<TableSeals>>,
     pub offsets: BTreeMap<TableId, Offsets>,
+    /// Of the tables from which anything was ever removed.
+    pub removals: BTreeMap<TableId, Arc<Removals>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,7 +204,15 @@ impl State {
             Command::CommitWith { commit, checked, clause: Clause::FromOffset(from) } => {
                 return self.commit_from_offset(at, commit, checked, from, records);
             }
+            Command::CommitWith { clause: Clause::Replaces(_), .. } => {
+                return Ok(Err(Error::new(Code::Internal, "the replaced batch was not looked up")));
+            }
             Command::Advance(advance) => return Ok(self.advance(at, advance)),
+            Command::Retract(retraction) => return self.retract(at, retraction, records).map(Ok),
+            Command::Replace { commit, checked, retraction } => {
+                return self.replace(at, (commit, checked), retraction, records);
+            }
+            Command::Erase(table, step) => self.erase(at, table, step),
             Command::Close(closing) => self.close(at, closing, records),
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {

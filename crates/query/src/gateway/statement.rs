@@ -145,6 +145,11 @@ impl<'a> Statement<'a> {
                 insert: Some(insert),
                 ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
             },
+            Planned::Change(tallyfold_sql::Statement::Delete(delete)) => {
+                let deleting =
+                    timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));
+                deleting.await.map_err(|_| self.question.too_late())??
+            }
             Planned::Change(change) => {
                 let changing = self.gateway.run_ddl(&change, &self.catalog, self.question);
                 let outcome = timeout_at(self.deadline, Box::pin(changing)).await;
@@ -168,7 +173,7 @@ impl<'a> Statement<'a> {
         Ok(self.hand_over(answer))
     }
 
-    fn start(&self) -> Result<Run<'a>> {
+    pub fn start(&self) -> Result<Run<'a>> {
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
         Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)

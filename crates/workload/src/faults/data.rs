@@ -30,17 +30,19 @@ pub const DISTRICTS: &[&str] = &["Altona", "Zoo", "east end", "o'hare", "Åre"];
 /// Words that are awkward to quote.
 pub const TARIFFS: &[&str] = &["", " padded ", "NULL", "a,b", "say \"hi\"", "two\nlines", "夜"];
 
-/// The two tables. They have the same columns, and batches of the same names.
+/// The tables. They have the same columns, and batches of the same names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Table {
     /// Packed by district, with a rollup from the start.
     Packed,
     /// Spread over all partitions. It gets its rollup in the middle of the run.
     Scattered,
+    /// Like the first, but its batches are retracted and replaced, and its rows deleted.
+    Corrected,
 }
 
 impl Table {
-    /// Both.
+    /// Those to which the fault run only adds rows.
     pub const ALL: [Self; 2] = [Self::Packed, Self::Scattered];
 
     /// Its name in SQL.
@@ -48,6 +50,7 @@ impl Table {
         match self {
             Self::Packed => "packed",
             Self::Scattered => "scattered",
+            Self::Corrected => "corrected",
         }
     }
 
@@ -56,7 +59,7 @@ impl Table {
         let columns =
             Column::ALL.map(|column| format!("{} {}", column.name(), column.kind().sql()));
         let placement = match self {
-            Self::Packed => "cluster_by = 'district'",
+            Self::Packed | Self::Corrected => "cluster_by = 'district'",
             Self::Scattered => "placement = 'scattered'",
         };
         let (name, columns) = (self.name(), columns.join(", "));
@@ -203,6 +206,13 @@ pub struct Identity {
     pub producer: u32,
     /// The batch's number.
     pub seq: u64,
+}
+
+impl Identity {
+    /// The producer's name.
+    pub fn producer_name(&self) -> String {
+        format!("p{}", self.producer)
+    }
 }
 
 impl std::fmt::Display for Identity {

@@ -24,6 +24,7 @@ pub struct StoredRollup {
     /// For each state, whether it is kept in the numbers of the manifest's dictionary of its column.
     pub is_numbered: Vec<bool>,
     floor: Floor,
+    as_of: Snapshot,
     pages: BTreeMap<PageKey, StoredPage>,
 }
 
@@ -57,7 +58,8 @@ impl Rollup {
         };
         let pages: BTreeMap<_, _> = stored.pages.iter().map(|(key, it)| (*key, page(it))).collect();
         self.lost.lock().extend(pages.values().filter_map(Page::blob).filter(|&it| !has_file(it)));
-        *self.table.write() = PageTable { through: untimed.through, floor: stored.floor, pages };
+        *self.table.write() =
+            PageTable { through: untimed.through, floor: stored.floor, as_of: stored.as_of, pages };
     }
 
     /// What a checkpoint would spare a restart, and what it would have to encode.
@@ -81,7 +83,9 @@ impl Rollup {
             pages
                 .insert(key, StoredPage { through: page.through, changed: page.changed, contents });
         }
+        let as_of = self.as_of();
         Ok(StoredRollup {
+            as_of,
             view: self.layout.id,
             plan: self.layout.plan_hash(),
             is_numbered: self.layout.lineages.iter().map(Option::is_some).collect(),

@@ -1,0 +1,148 @@
+//! Takes removed rows out of a rollup.
+//!
+//! Nothing can be subtracted from a minimum or a sketch. So the buckets that a removal touches are cut
+//! out of their pages and become empty pages of their own, which are then behind like any others: a
+//! query scans their times, and `advance` folds them again.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Extent, Result, Snapshot, TimeSpan};
+use tallyfold_store::ShardReader;
+
+use super::{
+    PageCells, Rollup,
+    pages::{Contents, Page, PageTable},
+};
+use crate::grain::Grain;
+
+/// The buckets that have some of the times of these rows, in order, with no two ranges that overlap.
+pub fn touched_buckets(grain: Option<Grain>, removed: &[Extent]) -> Vec<TimeSpan> {
+    let Some(grain) = grain else { return Vec::new() };
+    let widened = removed.iter().filter_map(|extent| extent.times).map(|times| TimeSpan {
+        first: grain.round_down(times.first).unwrap_or(i64::MIN),
+        last: grain.bucket_of(times.last).map_or(i64::MAX, |bucket| bucket.last),
+    });
+    let mut ranges = Vec::from_iter(widened.filter(|range| range.first <= range.last));
+    ranges.sort_by_key(|range| range.first);
+    ranges.dedup_by(|next, kept| {
+        let overlaps = kept.overlaps(*next);
+        *kept = if overlaps { kept.hull(*next) } else { *kept };
+        overlaps
+    });
+    ranges
+}
+
+/// The parts of `times` that lie in none of some ranges, which are in order.
+pub fn outside(times: TimeSpan, ranges: &[TimeSpan]) -> Vec<TimeSpan> {
+    let mut parts = Vec::new();
+    let mut first = Some(times.first);
+    for range in ranges.iter().filter(|range| range.overlaps(times)) {
+        let before = first.filter(|&first| first < range.first);
+        parts.extend(before.map(|first| TimeSpan { first, last: range.first - 1 }));
+        first = range.last.checked_add(1);
+    }
+    let rest = first.filter(|&first| first <= times.last);
+    parts.extend(rest.map(|first| TimeSpan { first, ..times }));
+    parts
+}
+
+impl Rollup {
+    /// See [`PageTable::as_of`].
+    pub fn as_of(&self) -> Snapshot {
+        self.table.read().as_of
+    }
+
+    /// Brings the pages to the reader's last removal. Until that is done queries leave out the same
+    /// buckets themselves, so they may see any of the steps.
+    pub(super) async fn drop_removed(self: &Arc<Self>, reader: &ShardReader) {
+        let as_of = reader.last_removal();
+        if as_of <= self.as_of() {
+            return;
+        }
+        let grain = self.layout.view.age_grain();
+        let mut removed = reader.removed_between(self.as_of(), as_of);
+        removed.retain(|extent| self.layout.view.plan.region.meets(extent));
+        // An outline does not say whether some of its rows had no time.
+        let mut must_reset = !removed.is_empty() && self.table.read().pages[&None].cells() > 0;
+        let touched = touched_buckets(grain, &removed);
+        let ranges = Vec::from_iter(self.table.read().timed().map(|(range, _)| range));
+        for (nth, range) in ranges.into_iter().enumerate() {
+            // The first page may still have expired cells from before its range.
+            let reach = if nth == 0 { TimeSpan { first: i64::MIN, ..range } } else { range };
+            if !must_reset && touched.iter().any(|buckets| buckets.overlaps(reach)) {
+                must_reset = self.cut(range, &touched).await.is_err();
+            }
+        }
+        let rollup = self.clone();
+        let finish = move || {
+            let mut table = rollup.table.write();
+            if must_reset {
+                *table = PageTable::new(grain, table.floor);
+            }
+            table.as_of = as_of;
+            rollup.progress.lock().is_changed = true;
+        };
+        self.context.host.compute(finish).await;
+    }
+
+    /// Replaces a page by its parts outside some buckets, and by empty pages for the rest.
+    async fn cut(self: &Arc<Self>, range: TimeSpan, touched: &[TimeSpan]) -> Result<()> {
+        let key = Some(range.first);
+        let mut kept = outside(range, touched);
+        let blob = self.table.read().pages[&key].blob().filter(|_| !kept.is_empty());
+        let stored = match blob {
+            Some(blob) => self.load_owned(blob).await,
+            None => None,
+        };
+        if blob.is_some() && stored.is_none() {
+            kept.clear();
+        }
+        let rollup = self.clone();
+        let split = move || {
+            let mut table = rollup.table.write();
+            let page = &table.pages[&key];
+            let mut parts = vec![(key, Page::default())];
+            for times in kept {
+                let contents = match page.dirty().or(stored.as_ref()) {
+                    Some(cells) => rollup.part_of(cells, times)?,
+                    None => Contents::Empty,
+                };
+                parts.push((Some(times.first), Page { contents, ..*page }));
+                parts.extend(
+                    (times.last < range.last).then(|| (Some(times.last + 1), Page::default())),
+                );
+            }
+            table.pages.extend(parts);
+            Ok(())
+        };
+        self.context.host.compute(split).await
+    }
+
+    fn part_of(&self, cells: &PageCells, times: TimeSpan) -> Result<Contents> {
+        let within =
+            cells.buckets().enumerate().filter(|(_, it)| (times.first..=times.last).contains(it));
+        Ok(match &Vec::from_iter(within.map(|(cell, _)| cell))[..] {
+            [] => Contents::Empty,
+            chosen => Contents::Dirty(Box::new(cells.copy(&self.layout, chosen)?)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn touched_buckets_and_the_rest_cover_a_range_once() {
+        let second = 1_000_000;
+        let span = |first, last| TimeSpan { first, last };
+        let removed =
+            [span(5 * second, 6 * second), span(i64::MIN, 7), span(6 * second + 1, 6 * second + 2)];
+        let removed = removed.map(|times| Extent { times: Some(times), ..Extent::default() });
+        let touched = touched_buckets(Some(Grain::SECOND), &removed);
+        assert_eq!(touched, [span(i64::MIN, second - 1), span(5 * second, 7 * second - 1)]);
+        let rest = [span(second, 5 * second - 1), span(7 * second, i64::MAX)];
+        assert_eq!(outside(TimeSpan::ALL, &touched), rest);
+        assert_eq!(outside(TimeSpan::ALL, &[TimeSpan::ALL]), []);
+    }
+}

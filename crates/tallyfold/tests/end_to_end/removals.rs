@@ -1,0 +1,251 @@
+//! Corrections and erasure on real processes.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use arrow::{
+    array::AsArray,
+    datatypes::{DataType, Field, Int64Type, Schema, TimeUnit},
+};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tallyfold_host::{Host, LocalMachine};
+use tallyfold_model::{KeySet, Span};
+use tallyfold_store::{Scan, Store, StoreConfig};
+use tallyfold_workload::client::{Failure, Format, Question};
+
+use crate::harness::{Cluster, eventually, refusal, signal, text};
+
+const TOTALS: &str = "SELECT count(*), min(n), max(n), approx_count_distinct(who) FROM t";
+
+async fn create(cluster: &Cluster) {
+    cluster
+        .ask("CREATE TABLE t (n BIGINT, who TEXT, ts TIMESTAMP) WITH (time_column = 'ts')")
+        .await;
+    cluster
+        .ask(
+            "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', ts), count(*), min(n), max(n), \
+             approx_count_distinct(who) FROM t GROUP BY 1",
+        )
+        .await;
+}
+
+fn csv(rows: impl IntoIterator<Item = (u64, impl std::fmt::Display)>) -> String {
+    let line = |(n, who)| format!("{n},{who},2027-01-01 {:02}:00:00\n", n % 24);
+    format!("n,who,ts\n{}", String::from_iter(rows.into_iter().map(line)))
+}
+
+async fn replace(
+    cluster: &Cluster,
+    node: usize,
+    seqs: (u64, u64),
+    csv: String,
+) -> Result<u64, Failure> {
+    let saved = cluster.client(node).replace("t", "p", seqs, Format::Csv, csv.into()).await?;
+    Ok(saved.receipt.snapshot)
+}
+
+async fn as_of(cluster: &Cluster, snapshot: u64) -> Result<Value, Failure> {
+    let question = Question { as_of: Some(snapshot), ..Question::new(TOTALS) };
+    Ok(cluster.client(1).ask(&question).await?.rows.into())
+}
+
+#[tokio::test]
+async fn batches_are_retracted_and_replaced_once_even_after_they_are_sealed() {
+    let cluster = Cluster::with_settings(6, &["epoch_batches=2"]);
+    let worker = 4;
+    create(&cluster).await;
+    let mut first = Vec::new();
+    for seq in 0..8 {
+        first.push(cluster.put(0, seq, &csv([(seq, seq)])).await.unwrap().snapshot);
+    }
+    let is_sealed = |node: usize| cluster.node(node).data_dir.join("manifests").exists();
+    eventually("some batches are sealed", || (0..6).any(is_sealed));
+    assert_eq!(cluster.rows(TOTALS).await, json!([[8, 0, 7, 8]]));
+
+    let retracted = cluster.client(worker).retract("t", "p", 0).await.unwrap();
+    assert_eq!(cluster.rows(TOTALS).await, json!([[7, 1, 7, 7]]));
+    assert_eq!(cluster.client(1).retract("t", "p", 0).await.unwrap(), retracted);
+    let replay = cluster.put(2, 0, &csv([(0, 0)])).await.unwrap();
+    assert!(replay.duplicate && replay.snapshot == first[0]);
+    assert_eq!(refusal(cluster.client(0).retract("t", "p", 99).await).status, 404);
+    assert_eq!(refusal(cluster.client(0).fetch("t", "p", 0).await).status, 410);
+
+    let replaced = replace(&cluster, worker, (10, 1), csv([(50, 7)])).await.unwrap();
+    assert_eq!(replace(&cluster, 2, (10, 1), csv([(50, 7)])).await.unwrap(), replaced);
+    for (seqs, status) in
+        [((11, 1), 409), ((11, 0), 409), ((10, 2), 409), ((11, 99), 404), ((2, 2), 400)]
+    {
+        assert_eq!(
+            refusal(replace(&cluster, 0, seqs, csv([(50, 7)])).await).status,
+            status,
+            "{seqs:?}"
+        );
+    }
+    assert_eq!(cluster.rows(TOTALS).await, json!([[7, 2, 50, 6]]));
+    assert_eq!(as_of(&cluster, replaced - 1).await.unwrap(), json!([[7, 1, 7, 7]]));
+    assert_eq!(as_of(&cluster, retracted - 1).await.unwrap(), json!([[8, 0, 7, 8]]));
+    let listed = cluster.client(0).all_batches("t").await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|batch| batch.seq)), [2, 3, 4, 5, 6, 7, 10]);
+}
+
+#[tokio::test]
+async fn delete_and_truncate_take_only_earlier_rows_and_verify_agrees() {
+    let cluster = Cluster::start(1);
+    create(&cluster).await;
+    cluster.put(0, 0, &csv([(0, "ann"), (1, "bob"), (2, "ann"), (3, "")])).await.unwrap();
+    let request = json!({"sql": "DELETE FROM t AS x WHERE x.who <> 'bob' AND n > 0 AND 4 / n > 1"});
+    let reply = cluster.client(0).post("/v1/query", &request).await.unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&reply).unwrap()["rows_affected"], 1);
+    cluster.put(0, 1, &csv([(2, "ann")])).await.unwrap();
+    assert_eq!(
+        cluster.rows("SELECT n FROM t ORDER BY n LIMIT 9").await,
+        json!([[0], [1], [2], [3]])
+    );
+    let verified = cluster.run(&["verify", TOTALS], b"");
+    assert!(verified.status.success(), "{}", text(&verified.stderr));
+
+    for (sql, hint) in [
+        ("UPDATE t SET n = 1", "replaces="),
+        ("DELETE FROM t WHERE 1 / n > 0", "division by zero"),
+        ("DELETE FROM t WHERE random() < 0.5", "random"),
+        ("DELETE FROM t WHERE n IN (SELECT 1)", "subquery"),
+        ("DELETE FROM t RETURNING n", "nothing else"),
+        ("DELETE FROM v", "is a view"),
+    ] {
+        let refusal = refusal(cluster.client(0).ask(&Question::new(sql)).await);
+        assert!(refusal.message.contains(hint), "{sql}: {}", refusal.message);
+    }
+    cluster.ask("DELETE FROM t WHERE false").await;
+    assert_eq!(cluster.rows(TOTALS).await, json!([[4, 0, 3, 2]]));
+
+    let truncated = cluster.ask("TRUNCATE t").await.snapshot;
+    assert!(cluster.put(0, 1, &csv([(2, "ann")])).await.unwrap().duplicate);
+    assert_eq!(cluster.client(0).retract("t", "p", 1).await.unwrap(), truncated);
+    cluster.put(0, 2, &csv([(9, "cy")])).await.unwrap();
+    assert_eq!(cluster.rows(TOTALS).await, json!([[1, 9, 9, 1]]));
+    assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 1);
+}
+
+const DELETED: (u64, &str) = (7_000_001, "Zq8xK2vWj5RmT9yB");
+const RETRACTED: (u64, &str) = (7_000_002, "Hd3nF7gLs4CpU6eA");
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// The files that have a text, as it is or within a compressed frame. All our formats keep texts so.
+fn files_with(wanted: &str, folder: &Path) -> Vec<PathBuf> {
+    let has = |bytes: &[u8]| bytes.windows(wanted.len()).any(|it| it == wanted.as_bytes());
+    let has_in_frame = |bytes: &[u8]| {
+        let size = zstd::zstd_safe::find_frame_compressed_size(bytes);
+        size.is_ok_and(|size| zstd::decode_all(&bytes[..size]).is_ok_and(|plain| has(&plain)))
+    };
+    let mut files = files_in(folder);
+    files.retain(|path| {
+        let bytes = fs::read(path).unwrap_or_default();
+        let starts_frame =
+            |&at: &usize| bytes[at..].starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        has(&bytes) || (0..bytes.len()).filter(starts_frame).any(|at| has_in_frame(&bytes[at..]))
+    });
+    files
+}
+
+/// Every number in a worker's files. A store that has not heard from the ledger hides no rows.
+async fn numbers_in(folder: &Path) -> BTreeSet<i64> {
+    let copy = tempfile::tempdir().unwrap();
+    Command::new("cp").arg("-r").arg(folder.join("shards")).arg(copy.path()).status().unwrap();
+    let host = Host::new(LocalMachine::new(copy.path(), 1, 2 << 20).unwrap());
+    let store = Store::open(host.clone(), StoreConfig::default()).await.unwrap();
+    let types = [DataType::Int64, DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, None)];
+    let schema = Schema::new(Vec::from_iter(types.map(|it| Field::new("", it, true)))).into();
+    let mut numbers = BTreeSet::new();
+    for reader in store.shards().into_iter().map(|shard| store.local_reader(shard).unwrap()) {
+        let span = Span::through(reader.through());
+        for rows in
+            reader.scan(Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }, &schema)
+        {
+            numbers.extend(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
+        }
+    }
+    host.stop();
+    numbers
+}
+
+async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
+    let deadline = Instant::now() + Duration::from_secs(90);
+    loop {
+        let found = cluster.rows("SELECT done, waiting_for FROM system.erasures").await;
+        if found == expected {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{found}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_old_disk() {
+    let cluster = Cluster::with_settings(3, &["erase_within_ms=1500"]);
+    let folders = [0, 1, 2].map(|node| cluster.node(node).data_dir);
+    create(&cluster).await;
+    // Enough rows for a checkpoint of the summaries, and for a segment.
+    for seq in 0..12 {
+        let others = (0..100_000).map(|n| (seq * 100_000 + n, format!("customer {}", n % 500)));
+        let batch = csv(others.chain([(DELETED.0, DELETED.1.into())]));
+        cluster.put(0, seq, &batch).await.unwrap();
+    }
+    for seq in 12..15 {
+        cluster.put(0, seq, &csv([DELETED, (seq, "customer 1")])).await.unwrap();
+    }
+    let before = cluster.put(0, 15, &csv([RETRACTED])).await.unwrap().snapshot;
+    for kind in ["summaries", ".segment", "bases"] {
+        let is_of_kind = |path: &PathBuf| path.to_string_lossy().contains(kind);
+        eventually(kind, || files_with(DELETED.1, &folders[2]).iter().any(is_of_kind));
+    }
+    signal(cluster.node(2).pid, Signal::SIGKILL);
+    assert!(numbers_in(&folders[2]).await.contains(&(DELETED.0 as i64)));
+    let old_disk = cluster.local.dir().join("old-disk");
+    Command::new("cp").arg("-r").arg(&folders[2]).arg(&old_disk).status().unwrap();
+
+    cluster.client(0).retract("t", "p", 15).await.unwrap();
+    cluster.ask(&format!("DELETE FROM t WHERE who = '{}'", DELETED.1)).await;
+    wait_for_erasure(&cluster, json!([[false, ["n2"]]])).await;
+    assert_eq!(refusal(as_of(&cluster, before).await).status, 410);
+
+    for has_old_disk in [false, true] {
+        if has_old_disk {
+            signal(cluster.node(2).pid, Signal::SIGKILL);
+            eventually("it is gone", || fs::remove_dir_all(&folders[2]).is_ok());
+            fs::rename(&old_disk, &folders[2]).unwrap();
+        }
+        cluster.local.start_node("n2").unwrap();
+        wait_for_erasure(&cluster, json!([[true, []]])).await;
+        for (number, name) in [DELETED, RETRACTED] {
+            for folder in &folders {
+                if has_old_disk {
+                    eventually("the old disk is erased too", || {
+                        files_with(name, folder).is_empty()
+                    });
+                }
+                assert_eq!(files_with(name, folder), [] as [PathBuf; 0]);
+                assert!(!numbers_in(folder).await.contains(&(number as i64)));
+            }
+        }
+    }
+    // The replica that had an old disk is now the only one with rows, and fills the two others.
+    let client = cluster.client(0);
+    while client.status().await.unwrap().partitions.iter().any(|each| each.under_replicated) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    cluster.local.command(&["down"]).unwrap();
+    folders[..2].iter().for_each(|folder| fs::remove_dir_all(folder.join("shards")).unwrap());
+    cluster.local.up().unwrap();
+    assert_eq!(cluster.rows(TOTALS).await, json!([[1_200_003, 0, 1_199_999, 500]]));
+}
