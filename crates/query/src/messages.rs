@@ -214,6 +214,7 @@ pub struct FetchSide {
 /// The reply to a [`FetchSide`].
 #[derive(Serialize, Deserialize)]
 pub struct SidePage {
+    /// Batches of rows, one after the other.
     pub rows: Bytes,
     /// Unless this page is the last: the edition of the gateway's copy, and a position in it.
     pub next: Option<(u64, u64)>,

@@ -92,6 +92,8 @@ pub mod joins {
     pub const MOST_SIDES: usize = 256;
     /// About the most of a side, unencoded, that one message carries.
     pub const PAGE_BYTES: usize = 8 << 20;
+    /// A side is looked through, and copied, so many rows at a time.
+    pub const SLICE_ROWS: usize = 8192;
     /// A gateway may have to look through a whole side for one page.
     pub const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
 }

@@ -36,8 +36,7 @@ impl Run<'_> {
         let deadline = self.deadline;
         let mut placed = None;
         if !query.join_inputs().is_empty() {
-            let statistics =
-                timeout_at(deadline, join_statistics(&mut self, query.join_inputs())).await;
+            let statistics = timeout_at(deadline, join_statistics(&mut self, query)).await;
             let placing = query.place_joins(statistics.map_err(|_| question.too_late())??, true);
             placed = Some(timeout_at(deadline, placing).await.map_err(|_| question.too_late())??);
         }

@@ -120,7 +120,7 @@ impl<'a> Run<'a> {
         if query.join_inputs().is_empty() {
             return self.stages(query).await;
         }
-        let statistics = Box::pin(join_statistics(self, query.join_inputs())).await?;
+        let statistics = Box::pin(join_statistics(self, query)).await?;
         match self.stages(&query.with_statistics(statistics.clone()).await?).await {
             Err(error) if is_several_matches(&error) => {
                 let at_gateway = JoinStatistics { site: Some(JoinSite::Gateway), ..statistics };

@@ -7,29 +7,27 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::RecordBatch,
-    compute::concat_batches,
-    datatypes::{Field, Schema, SchemaRef},
+    array::ArrayRef,
+    datatypes::{Field, Schema},
 };
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
-use tallyfold_sql::{SideUse, SideVersion, SmallSide, batch_bytes, sides_of};
+use tallyfold_sql::{SideBuilder, SideUse, SideVersion, SmallSide, sides_of};
 use tallyfold_store::ShardReader;
 use tokio::{sync::Mutex, time::timeout};
 
 use super::Worker;
 use crate::{
-    error::OrModelError,
     fingerprint,
     fold::identifying_column,
-    messages::{FetchSide, Origin},
+    messages::{FetchSide, Origin, SidePage},
     plan::Plan,
     recent::Recent,
     tuning::{
         hedge::STUCK,
-        joins::{MOST_SIDES, PAGE_TIMEOUT},
+        joins::{MOST_SIDES, PAGE_TIMEOUT, SLICE_ROWS},
     },
 };
 
@@ -140,13 +138,17 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
         Some(held) if lacking.as_ref().is_some_and(RoaringBitmap::is_empty) => held,
         held => {
             let asked = lacking.as_ref().map(|keys| fingerprint::encode(keys.iter()));
-            let mut rows = fetch(scan, used, asked).await?;
-            rows.extend(held.filter(|_| lacking.is_some()).map(|held| held.rows().clone()));
+            let mut side = fetch(scan, used, asked).await?;
             let covered = lacking.as_ref().map(|lacking| lacking | &share.keys);
-            let used = used.clone();
-            let bytes = rows.iter().map(batch_bytes).sum();
-            let side =
-                worker.tree.host.bulk_of(bytes, move || assemble(&used, &rows, covered)).await?;
+            let finish = move || match covered {
+                Some(covered) => {
+                    let mut earlier = held.iter().flat_map(|held| batches_of(held));
+                    earlier.try_for_each(|columns| side.push(&columns?))?;
+                    Ok(covering(side.finish()?, covered))
+                }
+                None => side.finish(),
+            };
+            let side = worker.tree.host.compute(finish).await?;
             store.insert(side, limits.budget_bytes as usize)?
         }
     };
@@ -158,53 +160,48 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
     Ok(side)
 }
 
-async fn fetch(
-    scan: &ShardScan<'_>,
-    used: &SideUse,
-    keys: Option<Bytes>,
-) -> Result<Vec<RecordBatch>> {
+/// The rows with some first keys, or else all.
+async fn fetch(scan: &ShardScan<'_>, used: &SideUse, keys: Option<Bytes>) -> Result<SideBuilder> {
     let ShardScan { worker, origin, .. } = *scan;
+    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
     let mut request = FetchSide { origin, version: used.version, keys, from: None };
-    let mut pages: Vec<RecordBatch> = Vec::new();
     loop {
-        let page = worker.net.call(origin.gateway, &request, PAGE_TIMEOUT).await?;
-        let schema = schema_of(used);
-        let decode = move || Reader::new(&page.rows).rows(&schema, None);
-        pages.push(worker.tree.host.compute(decode).await?);
-        if pages.iter().map(batch_bytes).sum::<usize>() as u64
-            > worker.tree.config.joins.budget_bytes
-        {
-            return Err(Error::new(
-                Code::TooLarge,
-                "the small side of a join does not fit a worker's memory",
-            ));
+        let SidePage { rows, next } =
+            worker.net.call(origin.gateway, &request, PAGE_TIMEOUT).await?;
+        let schema = schema.clone();
+        let decode = move || -> Result<_> {
+            let mut page = Reader::new(&rows);
+            while page.remaining() > 0 {
+                side.push(page.rows(&schema, None)?.columns())?;
+            }
+            Ok(side)
+        };
+        side = worker.tree.host.compute(decode).await?;
+        if side.heap_bytes() as u64 > worker.tree.config.joins.budget_bytes {
+            let message = "the small side of a join does not fit a worker's memory";
+            return Err(Error::new(Code::TooLarge, message));
         }
-        request.from = page.next;
-        if request.from.is_none() {
-            return Ok(pages);
+        if next.is_none() {
+            return Ok(side);
         }
+        request.from = next;
     }
 }
 
-fn schema_of(used: &SideUse) -> SchemaRef {
-    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
-    Arc::new(Schema::new(Vec::from_iter(fields)))
+fn batches_of(side: &SmallSide) -> impl Iterator<Item = Result<Vec<ArrayRef>>> {
+    let starts = (0..side.rows()).step_by(SLICE_ROWS);
+    starts.map(|start| {
+        side.take(&Vec::from_iter(start as u32..side.rows().min(start + SLICE_ROWS) as u32))
+    })
 }
 
-/// A side that has the rows for the `covered` keys, or else all of them.
-fn assemble(
-    used: &SideUse,
-    rows: &[RecordBatch],
-    covered: Option<RoaringBitmap>,
-) -> Result<SmallSide> {
-    let rows = concat_batches(&schema_of(used), rows).or_model()?;
-    let side = SmallSide::received(used.version, rows, used.keys)?;
-    Ok(match covered {
-        Some(covered) => side.covering(move |keys| {
-            let mut known =
-                (0..).zip(fingerprint::of_column(keys)).filter(|(row, _)| keys.is_valid(*row));
-            known.all(|(_, fingerprint)| covered.contains(fingerprint))
-        }),
-        None => side,
+/// A side that has the rows for the keys with these fingerprints.
+fn covering(side: SmallSide, covered: RoaringBitmap) -> SmallSide {
+    side.covering(move |keys| {
+        let mut known =
+            (0..).zip(fingerprint::of_column(keys)).filter(|(row, _)| keys.is_valid(*row));
+        known.all(|(_, fingerprint)| covered.contains(fingerprint))
     })
 }

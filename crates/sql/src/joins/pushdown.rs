@@ -32,7 +32,7 @@ use super::{
 use crate::{Fragment, names::with_size, table_of, typing::renamed, wire};
 
 /// What a text is taken to weigh.
-const TEXT_BYTES: u64 = 16;
+const TEXT_BYTES: u64 = 8;
 
 pub(super) struct Pushdown<'a> {
     statistics: &'a JoinStatistics,

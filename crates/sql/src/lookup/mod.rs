@@ -11,6 +11,9 @@
 //! 3. by a hash of its rows, when the gateway has them. Only this form travels, and each node
 //!    finds the rows in its [`SideStore`].
 
+mod builder;
+mod column;
+mod distinct;
 mod index;
 mod probe;
 mod side;
@@ -22,7 +25,10 @@ use std::{
     sync::Arc,
 };
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::{
+    datatypes::{DataType, Field, Schema},
+    error::ArrowError,
+};
 use datafusion::{
     common::{
         internal_err,
@@ -37,10 +43,11 @@ use tallyfold_model::{Code, Error};
 
 pub(crate) use self::probe::Probes;
 pub use self::{
+    builder::SideBuilder,
     side::{SideVersion, SmallSide},
     store::SideStore,
 };
-use crate::{Fragment, scalar, types::canonical};
+use crate::{Fragment, error_of, scalar, types::canonical};
 
 /// The error of a lookup that meets a row with more than one match. For a join, the gateway takes
 /// it as the sign to join by itself, so a client hears it only of a subquery.
@@ -51,6 +58,10 @@ pub(crate) fn several_matches() -> Error {
 /// Whether a query has failed since a lookup met a row with more than one match.
 pub fn is_several_matches(error: &Error) -> bool {
     error.message.ends_with(&several_matches().message)
+}
+
+fn failed(error: ArrowError) -> Error {
+    error_of(error.into())
 }
 
 /// The function that a joined column is a call of.

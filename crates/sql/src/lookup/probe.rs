@@ -20,9 +20,10 @@ use tallyfold_model::{Error, Result};
 
 use super::{
     Lookup, Output, SideName, SideStore, SideVersion, SmallSide,
+    distinct::{Numbered, Numbering},
+    failed,
     index::NONE,
     several_matches,
-    side::{Distinct, distinct_rows, failed},
 };
 use crate::{Planner, Program, cut::position, error_of, program::abandoned, session::BATCH_ROWS};
 
@@ -103,7 +104,7 @@ impl Probes {
         let probe = &self.probes[0];
         let (side, matches) = probe.matches(rows)?;
         if let Output::Column(column) = probe.lookup.output
-            && let Some((values, codes)) = side.take_coded(column, &matches)
+            && let Some((values, codes)) = side.columns[column].take_coded(&matches)
         {
             return Ok((values, Some(codes)));
         }
@@ -142,8 +143,8 @@ impl Probe {
         let side = self.sides.get(self.version);
         let side =
             side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
-        let types = side.rows().columns().iter().map(|column| column.data_type());
-        if side.keys() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
+        let types = side.columns.iter().map(|column| column.data_type());
+        if side.keys().len() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
             return Err(Error::corrupt("a lookup does not fit its side"));
         }
         let arguments = self.arguments.evaluate(rows)?;
@@ -176,15 +177,16 @@ impl Probe {
         arguments: &[ArrayRef],
         heads: Vec<u32>,
     ) -> Result<Vec<u32>> {
-        // The heads are a column too, so that there is one even if there are no arguments.
-        let columns = [arguments, &[Arc::new(UInt32Array::from(heads.clone()))]].concat();
-        let distinct = distinct_rows(&columns, usize::MAX)?;
-        let Distinct { first_rows, codes } = distinct.expect("there is no limit");
-        let heads = Vec::from_iter(first_rows.iter().map(|&row| heads[row as usize]));
+        // The head of its chain stands for a row's keys.
+        let mut columns = arguments[self.lookup.keys..].to_vec();
+        columns.push(Arc::new(UInt32Array::from(heads.clone())));
+        let mut numbering = Numbering::new(columns.iter().map(|it| it.data_type().clone()))?;
+        let Numbered { numbers, new_rows } = numbering.number(&columns)?;
+        let heads = Vec::from_iter(new_rows.iter().map(|&row| heads[row as usize]));
         let arguments =
-            take_arrays(arguments, &UInt32Array::from(first_rows), None).map_err(failed)?;
+            take_arrays(arguments, &UInt32Array::from(new_rows), None).map_err(failed)?;
         let matches = self.tested(side, residual, &arguments, &heads)?;
-        Ok(codes.into_iter().map(|code| matches[code as usize]).collect())
+        Ok(numbers.into_iter().map(|number| matches[number as usize]).collect())
     }
 
     /// Tests each row against the chain of its candidates, a batch of pairs at a time.
@@ -212,7 +214,7 @@ impl Probe {
             let rows = UInt32Array::from(rows);
             let columns = residual.reads.iter().map(|&at| match arguments.get(at) {
                 Some(argument) => take(argument, &rows, None).map_err(failed),
-                None => side.take(at - arguments.len(), &others),
+                None => side.columns[at - arguments.len()].take(&others),
             });
             let batch = batch_of(&residual.schema, columns.collect::<Result<_>>()?, rows.len())?;
             let truths = residual.test.evaluate(&batch)?.remove(0);
@@ -231,7 +233,7 @@ impl Probe {
 
     fn output(&self, side: &SmallSide, matches: &[u32]) -> Result<ArrayRef> {
         let truths = match self.lookup.output {
-            Output::Column(column) => return side.take(column, matches),
+            Output::Column(column) => return side.columns[column].take(matches),
             Output::AtMostOne => BooleanBuffer::new_set(matches.len()),
             _ => BooleanBuffer::collect_bool(matches.len(), |row| matches[row] != NONE),
         };

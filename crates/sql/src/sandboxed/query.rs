@@ -6,7 +6,7 @@ use std::{
 };
 
 use arrow::{
-    array::RecordBatch,
+    array::{ArrayRef, RecordBatch},
     datatypes::{Schema, SchemaRef},
 };
 use bytes::Bytes;
@@ -38,6 +38,7 @@ use crate::{
 
 /// A small side with no more keys than this is also written into the filter as a list.
 const MOST_LISTED_KEYS: usize = 100;
+const MOST_LISTED_BYTES: usize = 4 << 10;
 /// A join whose small side has duplicates goes through two plans each time that it runs.
 const PLACEMENTS_KEPT: usize = 2;
 
@@ -215,17 +216,19 @@ impl PlannedQuery {
 
     /// The same for a small side. Only its name goes into the fragments.
     pub async fn supply_side(&mut self, side: &SmallSide) -> Result<()> {
-        let key = side.rows().column(0);
-        let is_listable = side.keys() > 0
-            && key.len() <= MOST_LISTED_KEYS
-            && total_bytes(key) <= MOST_LISTED_KEYS * 64
-            && ColumnType::from_arrow(key.data_type()).is_some();
-        let few_keys =
-            is_listable.then(|| write_batch(&side.rows().project(&[0]).expect("it has a key")));
+        let is_listable = |key: &&ArrayRef| {
+            key.len() <= MOST_LISTED_KEYS
+                && total_bytes(key) <= MOST_LISTED_BYTES
+                && ColumnType::from_arrow(key.data_type()).is_some()
+        };
+        let key = side.keys().first();
+        let few_keys = key.filter(is_listable).map(|key| {
+            write_batch(&RecordBatch::try_from_iter([("", key.clone())]).expect("it is one column"))
+        });
         self.advance(Supplied::Side {
             version: side.version(),
             has_duplicates: side.has_duplicates(),
-            has_null_key: key.logical_null_count() > 0,
+            has_null_key: key.is_some_and(|key| key.logical_null_count() > 0),
             few_keys: few_keys.transpose()?.map(Bytes::from),
         })
         .await

@@ -16,7 +16,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tallyfold_model::{Catalog, Result, Snapshot, Table, TableId, View, ViewId};
-use tallyfold_sql::{Fragment, Planned, PlannedQuery, Planner, Query, Shape, SmallSide, Statement};
+use tallyfold_sql::{
+    Fragment, Planned, PlannedQuery, Planner, Query, Shape, SideBuilder, Statement,
+};
 use tallyfold_summary::States;
 
 /// 2027-01-01 12:30 UTC.
@@ -109,9 +111,10 @@ impl Database {
                 query.supply(rows).await?;
                 continue;
             };
-            let rows = concat_batches(schema, &rows.try_collect::<Vec<_>>().await?).unwrap();
-            let side =
-                self.planner.sides().insert(SmallSide::new(rows, outline.keys)?, usize::MAX)?;
+            let types = Vec::from_iter(schema.fields().iter().map(|it| it.data_type().clone()));
+            let mut side = SideBuilder::new(&types, outline.keys, None)?;
+            rows.try_for_each(|batch| std::future::ready(side.push(batch.columns()))).await?;
+            let side = self.planner.sides().insert(side.finish()?, usize::MAX)?;
             query.supply_side(&side).await?;
         }
         let batches: Vec<_> = self.run(&query).await?.try_collect().await?;

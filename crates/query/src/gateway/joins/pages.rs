@@ -2,26 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{RecordBatch, UInt32Array},
-    compute::take_record_batch,
-};
 use roaring::RoaringBitmap;
 use tallyfold_codec::Writer;
 use tallyfold_model::{Error, NodeId, Result};
-use tallyfold_sql::{SmallSide, batch_bytes};
+use tallyfold_sql::SmallSide;
 
 use crate::{
-    error::OrModelError,
     fingerprint,
     gateway::Shared,
     messages::{Edge, FetchSide, SidePage},
     tree::wire_bytes,
-    tuning::joins::PAGE_BYTES,
+    tuning::joins::{PAGE_BYTES, SLICE_ROWS},
 };
-
-/// A side is looked through so many rows at a time.
-const SLICE_ROWS: usize = 4096;
 
 pub async fn serve_page(
     gateway: Arc<Shared>,
@@ -37,13 +29,12 @@ pub async fn serve_page(
     let side = gateway.planner.sides().get(version).filter(is_the_same);
     let side =
         side.ok_or_else(|| Error::unavailable("the gateway no longer has that side of a join"))?;
-    let side_bytes = batch_bytes(side.rows());
     let make = move || {
         let keys =
             keys.map(|keys| fingerprint::decode(&keys)).transpose()?.map(RoaringBitmap::from_iter);
         page(&side, keys.as_ref(), from.map_or(0, |(_, row)| row as usize))
     };
-    let page = gateway.tree.host.bulk_of(side_bytes, make).await?;
+    let page = gateway.tree.host.compute(make).await?;
     let bytes = request_bytes + wire_bytes(&page);
     gateway.sides.note_fetch(
         version,
@@ -53,26 +44,31 @@ pub async fn serve_page(
 }
 
 fn page(side: &SmallSide, keys: Option<&RoaringBitmap>, mut next: usize) -> Result<SidePage> {
-    let all = side.rows();
-    let most_rows = PAGE_BYTES / (batch_bytes(all) / all.num_rows().max(1)).max(1);
+    let mut page = Writer::new();
+    let mut page_bytes = 0;
     let mut chosen = Vec::new();
-    while next < all.num_rows() && chosen.len() <= most_rows {
-        let count = SLICE_ROWS.min(most_rows + 1).min(all.num_rows() - next);
+    while next < side.rows() && page_bytes < PAGE_BYTES {
+        let count = SLICE_ROWS.min(side.rows() - next);
         let rows = next as u32..(next + count) as u32;
-        match keys {
-            Some(keys) => {
-                let slice = all.column(0).slice(next, count);
-                let wanted =
-                    rows.zip(fingerprint::of_column(&slice)).filter(|(_, it)| keys.contains(*it));
-                chosen.extend(wanted.map(|(row, _)| row));
+        match keys.zip(side.keys().first()) {
+            Some((wanted, key)) => {
+                let key = key.slice(next, count);
+                let fingerprints = rows.zip(fingerprint::of_column(&key));
+                chosen.extend(
+                    fingerprints.filter(|(_, it)| wanted.contains(*it)).map(|(row, _)| row),
+                );
             }
             None => chosen.extend(rows),
         }
         next += count;
+        if chosen.len() >= SLICE_ROWS || next == side.rows() && !chosen.is_empty() {
+            let columns = side.take(&chosen)?;
+            page_bytes +=
+                columns.iter().map(|column| column.get_buffer_memory_size()).sum::<usize>();
+            page.columns(chosen.len(), &columns)?;
+            chosen.clear();
+        }
     }
-    let rows: RecordBatch = take_record_batch(all, &UInt32Array::from(chosen)).or_model()?;
-    let mut out = Writer::new();
-    out.rows(&rows)?;
-    let next = (next < all.num_rows()).then_some((side.edition(), next as u64));
-    Ok(SidePage { rows: out.into_bytes().into(), next })
+    let next = (next < side.rows()).then_some((side.edition(), next as u64));
+    Ok(SidePage { rows: page.into_bytes().into(), next })
 }

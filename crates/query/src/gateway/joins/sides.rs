@@ -2,16 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
-use tallyfold_sql::{Fragment, PlannedQuery, SideOutline, SideVersion, SmallSide, batch_bytes};
+use tallyfold_sql::{Fragment, PlannedQuery, SideBuilder, SideOutline, SideVersion, SmallSide};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    error::OrModelError,
     gateway::{run::Run, validity::Footprint},
     messages::Edge,
     recent::Recent,
@@ -144,26 +143,25 @@ async fn read(
     let gateway = run.gateway;
     let budget_bytes = gateway.tree.config.joins.budget_bytes as usize;
     let mut rows = run.finish(query).await?;
-    let mut batches = Vec::new();
+    let types = Vec::from_iter(schema.fields().iter().map(|field| field.data_type().clone()));
+    let mut side = SideBuilder::new(&types, outline.keys, None)?;
     let mut reservations = Vec::new();
-    let mut bytes = 0;
+    let mut reserved_bytes = 0;
     while let Some(batch) = rows.try_next().await? {
-        bytes += batch_bytes(&batch);
+        let push = move || side.push(batch.columns()).map(|()| (side.heap_bytes(), side));
+        let bytes;
+        (bytes, side) = gateway.tree.host.compute(push).await?;
         if bytes > budget_bytes {
             return Err(too_large(run, query, budget_bytes));
+        } else if bytes > reserved_bytes {
+            // Finishing the side copies its rows once more.
+            reservations
+                .push(gateway.planner.sandboxed().reserve_bytes(bytes - reserved_bytes).await?);
+            reserved_bytes = bytes;
         }
-        // For a moment there will be two copies of the rows.
-        reservations
-            .push(gateway.planner.sandboxed().reserve_bytes(2 * batch_bytes(&batch)).await?);
-        batches.push(copied(&schema, batch)?);
     }
-    let build = move || SmallSide::new(concat_batches(&schema, &batches).or_model()?, outline.keys);
-    gateway.planner.sides().insert(gateway.tree.host.bulk_of(bytes, build).await?, budget_bytes)
-}
-
-/// A batch's own buffers may hold a far larger reservation in the sandboxes' budget.
-fn copied(schema: &SchemaRef, batch: RecordBatch) -> Result<RecordBatch> {
-    concat_batches(schema, &[RecordBatch::new_empty(schema.clone()), batch]).or_model()
+    let side = gateway.tree.host.compute(move || side.finish()).await?;
+    gateway.planner.sides().insert(side, budget_bytes)
 }
 
 fn too_large(run: &Run, query: &PlannedQuery, budget_bytes: usize) -> Error {

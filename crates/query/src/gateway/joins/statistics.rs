@@ -2,36 +2,44 @@
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
-use tallyfold_model::Result;
-use tallyfold_sql::{InputSize, JoinInput, JoinStatistics};
+use tallyfold_model::{Code, Result};
+use tallyfold_sql::{InputSize, JoinInput, JoinStatistics, PlannedQuery};
 
 use crate::{
     gateway::run::Run,
     region::{Region, window},
 };
 
-/// The sizes come from the ledger, which knows only times and `cluster_by` values. Where that leaves
-/// two inputs large, other filters may yet make one of them small, so their rows are counted.
-pub async fn join_statistics(run: &mut Run<'_>, inputs: &[JoinInput]) -> Result<JoinStatistics> {
+/// The sizes come from the ledger, which knows only times and `cluster_by` values. If the join would
+/// be refused by those, other filters may yet make an input small, so its rows are counted.
+pub async fn join_statistics(run: &mut Run<'_>, query: &PlannedQuery) -> Result<JoinStatistics> {
     let config = &run.gateway.tree.config;
-    let limits = config.joins;
-    let site = config.join_site;
-    let mut sizes = inputs.iter().map(|input| estimate(run, input)).collect::<Result<Vec<_>>>()?;
-    let is_large = |size: &InputSize| size.bytes > limits.small_bytes;
-    if sizes.iter().filter(|size| is_large(size)).count() > 1 {
-        for (JoinInput { count, row_bytes }, size) in inputs.iter().zip(&mut sizes) {
-            let spec = &run.catalog.tables[&count.table].spec;
-            let (_, unknown) = window(&count.filter, spec.time_column_name().unwrap_or_default());
-            if is_large(size) && !unknown.is_empty() {
-                let counted = run.fragment(count).await?.try_next().await?;
-                let rows =
-                    counted.map_or(0, |it| it.column(0).as_primitive::<Int64Type>().value(0));
-                size.rows = rounded(rows as u64);
-                size.bytes = size.rows.saturating_mul(*row_bytes);
-            }
+    let inputs = query.join_inputs().iter().map(|input| estimate(run, input));
+    let mut statistics = JoinStatistics {
+        inputs: inputs.collect::<Result<_>>()?,
+        limits: config.joins,
+        site: config.join_site,
+    };
+    if !query
+        .with_statistics(statistics.clone())
+        .await
+        .is_err_and(|it| it.code == Code::Unsupported)
+    {
+        return Ok(statistics);
+    }
+    for (JoinInput { count, row_bytes }, size) in
+        query.join_inputs().iter().zip(&mut statistics.inputs)
+    {
+        let time_column = run.catalog.tables[&count.table].spec.time_column_name();
+        let (_, other_tests) = window(&count.filter, time_column.unwrap_or_default());
+        if size.bytes > statistics.limits.small_bytes && !other_tests.is_empty() {
+            let counted = run.fragment(count).await?.try_next().await?;
+            let rows = counted.map_or(0, |it| it.column(0).as_primitive::<Int64Type>().value(0));
+            size.rows = rounded(rows as u64);
+            size.bytes = size.rows.saturating_mul(*row_bytes);
         }
     }
-    Ok(JoinStatistics { inputs: sizes, limits, site })
+    Ok(statistics)
 }
 
 fn estimate(run: &Run, JoinInput { count, row_bytes }: &JoinInput) -> Result<InputSize> {
