@@ -3,7 +3,10 @@
 //! Two values may share a fingerprint. They then look like one value in two partitions, and are
 //! sent when they need not have been. No answer is the worse for it.
 
-use arrow::array::Array;
+use arrow::{
+    array::{Array, AsArray},
+    datatypes::Int64Type,
+};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{ClusterKey, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,7 +26,11 @@ pub fn of_key(key: &ClusterKey) -> u32 {
 }
 
 pub fn of_column(column: &dyn Array) -> impl Iterator<Item = u32> {
-    (0..column.len()).map(|row| ClusterKey::at(column, row).map_or(0, |key| of_key(&key)))
+    let integers = column.as_primitive_opt::<Int64Type>().filter(|it| it.null_count() == 0);
+    (0..column.len()).map(move |row| match integers {
+        Some(integers) => of_key(&ClusterKey::Number(integers.value(row).into())),
+        None => ClusterKey::at(column, row).map_or(0, |key| of_key(&key)),
+    })
 }
 
 /// Every partition draws the same sample, so the share of strays in it is that among all values.

@@ -79,8 +79,8 @@ pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
-    SideBuilder, SideStore, SideUse, SideVersion, SmallSide, is_several_matches, may_match_several,
-    sides_of,
+    ExpressionParts, SideBuilder, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
+    may_match_several, sides_of,
 };
 pub use names::table_of;
 pub use planner::{Planner, Statement};

@@ -8,7 +8,7 @@ use arrow::{
 };
 use tallyfold_model::{Code, Error, Result};
 
-use super::Buckets;
+use super::{Buckets, composite::Composite};
 use crate::{
     block::Level,
     lazy::Rows,
@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Given columns and their length, computes so many values.
-type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync;
+pub(super) type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync;
 
 /// A value that is computed from some columns of a row.
 ///
@@ -30,6 +30,8 @@ pub struct Expression {
     pub(super) is_volatile: bool,
     /// If it has one column: the ranges of that column's integers within which it has one value.
     pub(super) buckets: Option<Buckets>,
+    /// The same function, if it can be computed from parts.
+    pub(super) composite: Option<Arc<Composite>>,
 }
 
 impl fmt::Debug for Expression {
@@ -47,7 +49,13 @@ pub(super) struct Operand<'a> {
 impl Expression {
     /// The column at this position of the table.
     pub fn column(column: usize) -> Self {
-        Self { columns: vec![column], function: None, is_volatile: false, buckets: None }
+        Self {
+            columns: vec![column],
+            function: None,
+            is_volatile: false,
+            buckets: None,
+            composite: None,
+        }
     }
 
     /// A function of the columns at these positions of the table.
@@ -65,7 +73,35 @@ impl Expression {
         columns: Vec<usize>,
         function: impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync + 'static,
     ) -> Self {
-        Self { columns, function: Some(Arc::new(function)), is_volatile: false, buckets: None }
+        Self {
+            columns,
+            function: Some(Arc::new(function)),
+            is_volatile: false,
+            buckets: None,
+            composite: None,
+        }
+    }
+
+    /// A function of other expressions, none of which is volatile.
+    pub fn composed(
+        parts: Vec<Self>,
+        function: impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync + 'static,
+    ) -> Self {
+        let mut columns =
+            Vec::from_iter(parts.iter().flat_map(|part| part.columns.iter().copied()));
+        columns.sort_unstable();
+        columns.dedup();
+        let composite = Arc::new(Composite { parts, function: Arc::new(function) });
+        let whole = composite.clone();
+        let from_columns = Self::coded(columns.clone(), move |values, count| {
+            let value = |column: &usize| values[columns.partition_point(|it| it < column)].clone();
+            let parts = whole
+                .parts
+                .iter()
+                .map(|it| it.apply_coded(it.columns.iter().map(value).collect(), count));
+            whole.combine(parts.collect::<Result<_>>()?, count)
+        });
+        Self { composite: Some(composite), ..from_columns }
     }
 
     /// The same expression, computed anew for each row.

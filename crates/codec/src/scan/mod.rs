@@ -6,6 +6,7 @@
 //! An [`Expression`] over a column with few values is computed once for each value.
 
 mod buckets;
+mod composite;
 mod condition;
 mod entries;
 mod expression;

@@ -97,7 +97,12 @@ impl Slice {
                     return Ok(self.kept.as_ref().map(|kept| by_row.pick(kept)).unwrap_or(by_row));
                 }
             }
-            Level::Row => {}
+            Level::Row => {
+                if let Some(composite) = &expression.composite {
+                    let parts = composite.parts.iter().map(|part| self.evaluate(part));
+                    return composite.combine(parts.collect::<Result<_>>()?, self.rows);
+                }
+            }
         }
         let operands = expression.columns().iter().map(|&column| {
             let is_constant = tile.level(column) == Level::Constant;

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, slice};
 
 use arrow::{
+    array::ArrayRef,
     compute::cast,
     datatypes::{DataType, Schema},
 };
@@ -12,7 +13,7 @@ use datafusion::{
 };
 use tallyfold_codec::{Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text};
 use tallyfold_model::Result;
-use tallyfold_sql::Planner;
+use tallyfold_sql::{ExpressionParts, Planner};
 
 use super::Selection;
 use crate::{error::OrModelError, grain::Grain, region::comparison};
@@ -39,13 +40,16 @@ fn computed(
     expr: &Expr,
     cast_to: Option<DataType>,
 ) -> Result<Expression> {
+    if let Some(ExpressionParts { parts, schema, function }) = ExpressionParts::of(expr, table)? {
+        let parts = parts.iter().map(|part| expression(planner, table, part));
+        let selection = Selection::compile(planner, &schema, &[], &[function])?;
+        return Ok(Expression::composed(
+            parts.collect::<Result<_>>()?,
+            applying(selection, cast_to),
+        ));
+    }
     let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
-    let expression = Expression::coded(selection.reads.clone(), move |columns, count| {
-        let (values, codes) = selection.first_coded(&selection.input(columns, count)?)?;
-        let values =
-            cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())?;
-        Ok(Evaluated { values, codes: codes.map_or(Codes::Own, Codes::Each), count })
-    });
+    let expression = Expression::coded(selection.reads.clone(), applying(selection, cast_to));
     if expr.is_volatile() {
         return Ok(expression.volatile());
     }
@@ -59,6 +63,19 @@ fn computed(
         Some(grain) => expression.constant_within(grain.buckets()),
         None => expression,
     })
+}
+
+/// The function that computes a selection's only column from those that it reads.
+fn applying(
+    selection: Selection,
+    cast_to: Option<DataType>,
+) -> impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> {
+    move |columns, count| {
+        let (values, codes) = selection.first_coded(&selection.input(columns, count)?)?;
+        let values =
+            cast_to.as_ref().map_or(Ok(values.clone()), |to| cast(&values, to).or_model())?;
+        Ok(Evaluated { values, codes: codes.map_or(Codes::Own, Codes::Each), count })
+    }
 }
 
 /// The position of the column that `expr` is, if a literal has that column's type.

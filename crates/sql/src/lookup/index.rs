@@ -1,15 +1,16 @@
 //! Finds the rows of a small side that have some keys.
 
+use std::hash::{BuildHasher, Hash};
+
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array},
     buffer::NullBuffer,
     compute::{cast, max, min},
     datatypes::{DataType, Int64Type},
     error::ArrowError,
-    row::{RowConverter, Rows, SortField},
+    row::{Row, RowConverter, Rows, SortField},
 };
-use hashbrown::{HashTable, hash_table::Entry};
-use xxhash_rust::xxh3::xxh3_64;
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
 
 /// Stands for no row.
 pub(super) const NONE: u32 = u32::MAX;
@@ -31,10 +32,18 @@ enum Heads {
         least: i64,
         heads: Vec<u32>,
     },
-    Hashed {
+    /// A table of row numbers, which are hashed by their integer keys.
+    Sparse {
+        keys: Int64Array,
+        heads: HashTable<u32>,
+        hasher: DefaultHashBuilder,
+    },
+    /// The same for any other keys, as bytes.
+    Encoded {
         converter: RowConverter,
         keys: Rows,
         heads: HashTable<u32>,
+        hasher: DefaultHashBuilder,
     },
 }
 
@@ -48,32 +57,32 @@ impl Index {
             }
             *head = row as u32;
         };
+        let hasher = DefaultHashBuilder::default();
         let nulls = any_null(keys);
         let known = (0..rows).filter(|&row| nulls.as_ref().is_none_or(|it| it.is_valid(row)));
         let heads = if keys.is_empty() {
             let mut head = NONE;
             known.for_each(|row| link(&mut head, row));
             Heads::All(head)
-        } else if let Some((integers, least, slots)) = dense(keys)? {
-            let mut heads = vec![NONE; slots];
-            known.for_each(|row| {
-                link(&mut heads[integers.value(row).abs_diff(least) as usize], row)
-            });
-            Heads::Dense { least, heads }
+        } else if let Some(keys) = integers(keys)? {
+            let least = min(&keys).unwrap_or(0);
+            let range = max(&keys).unwrap_or(0).abs_diff(least);
+            if range < SLOTS_PER_KEY * rows as u64 {
+                let mut heads = vec![NONE; range as usize + 1];
+                known.for_each(|row| {
+                    link(&mut heads[keys.value(row).abs_diff(least) as usize], row)
+                });
+                Heads::Dense { least, heads }
+            } else {
+                let heads = hashed(known, rows, |row| keys.value(row), &hasher, link);
+                Heads::Sparse { keys, heads, hasher }
+            }
         } else {
             let fields = keys.iter().map(|key| SortField::new(key.data_type().clone()));
             let converter = RowConverter::new(fields.collect())?;
             let keys = converter.convert_columns(keys)?;
-            let hash = |row: &u32| xxh3_64(keys.row(*row as usize).data());
-            let mut heads = HashTable::with_capacity(rows);
-            for row in known {
-                let is_same = |other: &u32| keys.row(*other as usize) == keys.row(row);
-                match heads.entry(hash(&(row as u32)), is_same, hash) {
-                    Entry::Occupied(mut head) => link(head.get_mut(), row),
-                    Entry::Vacant(place) => drop(place.insert(row as u32)),
-                }
-            }
-            Heads::Hashed { converter, keys, heads }
+            let heads = hashed(known, rows, |row| keys.row(row), &hasher, link);
+            Heads::Encoded { converter, keys, heads, hasher }
         };
         Ok(Self { heads, next })
     }
@@ -84,14 +93,31 @@ impl Index {
             Heads::All(head) => vec![*head; count],
             Heads::Dense { least, heads } => {
                 let head = |key: &i64| heads.get(key.wrapping_sub(*least) as u64 as usize).copied();
-                integers(&sought[0])?.values().iter().map(|key| head(key).unwrap_or(NONE)).collect()
+                as_integers(&sought[0])?
+                    .values()
+                    .iter()
+                    .map(|key| head(key).unwrap_or(NONE))
+                    .collect()
             }
-            Heads::Hashed { converter, keys, heads } => {
-                let sought = converter.convert_columns(sought)?;
-                let head = |key: arrow::row::Row| {
-                    heads.find(xxh3_64(key.data()), |row| keys.row(*row as usize) == key).copied()
+            Heads::Sparse { keys, heads, hasher } => {
+                let head = |key: &i64| {
+                    heads.find(hasher.hash_one(key), |&row| keys.value(row as usize) == *key)
                 };
-                sought.iter().map(|key| head(key).unwrap_or(NONE)).collect()
+                as_integers(&sought[0])?
+                    .values()
+                    .iter()
+                    .map(|key| *head(key).unwrap_or(&NONE))
+                    .collect()
+            }
+            Heads::Encoded { converter, keys, heads, hasher } => {
+                let head = |key: Row| {
+                    heads.find(hasher.hash_one(key), |&row| keys.row(row as usize) == key)
+                };
+                converter
+                    .convert_columns(sought)?
+                    .iter()
+                    .map(|key| *head(key).unwrap_or(&NONE))
+                    .collect()
             }
         };
         if let Some(nulls) = any_null(sought) {
@@ -114,7 +140,8 @@ impl Index {
             + match &self.heads {
                 Heads::All(_) => 0,
                 Heads::Dense { heads, .. } => size_of_val(&heads[..]),
-                Heads::Hashed { keys, heads, .. } => keys.size() + heads.allocation_size(),
+                Heads::Sparse { heads, .. } => heads.allocation_size(),
+                Heads::Encoded { keys, heads, .. } => keys.size() + heads.allocation_size(),
             }
     }
 }
@@ -123,18 +150,36 @@ fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
     keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()))
 }
 
-fn integers(key: &ArrayRef) -> Result<Int64Array, ArrowError> {
+fn as_integers(key: &ArrayRef) -> Result<Int64Array, ArrowError> {
     Ok(cast(key, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
 }
 
-/// The keys, the least of them and the size of their range, if they are integers that lie close together.
-fn dense(keys: &[ArrayRef]) -> Result<Option<(Int64Array, i64, usize)>, ArrowError> {
-    let [key] = keys else { return Ok(None) };
-    if !matches!(key.data_type(), DataType::Int32 | DataType::Int64 | DataType::Date32) {
-        return Ok(None);
+/// The keys as integers, if they are one column that holds such.
+fn integers(keys: &[ArrayRef]) -> Result<Option<Int64Array>, ArrowError> {
+    use DataType::{Date32, Int32, Int64, Timestamp};
+    match keys {
+        [key] if matches!(key.data_type(), Int32 | Int64 | Date32 | Timestamp(..)) => {
+            as_integers(key).map(Some)
+        }
+        _ => Ok(None),
     }
-    let integers = integers(key)?;
-    let Some((least, greatest)) = min(&integers).zip(max(&integers)) else { return Ok(None) };
-    let range = greatest.abs_diff(least);
-    Ok((range < SLOTS_PER_KEY * key.len() as u64).then(|| (integers, least, range as usize + 1)))
+}
+
+/// A table with the first row of each chain. `link` puts a row at the front of one.
+fn hashed<K: Hash + PartialEq>(
+    rows: impl Iterator<Item = usize>,
+    capacity: usize,
+    key: impl Fn(usize) -> K,
+    hasher: &DefaultHashBuilder,
+    mut link: impl FnMut(&mut u32, usize),
+) -> HashTable<u32> {
+    let hash = |row: &u32| hasher.hash_one(key(*row as usize));
+    let mut heads = HashTable::with_capacity(capacity);
+    for row in rows {
+        match heads.entry(hash(&(row as u32)), |&other| key(other as usize) == key(row), hash) {
+            Entry::Occupied(mut head) => link(head.get_mut(), row),
+            Entry::Vacant(place) => drop(place.insert(row as u32)),
+        }
+    }
+    heads
 }

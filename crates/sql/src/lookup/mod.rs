@@ -15,6 +15,7 @@ mod builder;
 mod column;
 mod distinct;
 mod index;
+mod parts;
 mod probe;
 mod side;
 pub(crate) mod stages;
@@ -44,6 +45,7 @@ use tallyfold_model::{Code, Error};
 pub(crate) use self::probe::Probes;
 pub use self::{
     builder::SideBuilder,
+    parts::ExpressionParts,
     side::{SideVersion, SmallSide},
     store::SideStore,
 };
