@@ -41,6 +41,16 @@ fn forged_rounds_are_led_and_answered() {
     forge_questions(Cluster::filled_for_rounds(), IN_ROUNDS);
 }
 
+#[test]
+fn forged_lookups_and_states_are_joined() {
+    const JOINS: [&str; 3] = [
+        "SELECT b.x, sum(a.n) FROM t a JOIN (SELECT word, max(x) x FROM t GROUP BY 1) b USING (word) GROUP BY 1",
+        "SELECT id FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.n = a.n AND b.word <> a.word)",
+        "SELECT n, avg(x), median(x) FROM (SELECT n, x FROM t UNION ALL SELECT n, -x FROM t) u GROUP BY 1",
+    ];
+    forge_questions(Cluster::filled(), JOINS);
+}
+
 fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queries: [&str; N]) {
     let runtime = runtime();
     let cluster = runtime.block_on(cluster);

@@ -179,6 +179,10 @@ async fn aggregated_first() -> Result<()> {
             "{rows:?} for {bytes} bytes against {plain_bytes}: {sql}"
         );
     }
+    let one = "SELECT wh FROM customers LEFT JOIN readings USING (meter) WHERE customers.meter = 7";
+    let (rows, bytes) = utility.ask(one).await?;
+    ensure!(rows.len() as u64 == HOURS && bytes < 5000, "{bytes} bytes for {rows:?}");
+
     let silent = "SELECT count(*) FROM customers c LEFT JOIN readings r ON r.meter = c.meter AND r.wh > 100 WHERE r.meter IS NULL";
     let (rows, _) = utility.ask(silent).await?;
     let expected = (0..METERS).filter(|meter| meter % 97 + HOURS - 1 <= 100).count();

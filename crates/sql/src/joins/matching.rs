@@ -92,6 +92,14 @@ impl Matching {
         Ok(Some(ident(if part.contains_outer() { argument_name(at) } else { column_name(at) })))
     }
 
+    /// The same without its residual, so that more rows match.
+    pub(super) fn by_keys_alone(mut self) -> Self {
+        self.arguments.truncate(self.keys);
+        self.columns.truncate(self.keys);
+        self.residual.clear();
+        self
+    }
+
     /// The position among the side's columns of one more value that is wanted of it.
     pub(super) fn add_column(&mut self, value: Expr) -> usize {
         position(&mut self.columns, value)

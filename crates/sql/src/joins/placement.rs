@@ -20,7 +20,7 @@ use super::{
     matching::Matching,
     preaggregation::preaggregate,
     pushdown::{is_plain, join_of, padded_sides},
-    size::{Estimate, check_movable, choose_site},
+    size::{Estimate, check_movable, choose_site, is_worth_sending},
     subqueries,
 };
 use crate::{
@@ -164,6 +164,15 @@ impl<'a> Placer<'a> {
             return self.broadcast(first, second, on, is_padded[1]);
         }
         self.steps.push(format!("GatewayJoin of {rows} and {side}"));
+        let (first, second) = match is_padded {
+            [_, false] if side.bytes() <= rows.bytes() => {
+                (self.reduced(first, &second, &on)?, second)
+            }
+            [false, _] if side.bytes() > rows.bytes() => {
+                (first.clone(), self.reduced(second, &first, &on)?)
+            }
+            _ => (first, second),
+        };
         let first = Arc::new(gather(first)?);
         let second = Arc::new(gather(second)?);
         // DataFusion keeps the left side in memory, and lets the right one stream past it.
@@ -171,6 +180,32 @@ impl<'a> Placer<'a> {
             true => join_of(second, first, on, [is_padded[1], is_padded[0]]),
             false => join_of(first, second, on, is_padded),
         }
+    }
+
+    /// A large table without the rows whose keys a small one lacks, if that is worth sending them for.
+    fn reduced(
+        &mut self,
+        rows: LogicalPlan,
+        side: &LogicalPlan,
+        on: &[Expr],
+    ) -> Result<LogicalPlan> {
+        let estimate = self.estimate(side);
+        // The side is read twice, and only a table's own rows are sure to be the same both times.
+        if !is_rows(&rows)
+            || !is_rows(side)
+            || !is_worth_sending(&self.estimate(&rows), &estimate, &self.statistics.limits)
+        {
+            return Ok(rows);
+        }
+        let on = on.iter().map(|condition| as_correlated(condition.clone(), rows.schema()));
+        let matching =
+            Matching::new(on.collect::<Result<_>>()?, side.schema().clone())?.by_keys_alone();
+        if matching.keys == 0 {
+            return Ok(rows);
+        }
+        self.steps.push(format!("BroadcastSemiJoin: send the keys of {estimate}"));
+        let keys = self.new_side(matching.witnesses(side.clone())?, matching.keys)?;
+        filtered(rows, vec![matching.lookup(&keys, Output::Exists)?])
     }
 
     /// The rows of a table, with a lookup for each column of the side.

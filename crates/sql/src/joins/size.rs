@@ -178,21 +178,22 @@ pub(super) fn check_movable(one: &Estimate, other: &Estimate, limits: &JoinLimit
     )))
 }
 
+/// Whether broadcasting a side moves less than bringing a table's rows to the gateway would.
+pub(super) fn is_worth_sending(rows: &Estimate, side: &Estimate, limits: &JoinLimits) -> bool {
+    let copies = if side.size.rows >= limits.own_keys_from_rows { 1 } else { rows.size.partitions };
+    let is_cheaper = side.bytes_over_time().saturating_mul(copies) <= rows.bytes_over_time();
+    side.is_small_beside(rows, limits) && (is_cheaper || !rows.is_small(limits))
+}
+
 /// Where a table's rows are joined to a side that could be broadcast to them.
 pub(super) fn choose_site(
     rows: &Estimate,
     side: &Estimate,
     statistics: &JoinStatistics,
 ) -> JoinSite {
-    let limits = &statistics.limits;
-    if !side.is_small_beside(rows, limits) {
-        return JoinSite::Gateway;
-    }
-    let copies = if side.size.rows >= limits.own_keys_from_rows { 1 } else { rows.size.partitions };
-    let is_cheaper = side.bytes_over_time().saturating_mul(copies) <= rows.bytes_over_time();
     match statistics.site {
         Some(site) => site,
-        None if is_cheaper || !rows.is_small(limits) => JoinSite::Workers,
+        None if is_worth_sending(rows, side, &statistics.limits) => JoinSite::Workers,
         None => JoinSite::Gateway,
     }
 }

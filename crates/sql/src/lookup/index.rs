@@ -22,6 +22,8 @@ pub(super) struct Index {
     heads: Heads,
     /// For each row, the next of its chain. It is empty if no chain has two rows.
     next: Vec<u32>,
+    /// How many rows have a next one.
+    links: usize,
 }
 
 /// The first row of each chain.
@@ -50,10 +52,12 @@ enum Heads {
 impl Index {
     pub(super) fn new(keys: &[ArrayRef], rows: usize) -> Result<Self, ArrowError> {
         let mut next = Vec::new();
+        let mut links = 0;
         let mut link = |head: &mut u32, row: usize| {
             if *head != NONE {
                 next.resize(rows, NONE);
                 next[row] = *head;
+                links += 1;
             }
             *head = row as u32;
         };
@@ -84,7 +88,7 @@ impl Index {
             let heads = hashed(known, rows, |row| keys.row(row), &hasher, link);
             Heads::Encoded { converter, keys, heads, hasher }
         };
-        Ok(Self { heads, next })
+        Ok(Self { heads, next, links })
     }
 
     /// For each of some keys, the first row that has them, or [`NONE`].
@@ -132,7 +136,12 @@ impl Index {
     }
 
     pub(super) fn has_duplicates(&self) -> bool {
-        !self.next.is_empty()
+        self.links > 0
+    }
+
+    /// About how many rows a chain has.
+    pub(super) fn mean_chain(&self) -> usize {
+        (self.next.len() / (self.next.len() - self.links).max(1)).max(1)
     }
 
     pub(super) fn heap_bytes(&self) -> usize {

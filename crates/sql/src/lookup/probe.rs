@@ -27,6 +27,9 @@ use super::{
 };
 use crate::{Planner, Program, cut::position, error_of, program::abandoned, session::BATCH_ROWS};
 
+/// Testing a row against so many candidates costs more than finding the rows that are like it.
+const LONG_CHAIN: usize = 4;
+
 /// The lookups of one program.
 pub(crate) struct Probes {
     probes: Vec<Probe>,
@@ -150,7 +153,7 @@ impl Probe {
         let arguments = self.arguments.evaluate(rows)?;
         let heads = side.heads(&arguments[..self.lookup.keys], rows.num_rows())?;
         let matches = match &self.residual {
-            Some(residual) if side.has_duplicates() => {
+            Some(residual) if side.index.mean_chain() >= LONG_CHAIN => {
                 self.once_for_each_value(&side, residual, &arguments, heads)?
             }
             Some(residual) => self.tested(&side, residual, &arguments, &heads)?,
@@ -169,7 +172,7 @@ impl Probe {
         self.lookup.output != Output::Exists
     }
 
-    /// Where a row has several candidates, rows with the same arguments share the work of testing them.
+    /// Where a row has many candidates, rows with the same arguments share the work of testing them.
     fn once_for_each_value(
         &self,
         side: &SmallSide,
