@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::{
     Advance, Clause, Commit, Config, Fences, Inventory, Lost, Offsets, Outcome, ShardStatus,
-    Staged, Step, Storage, Transaction,
+    Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -216,12 +216,14 @@ impl Ledger {
         self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
-    /// Outlines of the batches in a span that counted at its end, and have expired or been given up
+    /// Outlines of the batches in a span that counted at its end, and have expired, been given up or been erased
     /// since. If there are none, all that was read of that span before this call was whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<Extent>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
-            Ok(expired.chain(state.given_up_since(table, span)).collect())
+            let erased = state.removals(table).filter(|removals| span.through < removals.erasing);
+            let erased = erased.map(|_| Extent::EVERYTHING);
+            Ok(expired.chain(state.given_up_since(table, span)).chain(erased).collect())
         })
     }
 
@@ -255,6 +257,16 @@ impl Ledger {
     /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
     pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
         self.0.entries(shard, span, limit).await
+    }
+
+    /// A snapshot through which this replica's disk has no entry of the log any more.
+    pub fn log_erased_through(&self) -> Snapshot {
+        self.0.life().map_or(Snapshot::EMPTY, |life| life.log_erased_through())
+    }
+
+    /// What has been removed from a table, and the means to remove more.
+    pub fn removals(&self, table: TableId) -> TableRemovals {
+        TableRemovals::new(self.0.clone(), table)
     }
 
     /// The snapshot at which an epoch of a partition was last closed.
@@ -328,7 +340,12 @@ impl Ledger {
     /// The same with a clause. `Conflict` if that does not hold, unless the batch counts already.
     pub async fn commit_with(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         check_producer(&commit.batch.producer)?;
-        self.0.commit(commit, clause).await
+        match clause {
+            Some(Clause::Replaces(old)) => {
+                self.removals(commit.shard.table).replace(commit, &old).await
+            }
+            clause => self.0.commit(commit, clause).await,
+        }
     }
 
     /// The offsets of a table's producers.
@@ -486,7 +503,7 @@ impl Ledger {
     }
 }
 
-fn check_producer(producer: &str) -> Result<()> {
+pub(crate) fn check_producer(producer: &str) -> Result<()> {
     if producer.len() <= LONGEST_PRODUCER_BYTES {
         return Ok(());
     }

@@ -67,8 +67,9 @@ struct State {
     shelf: Shelf<Key, Base>,
     /// The bases that were renewed since the last write.
     renewed: BTreeSet<Key>,
-    /// Whether the file has the series of a shard that was removed.
-    must_erase: bool,
+    /// How often a shard's bases have been forgotten, and how many of those times the file reflects.
+    forgotten: u64,
+    erased: u64,
 }
 
 impl State {
@@ -87,7 +88,7 @@ impl DeltaBases {
     /// Reads the bases that are on the disk, and keeps them up to date there until the host stops.
     pub async fn open(config: &Config, host: Host) -> Self {
         let shelf = Shelf::new(config.delta_contexts_budget_bytes / 2);
-        let mut state = State { shelf, renewed: BTreeSet::new(), must_erase: false };
+        let mut state = State { shelf, renewed: BTreeSet::new(), forgotten: 0, erased: 0 };
         let disk = host.clone();
         let (file, stored) = host.io(move || BaseFile::open(disk)).await;
         stored.into_iter().for_each(|(key, base)| state.put(key, base));
@@ -135,8 +136,20 @@ impl DeltaBases {
         for key in keys.iter().filter(|key| key.0 == shard) {
             state.shelf.take(key);
         }
-        state.must_erase = true;
+        state.forgotten += 1;
         self.0.has_changed.notify_one();
+    }
+
+    /// How often [`Self::forget`] has been called. A chain of deltas from before the last time must
+    /// not go on, since it would bring a forgotten base back.
+    pub(crate) fn generation(&self) -> u64 {
+        self.0.state.lock().forgotten
+    }
+
+    /// Whether the file may still have a base that has been forgotten.
+    pub(crate) fn must_erase(&self) -> bool {
+        let state = self.0.state.lock();
+        state.erased < state.forgotten
     }
 
     async fn keep_writing(self, host: Host, mut file: BaseFile) {
@@ -151,16 +164,20 @@ impl DeltaBases {
                 file
             };
             file = host.io(write).await;
+            if self.must_erase() {
+                self.0.has_changed.notify_one();
+            }
         }
     }
 
     fn write(&self, file: &mut BaseFile) -> std::io::Result<()> {
         let mut state = self.0.state.lock();
         let renewed = std::mem::take(&mut state.renewed);
-        if std::mem::take(&mut state.must_erase) || file.needs_rewriting() {
+        let forgotten = state.forgotten;
+        if state.erased < forgotten || file.needs_rewriting() {
             let all = state.stored();
             drop(state);
-            return file.rewrite(&all);
+            return file.rewrite(&all).map(|()| self.0.state.lock().erased = forgotten);
         }
         let with_base = |key| Some((key, state.shelf.get(&key)?.clone()));
         let renewed = Vec::from_iter(renewed.into_iter().filter_map(with_base));

@@ -77,6 +77,8 @@ struct Chain {
     reference: Reference,
     context: Arc<DeltaContext>,
     deltas_since_base: u32,
+    /// See [`DeltaBases::generation`].
+    generation: u64,
     is_broken: Arc<AtomicBool>,
 }
 
@@ -133,11 +135,13 @@ impl DeltaEncoder {
         };
 
         let _locked = timeout(LONGEST_LOCK_WAIT, self.locks[producer.index(LOCKS)].lock()).await;
+        let generation = bases.map_or(0, DeltaBases::generation);
         let base = find_base().filter(|base| base.context.labels() == labels);
         let key = (shard, batch.producer.clone());
         let chain = self.chains.lock().take(&key);
         let chain = chain.filter(|it| !it.is_broken.load(Relaxed) && it.context.labels() == labels);
-        let chain = chain.unwrap_or_else(|| Chain::begin(producer, base.as_ref()));
+        let chain = chain.filter(|it| it.generation == generation);
+        let chain = chain.unwrap_or_else(|| Chain::begin(producer, base.as_ref(), generation));
         let (coded, context) = coder.encode(chain.context.clone()).await?;
 
         // A replica that misses a renewal would come back with a base that nobody else has.
@@ -151,6 +155,7 @@ impl DeltaEncoder {
             reference: Reference::Previous(attempt),
             context,
             deltas_since_base: if renews { 0 } else { chain.deltas_since_base.saturating_add(1) },
+            generation,
             is_broken: chain.is_broken.clone(),
         };
         self.chains.lock().put(key, longer, bytes);
@@ -171,12 +176,12 @@ impl DeltaEncoder {
 }
 
 impl Chain {
-    fn begin(producer: ProducerHash, base: Option<&Base>) -> Self {
+    fn begin(producer: ProducerHash, base: Option<&Base>, generation: u64) -> Self {
         let (reference, context) = match base {
             Some(base) => (Reference::Base(producer, base.attempt), base.context.clone()),
             None => (Reference::Empty(producer), Arc::default()),
         };
-        Self { reference, context, deltas_since_base: 0, is_broken: Arc::default() }
+        Self { reference, context, deltas_since_base: 0, generation, is_broken: Arc::default() }
     }
 
     /// Whether the next link should become the base. A producer's very first batch never does, so

@@ -11,9 +11,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::{Cursor, Progress, Update};
-use tallyfold_model::{Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId};
+use tallyfold_model::{
+    Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId, Tombstone,
+};
+use tallyfold_store::RemovalNews;
 
 use super::{Replica, View};
+use crate::compiler_for;
 
 impl Replica {
     pub(super) async fn keep_following(self: Arc<Self>) {
@@ -65,10 +69,24 @@ impl Replica {
         self.is_backlogged(shard) || self.replaying.lock().contains(&shard)
     }
 
-    /// Tells the store which of a shard's batches no longer count.
-    pub(super) fn discard_in(&self, shard: Shard, table: &Table) {
+    /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
+    pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
         self.store.expire(shard, table.floor);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
+        let Some(removals) = self.follower.removals(table.id) else { return };
+        let layout = self.follower.layout();
+        let holders = layout.partitions.get(&shard.partition).map_or(0, |it| it.holders().count());
+        let news = RemovalNews {
+            removals,
+            schema: table.spec.arrow_schema(),
+            compile: compiler_for(&self.compiler, table),
+            has_peers: holders > 1,
+        };
+        if self.store.remove_rows(shard, news) {
+            // A chain of deltas remembers series that have stopped, and would store them again.
+            self.contexts.clear();
+            self.bases.forget(shard);
+        }
     }
 
     /// Says that a shard is waiting for its entries through a snapshot.
@@ -100,6 +118,9 @@ impl Replica {
             let sealed = sealed.get(&table.id).copied().unwrap_or_default();
             let entries = by_table.remove(&table.id).unwrap_or_default();
             self.discard_in(shard, table);
+            let tombstones = by_table.remove(&table.id.tombstones()).unwrap_or_default();
+            let tombstones = tombstones.into_iter().map(Tombstone).collect();
+            resume = resume.min(self.store.follow_tombstones(shard, span, tombstones));
             if self.store.cursor(shard) < sealed {
                 self.start_replay(shard, sealed);
             }

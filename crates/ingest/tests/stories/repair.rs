@@ -82,7 +82,7 @@ async fn a_last_holder_that_is_slow_is_waited_for() {
     cluster.kill(5);
     cluster.machine(3).slow_disk(Duration::from_secs(3));
 
-    let fetched = cluster.intake(1).fetch("t", &batch(0)).await.map(|rows| rows.num_rows());
+    let fetched = cluster.fetch(1, 0).await.map(|rows| rows.num_rows());
     cluster.start(4, MemoryMachine::new(44)).await;
     seconds(40).await;
     assert_eq!((fetched, cluster.count(4, held)), (Ok(1), 5));

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec, ViewId,
+    Catalog, Code, Error, Floor, Predicate, Result, Snapshot, Table, TableId, TableSpec, ViewId,
 };
 
 use super::{AlterTable, Records, Staged, State};
@@ -104,6 +104,15 @@ pub enum Step {
         /// The snapshot that was read.
         since: Snapshot,
     },
+    /// Removes rows from the batches that were committed before the transaction.
+    Delete {
+        /// The table, which must still exist.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// Which rows, unless all.
+        predicate: Option<Predicate>,
+    },
 }
 
 impl Step {
@@ -164,9 +173,22 @@ impl Transaction {
         Ok(())
     }
 
-    /// Whether it has added rows to a table.
+    /// Whether it has added rows to a table, or removed any.
     pub fn has_written(&self, table: TableId) -> bool {
+        self.has_inserted(table) || self.deletions(table).next().is_some()
+    }
+
+    /// Whether it has added rows to a table.
+    pub fn has_inserted(&self, table: TableId) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Insert { id, .. } if *id == table))
+    }
+
+    /// The predicates of its deletions from a table.
+    pub fn deletions(&self, table: TableId) -> impl Iterator<Item = Option<&Predicate>> {
+        self.steps.iter().filter_map(move |step| match step {
+            Step::Delete { id, predicate, .. } if *id == table => Some(predicate.as_ref()),
+            _ => None,
+        })
     }
 
     /// The catalog as this transaction sees it: the committed one, with the steps applied. The
@@ -265,6 +287,10 @@ impl State {
                     self.require_free(&name)?;
                     self.create_view(at, name, table, select, false)?;
                 }
+                Step::Delete { id, name, predicate } => {
+                    let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    self.delete(at, id, predicate)?;
+                }
                 Step::DropView { id, name } => {
                     let id = ViewId(resolve(id.0));
                     if !self.catalog.views.contains_key(&id) {
@@ -289,10 +315,11 @@ impl State {
         Ok(())
     }
 
-    /// Whether a table has been given rows since a snapshot, or has been dropped.
+    /// Whether a table has gained or lost rows since a snapshot, or has been dropped.
     fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
         let hidden = self.catalog.tables.get(&id).and_then(|table| table.history.hidden.as_ref());
         hidden.is_some_and(|hidden| hidden.since > since)
+            || self.last_removal(id) > since
             || self.statuses(id).map_or(true, |mut all| all.any(|status| status.changed > since))
     }
 

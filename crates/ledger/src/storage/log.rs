@@ -55,6 +55,8 @@ struct Memory {
     entries: Entries,
     /// Its ballot is on disk.
     vote: Option<Vote>,
+    /// No file has an entry before this index.
+    first_on_disk: u64,
 }
 
 /// The election that this replica last voted in.
@@ -69,6 +71,8 @@ struct Election {
 enum Write {
     Append(Run, IOFlushed<Types>),
     Purge(u64),
+    /// Leaves no purged entry on the disk.
+    Rewrite,
 }
 
 impl Log {
@@ -104,10 +108,14 @@ impl Log {
         let (announce, synced) = watch::channel(entries.last());
         // Whoever won the ballot must prove again that it leads.
         let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
-        let memory = Arc::new(Mutex::new(Memory { entries, vote }));
+        let memory = Arc::new(Mutex::new(Memory {
+            first_on_disk: entries.purged.next_index(),
+            entries,
+            vote,
+        }));
         let vote_path = format!("{folder}/vote").into();
-        let log = Self { host, vote_path, memory, election: Arc::default(), writes, synced };
-        (log, segments.write(queue, announce))
+        let writing = segments.write(queue, announce, memory.clone());
+        (Self { host, vote_path, memory, election: Arc::default(), writes, synced }, writing)
     }
 
     /// The highest ballot on disk.
@@ -142,6 +150,18 @@ impl Log {
             total > bytes
         });
         beyond.map(|entry| entry.log_id.index)
+    }
+
+    /// An index before which no entry is on the disk any more.
+    pub fn first_on_disk(&self) -> u64 {
+        self.memory.lock().first_on_disk
+    }
+
+    /// If the entry at an index has been purged, has the files rewritten without it, and says so. A
+    /// purge alone leaves the entries that share a file with later ones.
+    pub async fn erase(&self, index: u64) -> bool {
+        let is_purged = index < self.memory.lock().entries.purged.next_index();
+        is_purged && self.enqueue(Write::Rewrite).await.is_ok()
     }
 
     /// Waits until the log on disk is at least as good as one that ends in `id`.
@@ -183,10 +203,12 @@ impl Segments {
         mut self,
         mut queue: mpsc::Receiver<Write>,
         synced: watch::Sender<Option<LogId>>,
+        memory: Arc<Mutex<Memory>>,
     ) -> Result<()> {
         let mut writes = Vec::new();
         while queue.recv_many(&mut writes, QUEUED_WRITES).await > 0 {
             let (mut runs, mut callbacks, mut purge_below) = (Vec::new(), Vec::new(), 0);
+            let mut must_rewrite = false;
             for write in writes.drain(..) {
                 match write {
                     Write::Append(run, callback) => {
@@ -194,6 +216,7 @@ impl Segments {
                         callbacks.push(callback);
                     }
                     Write::Purge(below) => purge_below = below,
+                    Write::Rewrite => must_rewrite = true,
                 }
             }
             let last = runs.iter().flat_map(|run| &run.entries).next_back().map(|e| e.log_id);
@@ -203,8 +226,33 @@ impl Segments {
             self = host.io(work).await?;
             synced.send_modify(|synced| *synced = last.or(*synced));
             callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
+            if must_rewrite {
+                let run = {
+                    let Entries { purged, kept } = &memory.lock().entries;
+                    Run { previous: *purged, entries: kept.clone().into() }
+                };
+                let first = run.previous.next_index();
+                self = self.host.clone().io(move || self.rewrite(run).map(|()| self)).await?;
+                memory.lock().first_on_disk = first;
+            }
         }
         Ok(())
+    }
+
+    /// Replaces all files by one that has the whole log. Entries whose appends are still in the queue
+    /// are written once more later, which changes nothing.
+    fn rewrite(&mut self, log: Run) -> io::Result<()> {
+        let number = self.ends.back().expect("one file is always open").0 + 1;
+        let end = log.entries.last().map(|entry| entry.log_id).or(log.previous).next_index();
+        let path = segment_path(&self.folder, number);
+        let bytes = frame::seal(&vec![log]);
+        self.host.replace(&path, &bytes)?;
+        self.file = self.host.open(&path)?;
+        self.size = bytes.len() as u64;
+        for (old, _) in std::mem::replace(&mut self.ends, [(number, end)].into()) {
+            self.host.remove(&segment_path(&self.folder, old))?;
+        }
+        self.host.sync_folder(&self.folder)
     }
 
     fn append(&mut self, runs: &[Run]) -> io::Result<()> {

@@ -130,7 +130,8 @@ impl Cluster {
     }
 
     pub async fn fetch(&self) -> Result<RecordBatch> {
-        patiently(self.front().intake.fetch("t", &BatchId { producer: "p1".into(), seq: 1 })).await
+        patiently(self.front().fetcher.fetch("t", &BatchId { producer: "p1".into(), seq: 1 }, None))
+            .await
     }
 
     async fn fill(&self, table: &str) -> Result<()> {

@@ -4,7 +4,7 @@
 //! newest. So whatever is read from the ledger for a plan is followed by a look at the floor. If that
 //! has risen, the question fails with `Expired` and begins again. A worker under another floor needs
 //! no telling: it counts other batches than the question does, and refuses. Batches that are given up
-//! go the same way.
+//! go the same way, and so does a snapshot whose removed rows are being erased.
 
 use std::sync::Arc;
 
@@ -16,12 +16,17 @@ use super::{Missing, Shared, run::Run, session::Session};
 use crate::{region::Region, stream::Rows};
 
 impl Run<'_> {
-    /// Partitions may seem out of reach only because their workers heard of an expiry sooner.
+    /// Partitions may seem out of reach only because their workers heard of an expiry or an erasure sooner.
     pub async fn rule_out_expiry(&self) -> Result<()> {
         let tables = Vec::from_iter(self.tables.iter().map(|id| &self.catalog.tables[id]));
-        if tables.iter().any(|table| table.spec.retention.is_some()) {
-            self.gateway.ledger.newest().await?;
+        let ledger = &self.gateway.ledger;
+        let may_discard = |table: &&Arc<Table>| {
+            table.spec.retention.is_some() || ledger.removals(table.id).state().is_some()
+        };
+        if tables.iter().any(may_discard) {
+            ledger.newest().await?;
         }
+        tables.iter().try_for_each(|table| self.gateway.check_unerased(table, self.snapshot))?;
         tables.into_iter().try_for_each(|table| self.gateway.check_floor(table))
     }
 
@@ -36,11 +41,18 @@ impl Run<'_> {
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
-            let Some(raised) = raised else { return outcome };
-            if !keeps_snapshot {
-                self.snapshot = self.snapshot.max(raised.version);
+            let is_erased =
+                |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
+            let is_overtaken =
+                has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
+            if raised.is_none() && !is_overtaken {
+                return outcome;
             }
-            self.catalog = raised;
+            self.catalog = raised.unwrap_or_else(|| self.catalog.clone());
+            if !keeps_snapshot {
+                self.snapshot =
+                    self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
+            }
             self.left_out.clear();
             self.tables.clear();
             self.is_pinned = false;
@@ -68,6 +80,19 @@ impl Shared {
         }
     }
 
+    fn check_unerased(&self, table: &Table, at: Snapshot) -> Result<()> {
+        let oldest = self.ledger.removals(table.id).erasing();
+        if oldest <= at {
+            return Ok(());
+        }
+        let message = format!(
+            "rows that were removed from {:?} after snapshot {at} have been erased; the oldest \
+             snapshot that can be read is {oldest}",
+            table.spec.name
+        );
+        Err(Error::new(Code::Expired, message))
+    }
+
     /// Fails if a batch that the fragment may want has expired since the snapshot.
     pub(super) fn check_retained(
         &self,
@@ -78,6 +103,7 @@ impl Shared {
         if Transaction::is_pending(table.id) {
             return Ok(());
         }
+        self.check_unerased(table, at)?;
         let lost = self.ledger.lost(table.id, Span::through(at))?;
         let region = Region::of(&fragment.filter, &table.spec);
         if !lost.iter().any(|extent| region.meets(extent)) {

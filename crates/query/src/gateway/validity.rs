@@ -1,8 +1,8 @@
 //! The one rule that says whether a result from one snapshot holds at another.
 //!
-//! It holds if the ledger shows that no batch between the two snapshots can have a row in the
-//! result's footprint. No timer and no message from a worker takes part in that decision. Anything
-//! else that can change a result, such as a removal, has to be detected here.
+//! It holds if the ledger shows that no batch or removal between the two snapshots can have a row in
+//! the result's footprint. No timer and no message from a worker takes part in that decision. Anything
+//! else that can change a result has to be detected here.
 
 use std::sync::Arc;
 
@@ -39,7 +39,8 @@ impl Shared {
             let span = Span { after: one.min(other), through: shard.changed };
             if span.after < span.through
                 && region.meets(&shard.extent)
-                && self.may_have_rows(table, region, shard.partition, span)?
+                && (self.may_have_rows(table, region, shard.partition, span)?
+                    || self.may_have_removals(table, region, shard.partition, span)?)
             {
                 return Ok(false);
             }
@@ -60,6 +61,20 @@ impl Shared {
         let extents = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
         Ok(extents.len() >= MOST_BATCHES_LOOKED_AT
             || extents.iter().any(|extent| region.meets(extent)))
+    }
+
+    /// Whether the removals in a span may have taken a row of a region from a partition. Nothing can
+    /// be subtracted from a state, so a result that had such a row must be computed again.
+    pub fn may_have_removals(
+        &self,
+        table: &Table,
+        region: &Region,
+        partition: PartitionId,
+        span: Span,
+    ) -> Result<bool> {
+        let removals = self.ledger.removals(table.id);
+        let extents = removals.extents(partition, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(extents.iter().any(|extent| region.meets(extent)))
     }
 }
 

@@ -203,7 +203,7 @@ fn constant(column: Column, chance: &mut Chance) -> i64 {
     }
 }
 
-fn filter(chance: &mut Chance) -> Filter {
+pub fn filter(chance: &mut Chance) -> Filter {
     let column = pick(chance, &[District, District, Meter, Meter, Tariff, Source, Audited, Kwh]);
     let value = constant(column, chance);
     match column {

@@ -13,7 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{RngExt, seq::SliceRandom};
 
-use super::{Chance, PATIENCE, World, family::Family, now, pick};
+use super::{Chance, PATIENCE, World, family::Family, now, pick, removals::Removals};
 use crate::{
     client::{self, Failure, Receipt},
     faults::{
@@ -52,6 +52,8 @@ pub struct Incarnation {
     pub saved: Mutex<Vec<Saved>>,
     /// The listings of some snapshots, which outlive the expiry of their batches here.
     pub listings: Mutex<BTreeMap<u64, Listing>>,
+    /// `None` if nothing is ever removed from it.
+    pub removals: Option<Mutex<Removals>>,
 }
 
 /// A batch that was acknowledged.
@@ -68,6 +70,11 @@ pub struct View {
 }
 
 impl Catalog {
+    /// Has a table dropped soon, since what it holds is no longer known.
+    pub fn disown(&mut self, table: Table) {
+        self.tables.remove(&table);
+    }
+
     pub fn table(&self, table: Table) -> Option<Arc<Incarnation>> {
         self.tables.get(&table).cloned()
     }
@@ -79,7 +86,7 @@ impl Incarnation {
         let mut columns = Column::ALL.map(|it| format!("{} {}", it.name(), it.kind().sql()));
         columns.shuffle(chance);
         let mut options = vec![match table {
-            Table::Packed => {
+            Table::Packed | Table::Corrected => {
                 format!("cluster_by = '{}'", pick(chance, &["district", "district", "source"]))
             }
             Table::Scattered => "placement = 'scattered'".into(),
@@ -96,6 +103,7 @@ impl Incarnation {
             tick: pick(chance, &[1, 1, SECOND, 20 * SECOND, 15 * MINUTE]),
             saved: Mutex::default(),
             listings: Mutex::default(),
+            removals: chance.random_ratio(3, 4).then(Mutex::default),
         }
     }
 
@@ -105,6 +113,11 @@ impl Incarnation {
 
     fn rows(&self) -> u64 {
         self.saved.lock().iter().map(|batch| batch.rows.len() as u64).sum()
+    }
+
+    /// Whether one of its snapshots may be refused, since rows of it have expired or been erased.
+    pub fn may_forget(&self) -> bool {
+        self.retention.is_some() || self.removals.is_some()
     }
 
     pub fn is_new(&self) -> bool {
@@ -190,6 +203,9 @@ impl World {
             let mut families = self.families.lock();
             let at = chance.random_range(0..families.len());
             families[at] = Family::draw(chance);
+        }
+        if chance.random_ratio(1, 2) {
+            self.delete_rows(chance).await;
         }
         match chance.random_range(0..6) {
             0 => self.drop_view(chance.random_range(0..VIEWS), chance).await,

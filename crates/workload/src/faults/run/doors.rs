@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::stage::{Stage, members_in};
 use crate::{
     client::{self, Answer, Client, Failure, Listed, Receipt},
-    faults::{Gateways, List, Save},
+    faults::{Correction, Gateways, List, Save},
 };
 
 pub struct Doors {
@@ -67,6 +67,29 @@ impl Gateways for Doors {
             .put_for_hint(identity.table.name(), &producer, identity.seq, format, save.body(seed))
             .await?;
         Ok((saved.receipt, saved.home.and_then(|url| self.node_at(&url))))
+    }
+
+    async fn correct(
+        &self,
+        node: usize,
+        seed: u64,
+        correction: Correction,
+    ) -> Result<u64, Failure> {
+        let client = self.client(node);
+        match correction {
+            Correction::Save(save) => Ok(self.save(node, seed, save).await?.0.snapshot),
+            Correction::Replace(save @ Save { identity, format, .. }, old) => {
+                let producer = save.producer();
+                let table = identity.table.name();
+                let saved =
+                    client.replace(table, &producer, (identity.seq, old), format, save.body(seed));
+                Ok(saved.await?.receipt.snapshot)
+            }
+            Correction::Retract(it) => {
+                client.retract(it.table.name(), &it.producer_name(), it.seq).await
+            }
+            Correction::Delete(deletion) => Ok(client.ask(&deletion.question()).await?.snapshot),
+        }
     }
 
     async fn ask(&self, gateway: usize, question: client::Question) -> Result<Answer, Failure> {
