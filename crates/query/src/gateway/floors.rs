@@ -80,7 +80,7 @@ impl Shared {
         }
     }
 
-    fn check_unerased(&self, table: &Table, at: Snapshot) -> Result<()> {
+    pub(super) fn check_unerased(&self, table: &Table, at: Snapshot) -> Result<()> {
         let oldest = self.ledger.removals(table.id).erasing();
         if oldest <= at {
             return Ok(());

@@ -83,6 +83,7 @@ async fn open_sources(
             privacy,
             extensions: Vec::new(),
         },
+        snapshot: run.snapshot,
         page_bytes,
         _grant: grant,
         on_unreachable: run.on_unreachable,

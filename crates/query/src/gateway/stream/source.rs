@@ -36,6 +36,7 @@ pub struct Terms {
     pub plan: Arc<Plan>,
     pub stream: Arc<StreamPlan>,
     pub task: Task,
+    pub snapshot: Snapshot,
     pub page_bytes: usize,
     /// For those pages.
     pub _grant: Grant,
@@ -152,10 +153,11 @@ impl Source {
                 }
                 outcome => return outcome,
             };
-            let Terms { gateway, plan, on_unreachable, .. } = &*self.terms;
-            if gateway.check_floor(&plan.table).is_err() {
+            let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
+            let table = &plan.table;
+            if gateway.check_floor(table).and(gateway.check_unerased(table, *snapshot)).is_err() {
                 return Err(Error::unavailable(
-                    "batches were removed while the rows were being sent",
+                    "rows expired or were erased before they had been sent",
                 ));
             } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
                 let partition = self.partition();
