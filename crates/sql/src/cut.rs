@@ -17,7 +17,7 @@ use datafusion::{
     logical_expr::{
         Aggregate, Distinct, Expr, FetchType, Filter, Limit, LogicalPlan, LogicalPlanBuilder,
         SkipType, SortExpr, Subquery,
-        expr::{Placeholder, Unnest, WindowFunction},
+        expr::{Placeholder, WindowFunction},
         expr_rewriter::normalize_cols,
         lit,
         utils::{conjunction, split_conjunction, split_conjunction_owned},
@@ -30,6 +30,7 @@ use crate::{
     Fragment, Measure, RankFunction, Shape, Top, aggregate,
     error::{carry, unsupported},
     expand::call_of,
+    lookup::stages::Unstaged,
     session,
     shared_scans::share_scans,
     sieve::Trail,
@@ -54,6 +55,8 @@ const NO_LIMIT: usize = i64::MAX as usize;
 pub(crate) struct Stage {
     pub(crate) plan: LogicalPlan,
     pub(crate) fragments: Vec<Fragment>,
+    /// If its rows are the small side of a join: how many of their columns are keys.
+    pub(crate) side_keys: Option<usize>,
 }
 
 /// The query's own stage, and before it the subqueries whose results its fragments wait for. The
@@ -152,20 +155,19 @@ impl Cutter {
     fn stage(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let outer = std::mem::take(&mut self.fragments);
         let plan = self.results(plan)?;
-        share_scans(Stage { plan, fragments: std::mem::replace(&mut self.fragments, outer) })
+        let mut fragments = std::mem::replace(&mut self.fragments, outer);
+        while let Some(side) = Unstaged::first_in(&fragments) {
+            let stage = self.stage(side.plan()?)?;
+            self.earlier.push(Stage { side_keys: Some(side.keys), ..stage });
+            side.stage(&mut fragments, self.earlier.len())?;
+        }
+        share_scans(plan, fragments)
     }
 
     fn results(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let names = plan.schema().clone();
         match self.part(plan)? {
             Part::Rows(rows) => self.streamed(rows, &names, None, None),
-            Part::Results(plan, _) => Ok(plan),
-        }
-    }
-
-    fn side_of_join(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        match self.part(plan)? {
-            Part::Rows(rows) => Err(must_move_rows("a join", &rows.table)),
             Part::Results(plan, _) => Ok(plan),
         }
     }
@@ -185,9 +187,7 @@ impl Cutter {
             }));
         }
         let [input] = step.inputs()[..] else {
-            let cut =
-                if let LogicalPlan::Join(_) = step { Self::side_of_join } else { Self::results };
-            let step = step.map_children(|input| cut(self, input).map(Transformed::yes));
+            let step = step.map_children(|input| self.results(input).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
         let (input, mut groups) = match self.part(input.clone())? {
@@ -376,14 +376,6 @@ impl Cutter {
                     })?;
                     if exists.negated { any.is_null() } else { any.is_not_null() }
                 }
-                Expr::InSubquery(among) => {
-                    // Wrapped, so that it stands for all the rows and not for one value.
-                    let all = Expr::Unnest(Unnest::new(earlier(
-                        among.subquery,
-                        LogicalPlanBuilder::distinct,
-                    )?));
-                    among.expr.in_list(vec![all], among.negated)
-                }
                 other => other,
             }))
         });
@@ -444,7 +436,7 @@ impl Cutter {
         let measures = measures
             .into_iter()
             .zip(columns)
-            .map(|(measure, argument)| aggregate::call(&Measure { argument, ..measure }));
+            .map(|(measure, argument)| aggregate::call(measure.statistic, argument));
         Aggregate::try_new(Arc::new(slot), keys, measures.collect()).map(LogicalPlan::Aggregate)
     }
 

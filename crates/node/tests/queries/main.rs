@@ -11,6 +11,7 @@
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
+//! - `joins::*` holds joins to budgets of bytes, and takes away their nodes and partitions.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -30,6 +31,7 @@ mod crowds;
 mod darkness;
 mod dialect;
 mod frozen;
+mod joins;
 mod leader_loss;
 mod losses;
 mod medley;
@@ -74,6 +76,7 @@ fn main() {
         ("streams", streams::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
+        ("joins", joins::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {
@@ -118,6 +121,14 @@ fn main() {
     for seed in seeds(4..10).filter(|_| cfg!(feature = "postgres")) {
         let test = async move || random::run_streams(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::streams_{seed}"), test));
+    }
+    for seed in seeds(0..1) {
+        let test = async move || random::joins::run(seed, None).await;
+        trials.push(trial(format!("same_bits::joins_{seed}"), test));
+    }
+    for seed in seeds(4..8).filter(|_| cfg!(feature = "postgres")) {
+        let test = async move || random::joins::run(seed, Some(Postgres::start()?)).await;
+        trials.push(trial(format!("postgres::joins_{seed}"), test));
     }
     run(&Arguments::from_args(), trials).exit();
 }

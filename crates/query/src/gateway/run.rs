@@ -3,12 +3,22 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
-use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
-use tallyfold_sql::{PlannedQuery, Weight};
+use tallyfold_ledger::{ShardStatus, Transaction};
+use tallyfold_model::{
+    Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+};
+use tallyfold_sql::{
+    Fragment, JoinSite, JoinStatistics, PlannedQuery, Shape, Weight, is_several_matches,
+    may_match_several,
+};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Answer, Missing, OnUnreachable, Question, Shared, Stats, session::Session};
+use super::{
+    Answer, Missing, OnUnreachable, Question, Shared, Stats,
+    joins::{holding, join_statistics, small_side},
+    session::Session,
+    validity::Footprint,
+};
 use crate::{
     plan::Plan,
     stream::Rows,
@@ -22,6 +32,7 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
+    pub transaction: Option<Transaction>,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -31,6 +42,10 @@ pub struct Run<'a> {
     pub counted: BTreeSet<PartitionId>,
     /// The tables read so far.
     pub tables: BTreeSet<TableId>,
+    /// Whether rows have been read that hold only at this very snapshot.
+    pub is_pinned: bool,
+    /// The rows that small sides were made of. The snapshot may move on only while these stay the same.
+    pub assumed_unchanged: Vec<Footprint>,
     /// Why the query is waiting, for the error if it times out.
     pub waiting_for: Option<Error>,
 }
@@ -44,7 +59,7 @@ impl<'a> Run<'a> {
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
-        let snapshot = question.as_of.unwrap_or(newest);
+        let snapshot = question.as_of.or(question.pinned).unwrap_or(newest);
         if newest < snapshot {
             let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
             return Err(Error::new(Code::BadRequest, message));
@@ -54,12 +69,15 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: question.may_cache(),
+            transaction: question.transaction.clone(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
+            is_pinned: false,
+            assumed_unchanged: Vec::new(),
             waiting_for: None,
         })
     }
@@ -73,8 +91,9 @@ impl<'a> Run<'a> {
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let is_look_back = question.as_of.is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };
+        let keeps_snapshot = is_look_back || question.pinned.is_some();
         let outcome =
-            timeout_at(self.deadline, self.under_one_floor(query, &seen, is_look_back)).await;
+            timeout_at(self.deadline, self.under_one_floor(query, &seen, keeps_snapshot)).await;
         let (rows, missing) = outcome
             .map_err(|_| self.waiting_for.take().unwrap_or_else(|| question.too_late()))??;
         let session = match is_look_back || self.tables.is_empty() {
@@ -91,31 +110,94 @@ impl<'a> Run<'a> {
             session: session.to_string(),
             stats: self.stats,
             uncommitted: None,
+            insert: None,
+            rows_affected: None,
         })
     }
 
-    /// Runs a query to its rows. If a partition drops out after one fragment has counted it, the
-    /// query begins again, so that no part of the answer knows more than another.
+    /// Runs a query to its rows, with its joins where they move the fewest bytes.
     pub async fn query(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        if query.join_inputs().is_empty() {
+            return self.stages(query).await;
+        }
+        let statistics = Box::pin(join_statistics(self, query.join_inputs())).await?;
+        match self.stages(&query.with_statistics(statistics.clone()).await?).await {
+            Err(error) if is_several_matches(&error) => {
+                let at_gateway = JoinStatistics { site: Some(JoinSite::Gateway), ..statistics };
+                self.stages(&query.with_statistics(at_gateway).await?).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Runs each stage of a query. If a partition drops out after one fragment has counted it, the
+    /// query begins again, so that no part of the answer knows more than another.
+    async fn stages(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        if let Some(profile) = &mut self.stats.costs().profile {
+            profile.extend(query.join_steps().iter().cloned());
+        }
         loop {
             self.counted.clear();
             let mut query = query.clone();
+            let mut sides = Vec::new();
             while !query.is_at_last_stage() {
-                let rows = self.finish(&query).await?;
-                query.supply(rows).await?;
+                if let Some(stage) = query.small_side() {
+                    let side = Box::pin(small_side(self, &query, stage)).await?;
+                    query.supply_side(sides.push_mut(side)).await?;
+                } else {
+                    let rows = self.finish(&query).await?;
+                    query.supply(rows).await?;
+                }
             }
             let rows = self.finish(&query).await?;
             if self.left_out.is_disjoint(&self.counted) {
-                return Ok(rows);
+                return Ok(holding(self, sides, rows));
             }
         }
     }
 
-    async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
+    /// Notes that the query rests on a fragment's rows as an earlier query read them.
+    pub fn note_reused(&mut self, fragment: &Fragment) -> Result<()> {
+        let table = self.table_of(fragment)?;
+        self.gateway.check_retained(fragment, &table, self.snapshot)?;
+        self.tables.insert(table.id);
+        self.count_all_partitions();
+        Ok(())
+    }
+
+    /// The table that a fragment reads, if the query may read it at its snapshot.
+    pub fn table_of(&self, fragment: &Fragment) -> Result<Arc<Table>> {
+        let table = self.catalog.tables[&fragment.table].clone();
+        if !table.was_visible_at(self.snapshot) && !Transaction::is_pending(table.id) {
+            let name = &table.spec.name;
+            let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
+            return Err(Error::new(Code::UnknownTable, message));
+        }
+        if self.transaction.as_ref().is_some_and(|it| it.has_written(table.id)) {
+            let message = format!(
+                "a transaction cannot read {:?} after writing to it; commit first",
+                table.spec.name
+            );
+            return Err(Error::new(Code::Unsupported, message));
+        }
+        Ok(table)
+    }
+
+    pub fn count_all_partitions(&mut self) {
+        let layout = self.gateway.ledger.layout();
+        self.counted.extend(layout.partitions.keys().filter(|it| !self.left_out.contains(it)));
+    }
+
+    pub async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
         let weight = Weight::of(&query.fragments);
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
         for fragment in &query.fragments {
+            // A stream would meet a row with several matches only when it is too late for another plan.
+            if matches!(fragment.shape, Shape::Stream(_)) && may_match_several(fragment) {
+                let count = Fragment::count(fragment.table, fragment.filter.clone());
+                drop(aside(weight.is_heavy(), Box::pin(self.fragment(&count))).await?);
+            }
             inputs.push(aside(weight.is_heavy(), self.fragment(fragment)).await?);
         }
         query.finish(inputs).await

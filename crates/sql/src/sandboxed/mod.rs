@@ -33,8 +33,12 @@ use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
 use self::messages::{Reply, Request, Source, SystemRows};
+pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
-    messages::Explanation, pass::SandboxedPass, query::PlannedQuery, service::SqlService,
+    messages::{Explanation, SideOutline},
+    pass::SandboxedPass,
+    query::PlannedQuery,
+    service::SqlService,
 };
 use crate::{Statement, Subject, System, Weight, error_of, syntax};
 
@@ -123,6 +127,7 @@ impl Sandboxed {
             system: system.map(SystemRows::of).transpose()?,
             now_micros,
             may_cache,
+            joins: None,
         });
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
@@ -179,6 +184,11 @@ impl Sandboxed {
     /// the same budget, so this fails if they would be the greediest work on a full node.
     pub async fn reserve(&self, weight: Weight) -> Result<Option<Reservation>> {
         if weight.is_heavy() { self.pool.reserve(weight.compiled_bytes()).await } else { Ok(None) }
+    }
+
+    /// Sets memory aside, out of the same budget, for rows that the node collects.
+    pub async fn reserve_bytes(&self, bytes: usize) -> Result<Option<Reservation>> {
+        self.pool.reserve(bytes).await
     }
 
     /// A column for each of the encoded expressions.
