@@ -16,9 +16,9 @@ use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Fragment, Insert, Program, Query, SideStore, Subject, System, alter,
+    Delete, Fragment, Insert, Program, Query, SideStore, Subject, System, alter,
     clock::Readings,
-    ddl,
+    ddl, delete,
     error::unsupported,
     error_of, insert,
     names::Names,
@@ -95,6 +95,8 @@ pub enum Statement {
         /// Whether its absence is no error.
         if_exists: bool,
     },
+    /// `DELETE` or `TRUNCATE`.
+    Delete(Delete),
     // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
     /// A question.
     #[serde(skip)]
@@ -214,6 +216,7 @@ impl Planner {
                 let query = match syntax::parse(sql)? {
                     ast::Statement::Query(query) => query,
                     ast::Statement::Insert(it) => insert::query_with_typed_parameters(it, catalog)?,
+                    ast::Statement::Delete(it) => delete::query_with_same_parameters(&it)?,
                     _ => return Ok(()),
                 };
                 parameters::infer(query, names, &mut types)
@@ -338,6 +341,8 @@ impl Planner {
                     Statement::DropView { name, if_exists }
                 }
             }
+            ast::Statement::Delete(statement) => delete::plan(&statement, catalog)?,
+            ast::Statement::Truncate(statement) => delete::plan_truncate(&statement, catalog)?,
             other => {
                 let text = other.to_string();
                 let word = text.split(' ').next().unwrap_or_default();
@@ -345,9 +350,9 @@ impl Planner {
                     "COPY" => format!(
                         "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, send rows as a batch"
                     ),
-                    "UPDATE" | "DELETE" | "TRUNCATE" | "MERGE" => {
-                        format!("\"{word}\" is not supported: rows are only ever added")
-                    }
+                    "UPDATE" | "MERGE" => format!(
+                        "\"{word}\" is not supported, since a saved row never changes: DELETE the rows and INSERT their corrections in one transaction, or replace their batch with PUT …/batches/{{producer}}/{{seq}}?replaces={{producer}}/{{seq}}"
+                    ),
                     "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK" | "SAVEPOINT" | "RELEASE" => {
                         format!(
                             "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"

@@ -88,6 +88,29 @@ impl Client {
         self.save(&format!("{path}?from_offset={}", offsets.start), format, body).await
     }
 
+    /// Saves a batch in the place of another of the same producer.
+    pub async fn replace(
+        &self,
+        table: &str,
+        producer: &str,
+        (seq, replaced): (u64, u64),
+        format: Format,
+        body: Bytes,
+    ) -> Result<Saved, Failure> {
+        let path = batch_path(table, producer, seq);
+        self.save(&format!("{path}?replaces={}/{replaced}", escaped(producer)), format, body).await
+    }
+
+    /// Retracts a batch, and gives the first snapshot that does without it.
+    pub async fn retract(&self, table: &str, producer: &str, seq: u64) -> Result<u64, Failure> {
+        #[derive(Deserialize)]
+        struct Retracted {
+            snapshot: u64,
+        }
+        let request = self.http.delete(format!("{}{}", self.url, batch_path(table, producer, seq)));
+        parse(&self.send(request).await?).map(|reply: Retracted| reply.snapshot)
+    }
+
     /// Moves a producer's offset over a range that has no rows.
     pub async fn advance(
         &self,
@@ -145,6 +168,17 @@ impl Client {
     /// A saved batch's rows, as an Arrow stream.
     pub async fn fetch(&self, table: &str, producer: &str, seq: u64) -> Result<Bytes, Failure> {
         self.get(&batch_path(table, producer, seq)).await
+    }
+
+    /// The same, less only the rows that had been deleted by a snapshot.
+    pub async fn fetch_at(
+        &self,
+        table: &str,
+        batch: &Listed,
+        snapshot: u64,
+    ) -> Result<Bytes, Failure> {
+        self.get(&format!("{}?snapshot={snapshot}", batch_path(table, &batch.producer, batch.seq)))
+            .await
     }
 
     /// The tables, with their columns and views.

@@ -4,13 +4,16 @@ use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyfold_codec::DeltaContext;
 use tallyfold_ledger::Inventory;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{
+    Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
     copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
     steward::{
+        erasure::ProbeErasure,
         losses::TakeInventory,
         survey::{Probe, Report},
     },
@@ -32,10 +35,19 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
         let store = self.store.clone();
-        self.net.serve(move |_, Fetch { shard, wanted }| {
+        self.net.serve(move |_, Fetch { shard, wanted, erasure }| {
             let store = store.clone();
-            async move { Ok(store.read(shard, wanted, Fetch::PAGE_BYTES).await) }
+            async move {
+                let suited = store.suits(shard, erasure);
+                let mut copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
+                if !suited || !store.suits(shard, erasure) {
+                    copies.fill(None);
+                }
+                Ok(copies)
+            }
         });
+        let replica = self.clone();
+        self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let store = self.store.clone();
         self.net.serve(move |_, TakeInventory(shard, span)| {
             let store = store.clone();
@@ -130,6 +142,17 @@ impl Replica {
             }
             sleep(Probe::GRACE / 10).await;
         }
+    }
+
+    /// The snapshot through which no file on this node has a row that was removed from a table.
+    fn erased(&self, table: TableId) -> Snapshot {
+        let Some(removals) = self.follower.removals(table) else { return Snapshot::EMPTY };
+        let is_heard = removals.erasing_since <= self.view.borrow().through;
+        if !is_heard || self.bases.must_erase() {
+            return Snapshot::EMPTY;
+        }
+        let shards = self.store.shards().into_iter().filter(|shard| shard.table == table);
+        shards.map(|shard| self.store.erased(shard)).fold(removals.erasing, Snapshot::min)
     }
 
     fn is_disk_failing(self: &Arc<Self>) -> bool {

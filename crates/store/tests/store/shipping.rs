@@ -56,7 +56,7 @@ impl Holder {
     }
 
     async fn ship(&self, id: SegmentId, store: &Store, shipped: &mut Shipped) -> Result<()> {
-        let mut incoming = store.receive(SHARD, id).await?;
+        let mut incoming = store.receive(SHARD, id, Default::default()).await?;
         for range in incoming.missing_chunks() {
             let chunk = self.store.read_chunk(SHARD, id, range).await;
             let chunk = chunk.ok_or_else(|| Error::unavailable("the file is gone"))?;
@@ -318,7 +318,7 @@ fn a_file_that_is_compacted_away_in_a_transfer_leaves_nothing_behind() {
         world.feed();
         let holder = Holder::of(&world).await;
         let id = holder.files()[0];
-        let incoming = world.store.receive(SHARD, id).await.unwrap();
+        let incoming = world.store.receive(SHARD, id, Default::default()).await.unwrap();
         let mut chunks = incoming.missing_chunks();
         let chunk = holder.store.read_chunk(SHARD, id, chunks.next().unwrap()).await.unwrap();
         let incoming = incoming.append(chunk).await.unwrap();

@@ -73,7 +73,7 @@ pub fn router(
         .route("/v1/tables/{table}/batches", get(batches::list))
         .route(
             "/v1/tables/{table}/batches/{producer}/{seq}",
-            put(batches::save).get(batches::fetch),
+            put(batches::save).get(batches::fetch).delete(batches::retract),
         )
         .route("/v1/tables/{table}/offsets", get(offsets::list))
         .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))

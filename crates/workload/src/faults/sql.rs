@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::{
-    data::{Column, HOUR, Kind, MINUTE, SECOND},
+    data::{Column, HOUR, Kind, MINUTE, SECOND, Table},
     question::{Ago, Cut, Filter, Key, Question, Statistic},
 };
 
@@ -54,6 +54,12 @@ impl Question {
             }
         }
     }
+}
+
+/// The statement that removes the rows which pass all of some filters.
+pub fn delete(table: Table, filters: &[Filter]) -> String {
+    let filters = Vec::from_iter(filters.iter().map(|&it| filter(it, &mut literal)));
+    format!("DELETE FROM {} WHERE {}", table.name(), filters.join(" AND "))
 }
 
 fn text(kind: Kind, value: i64) -> String {

@@ -10,8 +10,11 @@
 //! it are dropped whole, and a key that is in no other slot has expired. Only the few batches that
 //! straddle the new floor must be read again. Keys that were numbered together form runs, so a slot
 //! is usually a few bytes.
+//!
+//! A removed row stays a witness until it is erased, since earlier snapshots can be read until then.
+//! The slots that an erasure touches are filled again from their rows.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use roaring::{MultiOps, RoaringBitmap};
 use tallyfold_codec::{Reader, Writer};
@@ -140,6 +143,19 @@ impl Presence {
         self.has_untimed_rows = false;
         self.slots = self.slots.split_off(&floor);
         self.extend(through, straddlers, 0);
+        self.recount();
+    }
+
+    /// Forgets the keys of some slots. `remaining` must have all the rows up to `through` that belong there.
+    pub fn refill(
+        &mut self,
+        slots: RangeInclusive<Floor>,
+        through: Snapshot,
+        remaining: Seen,
+        rows: u64,
+    ) {
+        self.slots.retain(|floor, _| !slots.contains(floor));
+        self.extend(through, remaining, rows);
         self.recount();
     }
 

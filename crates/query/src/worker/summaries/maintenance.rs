@@ -14,7 +14,7 @@ use tallyfold_model::{Catalog, Shard, Table};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{ShardSummaries, Summaries, lag::Lag};
+use super::{ShardSummaries, Summaries, lag::Lag, locate::locate_deletions};
 use crate::worker::rollup::Task;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -107,13 +107,18 @@ impl<'a> Maintenance<'a> {
             let summaries = self.summaries.of(*shard, reader, catalog, table).await;
             if !summaries.is_restored() {
                 self.built.insert(*shard);
+                if reader.erasing() <= reader.through() {
+                    reader.note_summaries_erased();
+                }
                 continue;
             }
+            locate_deletions(&self.summaries.context, *shard, table).await;
             summaries.follow_catalog(catalog, table);
             let reader = reader.under_newest_floor();
             targets.push(Target { shard: *shard, table: table.clone(), reader, summaries });
         }
         self.is_backfilling = self.advance(&targets).await;
+        self.erase(&targets).await;
         self.save_those_due(&targets).await;
         self.make_room(&targets).await;
     }
@@ -137,7 +142,7 @@ impl<'a> Maintenance<'a> {
         for target in targets {
             let Target { table, reader, summaries, .. } = target;
             for rollup in summaries.rollups() {
-                rollup.prune(reader.floor()).await;
+                rollup.prune(reader).await;
                 let routine = rollup.tasks(reader).into_iter().find(Task::is_routine);
                 if let Some(task) = routine
                     && self.make_room(targets).await
@@ -187,6 +192,19 @@ impl<'a> Maintenance<'a> {
                 return false;
             }
             sleep(began.elapsed() * REST_PER_FORCED_SAVE).await;
+        }
+    }
+
+    /// Replaces the checkpoints that may have rows which are being erased.
+    async fn erase(&mut self, targets: &[Target]) {
+        for target @ Target { table, reader, summaries, .. } in targets {
+            if reader.must_erase_summaries()
+                && reader.erasing() <= reader.through()
+                && summaries.erase(table, reader).await.is_ok()
+                && self.save(target).await
+            {
+                reader.note_summaries_erased();
+            }
         }
     }
 

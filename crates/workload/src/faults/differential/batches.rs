@@ -45,21 +45,35 @@ pub async fn produce(world: Arc<World>, producer: i64, mut chance: Chance) {
         world.catalog.lock().sent.insert((name.clone(), seq), rows.clone());
         let format = pick(&mut chance, &FORMATS);
         let body = encode(&rows, format);
+        let replaced = world.correct_something(&table, &name, &mut chance).await;
         for _ in 0..pick(&mut chance, &[1, 1, 1, 1, 1, 2]) {
             let saved = world.insist(chance.random_range(0..3), |client| {
                 let client = client.with_timeout(Duration::from_secs(3));
                 let request = (table.table.name(), &name, body.clone());
-                async move { client.put(request.0, request.1, seq, format, request.2).await }
+                async move {
+                    match replaced {
+                        None => client.put(request.0, request.1, seq, format, request.2).await,
+                        Some(old) => {
+                            let saved =
+                                client.replace(request.0, request.1, (seq, old), format, request.2);
+                            saved.await.map(|saved| saved.receipt)
+                        }
+                    }
+                }
             });
             match saved.await {
                 Ok(receipt) => {
                     if world.is_current(&table) {
                         table.note_saved((name.clone(), seq), receipt, &rows);
+                        replaced.into_iter().for_each(|old| {
+                            table.note_retracted((name.clone(), old), receipt.snapshot)
+                        });
                     }
                     world.acknowledge(receipt.snapshot);
                     world.findings.lock().verdict.batches += usize::from(!receipt.duplicate);
                 }
                 Err(_) if !world.is_current(&table) => {}
+                Err(failure) if replaced.is_some() && table.excuses(&failure) => {}
                 Err(failure) if code(&failure) == "expired" && table.has_expired(&rows) => {
                     world.count("batches refused as too old");
                 }
