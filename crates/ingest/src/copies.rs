@@ -34,7 +34,7 @@ pub fn read(table: &TableSpec, mut copy: Reader) -> Result<RecordBatch> {
 /// The rows of a copy, if they are the ones that `digest` names.
 pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
     let rows = read(&table.spec, Reader::new(copy))?;
-    if tallyfold_codec::digest(&table.stored_form(rows.clone())) != digest {
+    if !digest.is_proven_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))) {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)

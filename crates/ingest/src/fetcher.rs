@@ -1,13 +1,20 @@
 //! Gives a saved batch's rows back, as some snapshot has them.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Span};
+use tallyfold_model::{
+    BatchId, Code, Entry, Error, Removals, Result, Shard, Snapshot, Span, Table,
+};
 use tallyfold_net::Net;
-use tallyfold_store::{Erasure, undeleted};
+use tallyfold_store::{CompilePredicate, Erasure, undeleted};
 
-use crate::{PredicateCompiler, compiler_for, copies::Fetch};
+use crate::{
+    PredicateCompiler, compiler_for,
+    copies::{Fetch, decode_fetched},
+};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -59,13 +66,46 @@ impl Fetcher {
         }
 
         let shard = Shard { table: table.id, partition };
-        let erasure = Erasure { clean: state.erased, erasing: state.erasing };
-        let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure };
+        let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
+        let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
         let rows = fetch.rows(host, net, &ledger.layout(), &table).await.ok_or_else(|| {
             Error::unavailable(format!("no good copy of batch {batch} is within reach"))
         })?;
-        let compile = compiler_for(compiler, &table);
-        let later = Span { after: entry.snapshot, through: at };
-        host.compute(move || undeleted(rows, state.deletions_in(later).cloned(), &compile)).await
+        host.compute(move || decoder.undeleted(&entry, rows)).await
+    }
+}
+
+/// Turns a table's stored copies into the rows that some snapshot has of them.
+pub struct CopyDecoder {
+    table: Arc<Table>,
+    removals: Arc<Removals>,
+    at: Snapshot,
+    compile: CompilePredicate,
+}
+
+impl CopyDecoder {
+    /// `removals` are the ledger's, as of that snapshot or later, and have erased nothing that it has.
+    pub fn new(
+        table: Arc<Table>,
+        removals: Arc<Removals>,
+        at: Snapshot,
+        compiler: &PredicateCompiler,
+    ) -> Self {
+        Self { compile: compiler_for(compiler, &table), table, removals, at }
+    }
+
+    /// Copies must come from a holder that [suits](tallyfold_store::Store::suits) this.
+    pub fn erasure(&self) -> Erasure {
+        Erasure { clean: self.removals.erased, erasing: self.removals.erasing }
+    }
+
+    /// The rows of a batch that has been neither retracted nor truncated.
+    pub fn rows(&self, batch: &Entry, copy: &[u8]) -> Result<RecordBatch> {
+        self.undeleted(batch, decode_fetched(&self.table, copy, &batch.into(), self.erasure())?)
+    }
+
+    fn undeleted(&self, batch: &Entry, rows: RecordBatch) -> Result<RecordBatch> {
+        let later = Span { after: batch.snapshot, through: self.at };
+        undeleted(rows, self.removals.deletions_in(later).cloned(), &self.compile)
     }
 }

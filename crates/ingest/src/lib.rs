@@ -30,8 +30,9 @@ use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
 pub use check::{Format, check, conform};
-pub use fetcher::Fetcher;
-pub use intake::{Intake, Receipt, StagedBatch};
+pub use copies::ask_holder;
+pub use fetcher::{CopyDecoder, Fetcher};
+pub use intake::{Intake, Original, Receipt, StagedBatch};
 pub use relay::Relay;
 pub use replica::Replica;
 pub use steward::{ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward};

@@ -14,8 +14,8 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Advance, Clause, Commit, Config, Fences, Inventory, Lost, Offsets, Outcome, ShardStatus,
-    Staged, Step, Storage, TableRemovals, Transaction,
+    Advance, Clause, Commit, Config, Fences, Inventory, LedgerHead, Lost, Offsets, Outcome,
+    ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
@@ -153,6 +153,16 @@ impl Ledger {
     /// Waits until this replica has applied a snapshot.
     pub async fn reached(&self, snapshot: Snapshot) {
         self.0.reached(snapshot).await;
+    }
+
+    /// The newest state of this replica, all of one snapshot.
+    pub fn head(&self) -> LedgerHead {
+        self.0.head()
+    }
+
+    /// The number that tells this cluster from others. It waits until this node belongs to one.
+    pub async fn cluster_id(&self) -> u32 {
+        self.0.cluster.id.wait().await.0
     }
 
     /// The tables and views.

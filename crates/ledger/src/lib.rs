@@ -17,6 +17,7 @@ mod config;
 mod consensus;
 mod feed;
 mod follower;
+mod head;
 mod ledger;
 mod metronome;
 mod node;
@@ -29,6 +30,7 @@ mod ticks;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
+pub use head::LedgerHead;
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{

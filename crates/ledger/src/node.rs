@@ -8,7 +8,7 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
 use tokio::sync::watch;
 
 use crate::{
-    Config, Storage,
+    Config, LedgerHead, Storage,
     cluster::{Cluster, Message},
     consensus::{Life, Rivals},
     feed::Bells,
@@ -112,6 +112,11 @@ impl Node {
 
     pub fn furthest(&self) -> Snapshot {
         self.furthest.lock().0
+    }
+
+    pub fn head(&self) -> LedgerHead {
+        let (snapshot, state) = self.furthest.lock().clone();
+        LedgerHead { snapshot, state }
     }
 
     pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {

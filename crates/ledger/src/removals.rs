@@ -3,7 +3,7 @@
 //! The batch and its tombstone may both be sealed, so the rules cannot look them up. The gateway does,
 //! and the rules check only that nothing has happened since. If something has, it looks again.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, Extent, PartitionId, Removals, Result, Shard,
@@ -26,13 +26,19 @@ const PAGE_TOMBSTONES: usize = 8192;
 /// The batches of one shard that have been retracted or truncated by some snapshot.
 pub struct RemovedBatches {
     truncated: Snapshot,
-    retracted: BTreeSet<Attempt>,
+    /// Each with its [`Tombstone::replacement`].
+    retracted: BTreeMap<Attempt, u64>,
 }
 
 impl RemovedBatches {
     /// Whether this batch of the shard is one of them.
     pub fn has(&self, batch: &Entry) -> bool {
-        batch.snapshot < self.truncated || self.retracted.contains(&batch.attempt)
+        batch.snapshot < self.truncated || self.retracted.contains_key(&batch.attempt)
+    }
+
+    /// The [`Tombstone::replacement`] of one of them, which is 0 for one that was only truncated.
+    pub fn replacement_of(&self, batch: &Entry) -> Option<u64> {
+        self.has(batch).then(|| self.retracted.get(&batch.attempt).copied().unwrap_or(0))
     }
 }
 
@@ -75,10 +81,15 @@ impl TableRemovals {
     /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
     /// is already removed gets the snapshot at which that happened.
     pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
+        self.retract_as_replaced(batch, 0).await
+    }
+
+    /// The same with a given [`Tombstone::replacement`], as a backup has recorded it.
+    pub async fn retract_as_replaced(&self, batch: &BatchId, replacement: u64) -> Result<Snapshot> {
         check_producer(&batch.producer)?;
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
-            match self.fate(batch, None).await? {
+            match self.fate(batch, replacement).await? {
                 Fate::Counts(retraction) => _ = self.submit(Command::Retract(retraction)).await?,
                 Fate::Retracted(tombstone) => return Ok(tombstone.snapshot()),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
@@ -100,7 +111,7 @@ impl TableRemovals {
             // The two records are made together, so the tombstone is seen if the batch was.
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
             let is_ours = |tombstone: &Tombstone| tombstone.replacement() == hash_of(batch);
-            let refusal = match (saved, self.fate(replaced, Some(batch)).await?) {
+            let refusal = match (saved, self.fate(replaced, hash_of(batch)).await?) {
                 (None, Fate::Counts(retraction)) => {
                     let replace = Command::Replace { commit: commit.clone(), checked, retraction };
                     match self.submit(replace).await? {
@@ -146,12 +157,13 @@ impl TableRemovals {
 
     /// Those of a partition's batches in a span that have been removed by its end.
     pub async fn batches(&self, partition: PartitionId, mut span: Span) -> Result<RemovedBatches> {
-        let mut removed = RemovedBatches { truncated: Snapshot::EMPTY, retracted: BTreeSet::new() };
+        let mut removed = RemovedBatches { truncated: Snapshot::EMPTY, retracted: BTreeMap::new() };
         let Some(removals) = self.state() else { return Ok(removed) };
         removed.truncated = removals.last_truncation(span.through);
         let shard = Shard { table: self.table.tombstones(), partition };
         while let page @ [.., last] = &self.node.entries(shard, span, PAGE_TOMBSTONES).await?[..] {
-            removed.retracted.extend(page.iter().map(|tombstone| tombstone.attempt));
+            let tombstones = page.iter().cloned().map(Tombstone);
+            removed.retracted.extend(tombstones.map(|it| (it.0.attempt, it.replacement())));
             span.after = last.snapshot;
         }
         Ok(removed)
@@ -199,7 +211,7 @@ impl TableRemovals {
         self.submit(Command::Erase(self.table, step)).await.map(drop)
     }
 
-    async fn fate(&self, batch: &BatchId, replacement: Option<&BatchId>) -> Result<Fate> {
+    async fn fate(&self, batch: &BatchId, replacement: u64) -> Result<Fate> {
         let Self { node, table } = self;
         let checked = node.state(|state| state.next_horizon(table.tombstones()));
         if let Some((_, tombstone)) = node.find(table.tombstones(), batch).await? {
@@ -211,7 +223,7 @@ impl TableRemovals {
         if let Some(snapshot) = self.state().and_then(|it| truncation_of(&it, &entry)) {
             return Ok(Fate::Truncated(snapshot));
         }
-        let tombstone = Tombstone::of(&entry, replacement.map_or(0, hash_of));
+        let tombstone = Tombstone::of(&entry, replacement);
         Ok(Fate::Counts(Retraction {
             shard: Shard { table: *table, partition },
             tombstone,

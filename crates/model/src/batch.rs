@@ -9,7 +9,7 @@ use arrow::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Snapshot, TableSpec, WriterId};
+use crate::{Digest, Snapshot, TableSpec, WriterId};
 
 /// A batch's identity within its table, chosen by the client.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,10 +35,6 @@ pub struct Attempt {
     /// Counts up within that life.
     pub serial: u64,
 }
-
-/// A hash of a batch's values in their order, whatever format carried them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 16]);
 
 /// A committed batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,13 +2,15 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tallyfold_backup::Backups;
 use tallyfold_host::Host;
-use tallyfold_ingest::{Fetcher, Intake, Steward};
+use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
-    Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    BatchId, Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
@@ -26,6 +28,8 @@ pub struct Front {
     pub intake: Intake,
     /// Fetches them again.
     pub fetcher: Fetcher,
+    /// Describes a snapshot, and has the workers back it up.
+    pub backups: Backups,
     /// Answers questions about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
@@ -145,6 +149,23 @@ impl Front {
     ) -> Result<Snapshot> {
         let table = self.catalog().await?.table(table)?.id;
         self.ledger.advance(Advance { table, producer, from: range.start, to: range.end }).await
+    }
+
+    /// Saves what a backup has of a batch that had lost rows, and retracts it if it had lost its place
+    /// as well. `body` is an Arrow stream. It is safe to repeat.
+    pub async fn restore(
+        &self,
+        table: &str,
+        batch: &BatchId,
+        original: Original,
+        body: Bytes,
+    ) -> Result<Receipt> {
+        let receipt = self.intake.save_remains(table, batch, original, body).await?;
+        if let Some(replacement) = original.replacement {
+            let table = self.ledger.catalog().table(table)?.id;
+            self.ledger.removals(table).retract_as_replaced(batch, replacement).await?;
+        }
+        Ok(receipt)
     }
 
     /// Has a node hand over its partitions and leave, and says whether it is still a member.

@@ -21,6 +21,7 @@ mod writes;
 
 use std::sync::Arc;
 
+use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::Host;
 use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, Relay, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
@@ -108,6 +109,7 @@ impl Node {
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
+                    backups: Backups::new(net.clone(), ledger.clone()),
                     fetcher: Fetcher::new(
                         host.clone(),
                         net.clone(),
@@ -144,6 +146,13 @@ impl Node {
         if let Some(bases) = bases {
             let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
+            PartWorker::start(
+                host.clone(),
+                &net,
+                store.clone(),
+                follower.clone(),
+                compiler.clone(),
+            );
             Replica::start(
                 &ingest,
                 host.clone(),

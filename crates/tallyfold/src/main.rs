@@ -3,6 +3,7 @@
 //! This is the outermost crate, and the only one that knows about processes, signals and HTTP. It
 //! must not decide anything about data: that belongs to the crates below.
 
+mod backup;
 mod cluster;
 mod connect;
 mod demo;
@@ -52,6 +53,10 @@ enum Command {
     Load(load::Args),
     /// Save each record of a Kafka topic in a table, exactly once
     Kafka(Box<kafka::Args>),
+    /// Write the newest snapshot to a folder or S3 as Parquet, or bring such a backup up to date
+    Backup(backup::save::Args),
+    /// Put a backup's tables and views into a cluster
+    Restore(backup::restore::Args),
     /// Ask a question, and check the answer by recomputing it here from its rows
     Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
@@ -75,6 +80,8 @@ fn main() -> ExitCode {
         Command::Sql(args) => return exit_code(on_all_cores(shell::run(args))),
         Command::Load(args) => on_all_cores(load::run(args)),
         Command::Kafka(args) => on_all_cores(kafka::run(*args)),
+        Command::Backup(args) => on_all_cores(backup::save::run(args)),
+        Command::Restore(args) => on_all_cores(backup::restore::run(args)),
         Command::Sandbox(args) => sandbox::run(args),
         Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),

@@ -111,6 +111,19 @@ impl Client {
         parse(&self.send(request).await?).map(|reply: Retracted| reply.snapshot)
     }
 
+    /// Saves an Arrow stream as what a backup has of a batch. `original` is the URL's query.
+    pub async fn restore(
+        &self,
+        table: &str,
+        producer: &str,
+        seq: u64,
+        original: &str,
+        body: Bytes,
+    ) -> Result<Receipt, Failure> {
+        let path = format!("/v1/restore/{}/{}/{seq}?{original}", escaped(table), escaped(producer));
+        Ok(self.save(&path, Format::Arrow, body).await?.receipt)
+    }
+
     /// Moves a producer's offset over a range that has no rows.
     pub async fn advance(
         &self,

@@ -14,6 +14,7 @@ mod ledger;
 mod pack;
 mod place;
 mod relayed;
+mod restore;
 mod stage;
 mod study;
 mod window;
@@ -28,11 +29,11 @@ use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
 
-pub use self::stage::StagedBatch;
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
     stage::SqlProducer, window::Window, writer::Writer,
 };
+pub use self::{restore::Original, stage::StagedBatch};
 use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
 
 /// The name is in every ledger record of the producer's.
@@ -222,7 +223,7 @@ impl Intake {
             for spec in table.specs_before_renames() {
                 let former = Arc::new(Table { spec, ..Table::clone(table) });
                 match self.0.packer.pack(&former, batch, format, body).await {
-                    Ok((parcel, _)) if parcel.digest == saved.digest => {
+                    Ok((parcel, _)) if saved.digest.is_replayed_by(parcel.digest) => {
                         return Ok(Receipt::of_duplicate(&saved));
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),
@@ -252,7 +253,9 @@ impl Intake {
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel, clause, turn).await,
-            Some((_, entry)) if entry.digest == parcel.digest => Ok(Receipt::of_duplicate(&entry)),
+            Some((_, entry)) if entry.digest.is_replayed_by(parcel.digest) => {
+                Ok(Receipt::of_duplicate(&entry))
+            }
             Some(_) => Err(conflict(batch)),
         }
     }

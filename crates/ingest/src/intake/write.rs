@@ -105,7 +105,9 @@ impl<'a> Copier<'a> {
             let since = epoch.max(table.created);
             let keep = Keep { shard, attempt: attempt.name, since, form: self.whole_form() };
             let mut delta = None;
+            // A replica stores a delta under the hash of its rows, which the digest of remains is not.
             if self.transfer == Transfer::Produced
+                && !parcel.digest.is_of_remains()
                 && self.failures.is_empty()
                 && partition.replicas != [intake.net.me()]
             {

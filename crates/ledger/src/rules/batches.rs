@@ -115,7 +115,7 @@ pub(crate) trait Records {
 impl Commit {
     /// The verdict on this commit, given the batch that has its identity.
     pub(crate) fn verdict_beside(&self, saved: &Entry) -> Outcome {
-        if saved.digest != self.digest {
+        if !saved.digest.is_replayed_by(self.digest) {
             Outcome::Conflict
         } else if saved.attempt == self.attempt {
             Outcome::Saved(saved.snapshot)

@@ -1,6 +1,7 @@
 //! The HTTP interface. Handlers translate, bound and time requests, and decide nothing else.
 
 mod access;
+mod backup;
 mod batches;
 mod body;
 mod cluster;
@@ -79,6 +80,9 @@ pub fn router(
         .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
+        .route("/v1/backup", get(backup::outline))
+        .route("/v1/backup/parts", post(backup::write_part))
+        .route("/v1/restore/{table}/{producer}/{seq}", put(backup::restore_batch))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))

@@ -1,6 +1,7 @@
 //! The binary as its users meet it: real processes, sockets and disks.
 
 mod answers;
+mod backup;
 mod bad_input;
 mod batches;
 mod bench;

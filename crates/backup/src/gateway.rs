@@ -1,0 +1,219 @@
+//! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_ingest::{Original, ask_holder};
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{
+    Code, Entry, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+};
+use tallyfold_net::Net;
+
+use crate::{
+    Location, Manifest, Part, Position, StoredFile, TableManifest, ViewManifest,
+    manifest::{former_columns, last_rename},
+    worker::{ListedBatch, WritePart},
+};
+
+/// A part ends with the batch that takes it past one of these. Its worker may end it sooner.
+const PART_ROWS: u64 = 4 << 20;
+const PART_BATCHES: usize = 8192;
+/// It allows for a queue at the worker, and for a slow upload.
+const PART_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What there is to back up.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    /// The manifest of the newest snapshot, as yet without parts.
+    pub manifest: Manifest,
+    /// The shards that have batches.
+    pub shards: Vec<ShardSize>,
+}
+
+/// One shard of an [`Outline`].
+#[derive(Serialize, Deserialize)]
+pub struct ShardSize {
+    /// Which it is.
+    pub shard: Shard,
+    /// How many rows were saved in it. Some may have been removed since.
+    pub rows: u64,
+}
+
+/// Asks for the next part of one shard. It is safe to repeat.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PartRequest {
+    /// Where the backup goes.
+    pub location: Location,
+    /// The snapshot of the [`Outline`].
+    pub snapshot: Snapshot,
+    /// The table's name in that outline.
+    pub table_name: String,
+    /// The shard.
+    pub shard: Shard,
+    /// Where the shard's last part has ended.
+    pub after: Position,
+    /// Files that may be this part already. They end at one position, which the part will not pass.
+    pub existing: Vec<StoredFile>,
+}
+
+/// What came of a [`PartRequest`].
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartReply {
+    /// A worker has written it.
+    Written(Part),
+    /// One of the existing files is still right.
+    Kept(Part),
+    /// No batch is left before the end of the existing files, or of the snapshot if there are none.
+    NoBatches,
+}
+
+/// Serves `tallyfold backup`, on a gateway. Cheap to clone.
+#[derive(Clone)]
+pub struct Backups {
+    net: Net,
+    ledger: Ledger,
+}
+
+impl Backups {
+    /// A service that goes by this replica of the ledger.
+    pub fn new(net: Net, ledger: Ledger) -> Self {
+        Self { net, ledger }
+    }
+
+    /// Describes a snapshot that holds all that was acknowledged before the call.
+    pub async fn outline(&self) -> Result<Outline> {
+        self.ledger.newest().await?;
+        let head = self.ledger.head();
+        self.ledger.reached(head.snapshot).await;
+        let catalog = head.catalog();
+        let mut tables = Vec::new();
+        let mut shards = Vec::new();
+        for table in catalog.visible_tables() {
+            let last_loss = table.losses.last().map_or(Snapshot::EMPTY, |loss| loss.snapshot);
+            let offsets = head.offsets(table.id);
+            tables.push(TableManifest {
+                id: table.id,
+                spec: table.spec.clone(),
+                former_columns: former_columns(table),
+                floor: table.floor,
+                revised: head.last_removal(table.id).max(last_loss).max(last_rename(table)),
+                offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
+                parts: Vec::new(),
+            });
+            for status in self.ledger.shards(table.id, head.snapshot)? {
+                let shard = Shard { table: table.id, partition: status.partition };
+                shards.push(ShardSize { shard, rows: status.rows });
+            }
+        }
+        let view =
+            |name: &str, select: &str| ViewManifest { name: name.into(), select: select.into() };
+        let mut plain_views = Vec::from_iter(&catalog.plain_views);
+        plain_views.sort_by_key(|(_, plain)| plain.id);
+        let manifest = Manifest {
+            cluster: self.ledger.cluster_id().await,
+            snapshot: head.snapshot,
+            tables,
+            materialized_views: catalog
+                .views
+                .values()
+                .map(|it| view(&it.name, &it.select))
+                .collect(),
+            plain_views: plain_views.iter().map(|(name, it)| view(name, &it.select)).collect(),
+        };
+        Ok(Outline { manifest, shards })
+    }
+
+    /// Has a worker write a part. `Expired` if the snapshot can no longer be backed up.
+    pub async fn write_part(&self, request: PartRequest) -> Result<PartReply> {
+        let PartRequest { snapshot, shard, .. } = request;
+        if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
+            return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
+        }
+        let table = self.table_at(shard.table, snapshot)?;
+        let entries = self.entries_of(&request).await?;
+        let statuses = self.ledger.shards(shard.table, snapshot)?;
+        let status = statuses.into_iter().find(|status| status.partition == shard.partition);
+        let (Some(first), Some(status)) = (entries.first(), status) else {
+            return Ok(PartReply::NoBatches);
+        };
+        let removals = self.ledger.removals(shard.table);
+        let since_first = Span { after: Snapshot(first.snapshot.0 - 1), through: snapshot };
+        let removed = removals.batches(shard.partition, since_first).await?;
+        let state = removals.state().unwrap_or_default();
+        if snapshot < state.erasing {
+            return Err(overtaken(&table, "an erasure"));
+        }
+        let listed = |entry: Entry| ListedBatch {
+            original: Original::of(&entry, removed.replacement_of(&entry)),
+            entry,
+        };
+        let batches = entries.into_iter().map(listed).collect();
+        let task = WritePart { request, table, status, removals: state, batches };
+
+        let mut failure = Error::unavailable("it has no holder");
+        for holder in self.holders(shard.partition) {
+            match ask_holder(&self.net, holder, &task, PART_TIMEOUT).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
+                Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),
+            }
+        }
+        Err(failure.at(format_args!("partition {}", shard.partition)))
+    }
+
+    /// The table, if it is still declared as it was at a snapshot.
+    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<Table> {
+        let catalog = self.ledger.catalog();
+        let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
+        let table = catalog.tables.get(&id).ok_or_else(dropped)?;
+        if snapshot < table.history.last_altered() {
+            return Err(overtaken(table, "ALTER TABLE"));
+        }
+        Ok(Table::clone(table))
+    }
+
+    /// The batches that the part may have, in the order of their positions.
+    async fn entries_of(&self, request: &PartRequest) -> Result<Vec<Entry>> {
+        let PartRequest { snapshot, shard, after, .. } = *request;
+        let ends = request.existing.iter().map(|file| file.name.through);
+        let end = ends.fold(Position::end_of(snapshot), Position::min);
+        let mut span =
+            Span { after: Snapshot(after.snapshot.0.saturating_sub(1)), through: end.snapshot };
+        let mut entries = Vec::new();
+        let mut rows = 0;
+        while !span.is_empty() {
+            let mut page = self.ledger.entries(shard, span, PART_BATCHES).await?;
+            page.sort_unstable_by_key(Position::of);
+            let Some(last) = page.last() else { break };
+            span.after = last.snapshot;
+            page.retain(|entry| after < Position::of(entry) && Position::of(entry) <= end);
+            for entry in page {
+                rows += u64::from(entry.rows);
+                entries.push(entry);
+                if rows >= PART_ROWS || entries.len() == PART_BATCHES {
+                    return Ok(entries);
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Those that answer come first. Each partition begins with another, which spreads the work.
+    fn holders(&self, partition: PartitionId) -> Vec<NodeId> {
+        let layout = self.ledger.layout();
+        let holders = layout.partitions.get(&partition).into_iter().flat_map(|it| it.holders());
+        let mut holders = Vec::from_iter(holders);
+        let first = partition.0 as usize % holders.len().max(1);
+        holders.rotate_left(first);
+        holders.sort_by_cached_key(|&holder| self.net.is_suspect(holder));
+        holders
+    }
+}
+
+fn overtaken(table: &Table, cause: &str) -> Error {
+    let name = &table.spec.name;
+    Error::new(Code::Expired, format!("{cause} has changed the table {name:?} since the snapshot"))
+}

@@ -1,0 +1,31 @@
+//! Backups: one snapshot of a cluster as plain Parquet files, in a folder or on S3.
+//!
+//! ```text
+//! manifest.json                        the snapshot, the declarations, and the list of parts
+//! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
+//! ```
+//!
+//! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks a
+//! gateway for an [`Outline`], and then for one [`Part`] of each shard after another. The gateway lists
+//! the part's batches, and a worker that holds them writes the file. The manifest is written last.
+//!
+//! A part's name has a fingerprint of what it holds. A worker that finds the same fingerprint in the name
+//! of an existing file writes nothing. That one rule makes a backup both incremental and resumable.
+//!
+//! A file's footer lists the identities of its batches, so a restore saves each batch again under its own.
+//!
+//! This crate must not know about HTTP or SQL.
+
+mod destination;
+mod gateway;
+mod manifest;
+mod part;
+mod part_file;
+mod worker;
+
+pub use destination::{Destination, Location, StoredFile};
+pub use gateway::{Backups, Outline, PartReply, PartRequest, ShardSize};
+pub use manifest::{Manifest, TableManifest, ViewManifest};
+pub use part::{Part, PartName, Position};
+pub use part_file::{BatchRecord, PartReader};
+pub use worker::PartWorker;

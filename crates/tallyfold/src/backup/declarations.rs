@@ -1,0 +1,57 @@
+//! The statements that declare a backup's tables and views again.
+
+use tallyfold_backup::{TableManifest, ViewManifest};
+use tallyfold_model::{Column, Placement};
+use tallyfold_sql::quoted;
+
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Creates a table as it first was, and then alters its columns as they were altered.
+pub fn table(table: &TableManifest, name: &str) -> Vec<String> {
+    let spec = &table.spec;
+    let name = identifier(name);
+    let present = Vec::from_iter(spec.columns.iter().map(|column| column.name.clone()));
+    let history = Vec::from_iter(table.former_columns.iter().chain([&present]));
+    let declared = |(name, column): (&String, &Column)| {
+        let constraint = if column.nullable { "" } else { " NOT NULL" };
+        format!("{} {}{constraint}", identifier(name), column.column_type)
+    };
+
+    let first = history[0];
+    let placement = match spec.placement {
+        Placement::Packed => "packed",
+        Placement::Scattered => "scattered",
+    };
+    let retention = spec.retention.map(|time| {
+        let days = time.as_secs() / 86_400;
+        format!("{days} days {}.{:06} seconds", time.as_secs() % 86_400, time.subsec_micros())
+    });
+    let options = [
+        ("placement", Some(placement.to_owned())),
+        ("time_column", spec.time_column.and_then(|at| first.get(at).cloned())),
+        ("cluster_by", spec.cluster_by.and_then(|at| first.get(at).cloned())),
+        ("retention", retention),
+    ];
+    let option = |(key, value): (_, Option<String>)| Some(format!("{key} = {}", quoted(&value?)));
+    let options = Vec::from_iter(options.into_iter().filter_map(option)).join(", ");
+    let columns = Vec::from_iter(first.iter().zip(&spec.columns).map(declared)).join(", ");
+    let mut statements = vec![format!("CREATE TABLE {name} ({columns}) WITH ({options})")];
+
+    for [before, after] in history.array_windows() {
+        for (old, new) in before.iter().zip(*after).filter(|(old, new)| old != new) {
+            let [old, new] = [old, new].map(|column| identifier(column));
+            statements.push(format!("ALTER TABLE {name} RENAME COLUMN {old} TO {new}"));
+        }
+        for added in after.iter().zip(&spec.columns).skip(before.len()) {
+            statements.push(format!("ALTER TABLE {name} ADD COLUMN {}", declared(added)));
+        }
+    }
+    statements
+}
+
+/// `kind` is `VIEW` or `MATERIALIZED VIEW`.
+pub fn view(kind: &str, view: &ViewManifest) -> String {
+    format!("CREATE {kind} {} AS {}", identifier(&view.name), view.select)
+}
