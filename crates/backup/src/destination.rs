@@ -15,6 +15,7 @@ use tallyfold_model::{Code, Error, Result};
 
 use crate::{Manifest, Part, PartName};
 
+const S3_SCHEME: &str = "s3://";
 const TABLES_FOLDER: &str = "tables";
 
 /// The settings that the command passes on to workers. Those that name a file or a service of its own
@@ -47,7 +48,7 @@ pub struct Location {
 impl Location {
     /// The location that a user means by a folder or a URL, in the environment of this process.
     pub fn of_argument(text: &str) -> Result<Self> {
-        if text.starts_with("s3://") {
+        if text.starts_with(S3_SCHEME) {
             let setting = |name: &str| Some((name.to_owned(), std::env::var(name).ok()?));
             let s3_settings = FORWARDED_VARIABLES.into_iter().filter_map(setting).collect();
             return Ok(Self { url: text.trim_end_matches('/').into(), s3_settings });
@@ -63,7 +64,7 @@ impl Location {
 
     /// It reads the disk, for the folder or for certificates, and so may block.
     pub fn open(&self) -> Result<Destination> {
-        let opened = match self.url.strip_prefix("s3://") {
+        let opened = match self.url.strip_prefix(S3_SCHEME) {
             Some(path) => self.open_bucket(path),
             None => LocalFileSystem::new_with_prefix(&self.url).map(|folder| {
                 let folder = folder.with_fsync(true).with_automatic_cleanup(true);
@@ -183,6 +184,9 @@ impl Destination {
         for path in unlisted.keys() {
             self.store.delete(path).await.map_err(|why| self.failure(path, &why))?;
         }
+        if !self.url.starts_with(S3_SCHEME) {
+            delete_unfinished(&std::path::Path::new(&self.url).join(TABLES_FOLDER))?;
+        }
         Ok(unlisted.len())
     }
 
@@ -226,4 +230,19 @@ impl Destination {
     fn failure(&self, path: &Path, why: &object_store::Error) -> Error {
         refused(format!("{}: {why}", self.shown(path)))
     }
+}
+
+/// Deletes the files that workers died while writing. The library names those `NAME#1`, and hides them.
+fn delete_unfinished(tables: &std::path::Path) -> std::io::Result<()> {
+    for table in std::fs::read_dir(tables).into_iter().flatten() {
+        for file in std::fs::read_dir(table?.path()).into_iter().flatten() {
+            let file = file?;
+            let name = file.file_name();
+            let staged = name.to_str().and_then(|name| name.split_once('#'));
+            if staged.is_some_and(|(part, _)| part.parse::<PartName>().is_ok()) {
+                std::fs::remove_file(file.path())?;
+            }
+        }
+    }
+    Ok(())
 }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tallyfold_workload::client::Failure;
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, raw, refusal, signal, text};
+use crate::harness::{Cluster, eventually, raw, refusal, signal, text};
 
 const QUERIES: [&str; 4] = [
     "SELECT k, count(*), sum(d), var_pop(x), min(ts), count(DISTINCT n), count(note) FROM t GROUP BY 1 ORDER BY 1",
@@ -138,9 +138,10 @@ async fn a_later_backup_writes_only_what_has_changed() {
     let first = files(folder);
     assert!(first.len() > 1 && back_up(&cluster, folder).contains("0 files written"));
 
-    // An interrupted backup has some files and no manifest.
+    // An interrupted backup has no manifest, and a file that was never finished.
     fs::remove_file(folder.join("manifest.json")).unwrap();
-    fs::remove_file(first.first().unwrap()).unwrap();
+    let unfinished = first.first().unwrap();
+    fs::rename(unfinished, unfinished.with_extension("parquet#1")).unwrap();
     assert!(back_up(&cluster, folder).contains("1 file written"));
     assert_eq!(files(folder), first);
 
@@ -162,6 +163,20 @@ async fn a_later_backup_writes_only_what_has_changed() {
 
     cluster.ask("TRUNCATE t").await;
     assert!(back_up(&cluster, folder).contains("t: 0 rows"));
+}
+
+#[tokio::test]
+async fn expired_rows_leave_a_backup() {
+    let cluster = filled(1, &[]).await;
+    cluster.put(0, 12, "n,ts\n1000,\n").await.unwrap();
+    let folder = TempDir::new().unwrap();
+    assert!(back_up(&cluster, folder.path()).contains("t: 121 rows"));
+    cluster.put(0, 13, &format!("n,ts\n1001,{}\n", chrono::Utc::now().to_rfc3339())).await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    eventually("the old rows expired", || back_up(&cluster, folder.path()).contains("t: 2 rows"));
+    let restored = Cluster::start(1);
+    restore(&restored, folder.path()).unwrap();
+    assert_eq!(restored.rows("SELECT n FROM t ORDER BY 1").await, json!([[1000], [1001]]));
 }
 
 #[tokio::test]
