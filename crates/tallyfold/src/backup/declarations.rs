@@ -40,13 +40,18 @@ pub fn table(table: &TableManifest, name: &str) -> Vec<String> {
     let mut statements = vec![format!("CREATE TABLE {name} ({columns}) WITH ({options})")];
 
     for [before, after] in history.array_windows() {
-        for (old, new) in before.iter().zip(*after).filter(|(old, new)| old != new) {
-            let [old, new] = [old, new].map(|column| identifier(column));
-            statements.push(format!("ALTER TABLE {name} RENAME COLUMN {old} TO {new}"));
-        }
-        for added in after.iter().zip(&spec.columns).skip(before.len()) {
-            statements.push(format!("ALTER TABLE {name} ADD COLUMN {}", declared(added)));
-        }
+        // Two columns may have swapped their names, so each goes by way of a third.
+        let renamed = before.iter().zip(*after).enumerate().filter(|(_, (old, new))| old != new);
+        let away = renamed.clone().map(|(at, (old, _))| {
+            format!("RENAME COLUMN {} TO restoring_column_{at}", identifier(old))
+        });
+        let back = renamed.map(|(at, (_, new))| {
+            format!("RENAME COLUMN restoring_column_{at} TO {}", identifier(new))
+        });
+        let added = after.iter().zip(&spec.columns).skip(before.len());
+        let added = added.map(|column| format!("ADD COLUMN {}", declared(column)));
+        let changes = Vec::from_iter(away.chain(back).chain(added)).join(", ");
+        statements.push(format!("ALTER TABLE {name} {changes}"));
     }
     statements
 }

@@ -98,7 +98,8 @@ async fn a_restore_has_the_same_answers_views_removals_and_identities() {
         "DELETE FROM t WHERE n IN (33, 34) OR n BETWEEN 50 AND 59",
         "CREATE MATERIALIZED VIEW days AS SELECT k, date_trunc('day', ts), sum(d) FROM t GROUP BY 1, 2",
         "CREATE VIEW total AS SELECT sum(sum) FROM days",
-        "CREATE TABLE \"No/rows\" (n INT)",
+        "CREATE TABLE \"No/rows\" (a INT, b TEXT)",
+        "ALTER TABLE \"No/rows\" RENAME a TO c, RENAME b TO a, RENAME c TO b",
     ] {
         source.ask(sql).await;
     }
