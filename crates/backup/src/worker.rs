@@ -123,8 +123,9 @@ impl PartWorker {
         while file.batches() < task.batches.len() && file.heap_bytes() < PART_BYTES {
             let rest = task.batches[file.batches()..].iter();
             let wanted = rest.map(|batch| Wanted::from(&batch.entry)).collect();
+            let was_suited = self.store.suits(shard, decoder.erasure());
             let copies = self.store.read(shard, wanted, STEP_BYTES).await;
-            if copies.is_empty() || !self.store.suits(shard, decoder.erasure()) {
+            if copies.is_empty() || !was_suited || !self.store.suits(shard, decoder.erasure()) {
                 return Err(Error::unavailable("its erasures are not those of the ledger"));
             }
             let task = task.clone();
