@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
@@ -14,7 +14,11 @@ use tallyfold_backup::{
     TableManifest,
 };
 use tallyfold_model::{Code, Floor, Shard, Snapshot};
-use tallyfold_workload::{client::Failure, gateways::Gateways};
+use tallyfold_workload::{
+    client::{Client, Failure},
+    gateways::Gateways,
+};
+use tokio::time::sleep;
 
 use super::{outline, progress::Progress};
 use crate::{
@@ -26,6 +30,7 @@ use crate::{
 const PART_TIMEOUT: Duration = Duration::from_secs(960);
 /// An erasure or an `ALTER TABLE` ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
+const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +47,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let connection = Connection::new(&args.connect);
-    let mut current = outline(&connection).await?;
+    let first = outline(&connection).await?;
     if !args.to.contains("://") {
         std::fs::create_dir_all(&args.to).context(args.to.clone())?;
     }
@@ -50,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
     let destination = location.open()?;
     let previous = destination.read_manifest().await?;
     ensure!(
-        previous.as_ref().is_none_or(|it| it.cluster == current.manifest.cluster),
+        previous.as_ref().is_none_or(|it| it.cluster == first.manifest.cluster),
         "{location} holds a backup of another cluster, which this one would replace; name another place"
     );
     let backup = Backup {
@@ -61,18 +66,14 @@ pub async fn run(args: Args) -> Result<()> {
         written_files: Cell::new(0),
         written_bytes: Cell::new(0),
     };
-    let mut snapshots_tried = 1;
-    let manifest = loop {
-        match backup.write_parts(current, args.jobs.into()).await {
-            Ok(manifest) => break manifest,
-            Err(error) if is_overtaken(&error) && snapshots_tried < MOST_SNAPSHOTS => {
-                eprintln!("{error:#}; going on with a newer snapshot");
-            }
-            Err(error) => bail!("{error:#}\nRun this again to resume: finished files are kept."),
-        }
-        snapshots_tried += 1;
-        current = outline(&connection).await?;
+    let jobs = args.jobs.into();
+    let written = match backup.write_parts(first, jobs).await {
+        Err(error) if is_overtaken(&error) => backup.catch_up(&connection, error, jobs).await,
+        outcome => outcome,
     };
+    let manifest = written.map_err(|error| {
+        anyhow!("{error:#}\nRun this again to resume: finished files are kept.")
+    })?;
     let deleted = backup.complete(&manifest).await?;
     backup.report(&manifest, deleted, began.elapsed());
     Ok(())
@@ -102,6 +103,41 @@ struct Existing {
 }
 
 impl Backup {
+    /// Goes on with a newer snapshot. Erasure waits meanwhile, since it could overtake that one too.
+    async fn catch_up(
+        &self,
+        connection: &Connection,
+        mut overtaken: anyhow::Error,
+        jobs: usize,
+    ) -> Result<Manifest> {
+        let hold = async || {
+            let post = async |client: &Client| client.post("/v1/backup/hold-erasure", &()).await;
+            // Without the hold, the backup is only more likely to be overtaken again.
+            connection.request(post).await.ok();
+        };
+        let renewals = async {
+            loop {
+                sleep(HOLD_RENEWAL).await;
+                hold().await;
+            }
+        };
+        let tries = async {
+            for _ in 1..MOST_SNAPSHOTS {
+                eprintln!("{overtaken:#}; going on with a newer snapshot");
+                match self.write_parts(outline(connection).await?, jobs).await {
+                    Err(error) if is_overtaken(&error) => overtaken = error,
+                    outcome => return outcome,
+                }
+            }
+            Err(overtaken)
+        };
+        hold().await;
+        tokio::select! {
+            outcome = tries => outcome,
+            never = renewals => never,
+        }
+    }
+
     async fn write_parts(&self, outline: Outline, jobs: usize) -> Result<Manifest> {
         let Outline { mut manifest, shards } = outline;
         let mut tables = BTreeMap::new();

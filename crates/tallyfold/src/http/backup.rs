@@ -25,6 +25,11 @@ pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<Part
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }
 
+pub async fn hold_erasure(State(app): Shared) -> Reply<Json<Value>> {
+    app.node.front()?.steward.hold_erasure().await;
+    Ok(Json(json!({})))
+}
+
 pub async fn restore_batch(
     State(app): Shared,
     Path((table, producer, seq)): Path<(String, String, u64)>,

@@ -82,6 +82,7 @@ pub fn router(
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/backup", get(backup::outline))
         .route("/v1/backup/parts", post(backup::write_part))
+        .route("/v1/backup/hold-erasure", post(backup::hold_erasure))
         .route("/v1/restore/{table}/{producer}/{seq}", put(backup::restore_batch))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))

@@ -208,11 +208,12 @@ async fn only_an_administrator_may_back_up_or_restore() {
     cluster.ask("CREATE TABLE t (n INT)").await;
     let token = cluster.token("create ann --rights read,write,remove");
     let ann = cluster.bearer(0, Some(&token));
-    let outcomes: [Result<(), Failure>; 3] = [
+    let outcomes: [Result<(), Failure>; 4] = [
         ann.get("/v1/backup").await.map(drop),
         ann.post("/v1/backup/parts", &json!({})).await.map(drop),
+        ann.post("/v1/backup/hold-erasure", &()).await.map(drop),
         ann.restore("t", "p", 0, "digest_prefix=0", Default::default()).await.map(drop),
     ];
-    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 3]);
+    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 4]);
     assert!(cluster.client(0).get("/v1/backup").await.is_ok());
 }
