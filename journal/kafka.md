@@ -51,3 +51,17 @@ The second is why a producer's name has part of the topic's id.
 
 It is used by two files, `topic.rs` and `reader.rs`, apart from its types for a record and a login.
 
+## Measured
+
+`throughput.py PARTITIONS 200000 30`: readings as JSON of about 130 B, one broker, one consumer and six nodes. These are single runs on one machine with five times more work than cores, so the rates are floors.
+
+| partitions | the lag at 200,000 a second, at most | a backlog is saved at | the consumer's CPU a reading | its memory, live and on the backlog |
+| --- | --- | --- | --- | --- |
+| 1 | 386,000 | 312,000 a second | 1.6 µs | 271 MB, 512 MB |
+| 8 | 163,000 | 443,000 a second | 1.4 µs | 211 MB, 551 MB |
+| 64 | 85,000 | 426,000 a second | 1.6 µs | 238 MB, 462 MB |
+
+A second's lag is the gathering of a batch. Each run saved its last reading within 0.7 s of its being produced, and counted every one.
+
+The fault test fails within seconds if the ledger takes a batch that begins below the offset. When a broker is frozen, and not killed, *all* partitions wait for up to 10 s,
+since the library fetches from all brokers in one round.

@@ -48,3 +48,12 @@ table they describe the answer that they stand in, and are filled in after it is
   that an answer is whole, so a large one is refused over HTTP/1.0.
 
 Grafana itself has not been run: its look-ups and macros were taken from its source and are sent by psql.
+
+## More clients
+
+ADBC, connectorx, Polars and Ibis run in CI. Superset 6.1 was driven once through its API, from adding the database to a time-series chart's data, and CI keeps the statement that it sent.
+
+A cursor is not a portal here, though it is in PostgreSQL. A portal's formats are fixed by its first row, and each `FETCH` may name others. So a cursor keeps the query's Arrow batches, and a `FETCH` is an ordinary result that takes some of them.
+
+`SET TIME ZONE` to a zone other than UTC is still refused. A column is an instant, so the zone would have to reach every conversion between instants, dates, wall-clock times and text:
+in typing, series, window frames, `INSERT`, `COPY`, parameters, the output, and the keys of two caches, but not the definitions of views. Any place that was missed would silently give another day's sum.

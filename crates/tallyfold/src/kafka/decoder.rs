@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
 use krafka::ConsumerRecord;
-use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Error, TableSpec};
 
@@ -20,7 +20,7 @@ const LARGEST_ROWS_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
-    /// An object, or several with one on each line
+    /// An object, an array of objects, or an object on each line
     Json,
     /// One or more rows, with no header
     Csv,
@@ -117,22 +117,14 @@ impl Decoder {
     }
 
     fn read_alone(&self, text: &[u8]) -> Result<RecordBatch, String> {
-        let text = self.with_object_on_one_line(text);
+        let text = match self.format {
+            RecordFormat::Json => as_lines(text).map_or(Cow::Borrowed(text), Cow::Owned),
+            RecordFormat::Csv => Cow::Borrowed(text),
+        };
         self.read([&*text]).map_err(|Error { message, .. }| match message.split_once("): ") {
             Some((_row_and_line, why)) if !text.contains(&b'\n') => why.into(),
             _ => message,
         })
-    }
-
-    /// In valid JSON a line break can only be white space.
-    fn with_object_on_one_line<'a>(&self, text: &'a [u8]) -> Cow<'a, [u8]> {
-        let is_indented = self.format == RecordFormat::Json
-            && text.contains(&b'\n')
-            && serde_json::from_slice::<IgnoredAny>(text).is_ok();
-        match is_indented {
-            true => text.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).collect(),
-            false => text.into(),
-        }
     }
 
     fn read<'a>(&self, texts: impl IntoIterator<Item = &'a [u8]>) -> Result<RecordBatch, Error> {
@@ -147,6 +139,17 @@ impl Decoder {
         };
         check(&self.table, format, &body.into(), LARGEST_ROWS_BYTES)
     }
+}
+
+/// If the text is one JSON value: that value, or each of its items if it is an array, on a line.
+fn as_lines(text: &[u8]) -> Option<Vec<u8>> {
+    let values: Vec<&RawValue> = match text.trim_ascii_start().starts_with(b"[") {
+        true => serde_json::from_slice(text).ok()?,
+        false => vec![serde_json::from_slice(text).ok()?],
+    };
+    // In valid JSON a line break can only be white space.
+    let lines = values.iter().map(|value| value.get().replace('\n', " "));
+    Some(Vec::from_iter(lines).join("\n").into_bytes())
 }
 
 /// A record's value, without the line break that many producers put at its end.
@@ -200,8 +203,11 @@ mod tests {
             "{\"n\": 7, \"note\": \"raw\nbreak\"}",
             " ",
             "{\"n\": 8}\r\n",
+            "[{\"n\": 9},\n {\"n\":\n 10}]",
+            "[{\"n\": 11}, 12]",
+            "[]",
         ];
-        check_every_cut(RecordFormat::Json, &values, &[1, 3, 4, 5, 8], &[1, 2, 5, 6]);
+        check_every_cut(RecordFormat::Json, &values, &[1, 3, 4, 5, 8, 9, 10], &[1, 2, 5, 6, 10]);
     }
 
     #[test]
