@@ -27,7 +27,8 @@ use crate::{
 
 const PROTOCOL: &str = "postgres";
 /// The first words of the statements that a read-only transaction refuses.
-const WRITING_VERBS: &[&str] = &["insert", "create", "alter", "drop", "undrop"];
+const WRITING_VERBS: &[&str] =
+    &["insert", "delete", "truncate", "create", "alter", "drop", "undrop"];
 
 pub struct Session {
     door: Arc<Door>,
@@ -274,7 +275,8 @@ fn all_settings(settings: &Settings, last: &Option<Facts>) -> Vec<(String, Strin
 /// What PostgreSQL calls a statement that gives no rows.
 fn tag_of(words: &[&str]) -> String {
     let length = match words {
-        ["insert", ..] => 1,
+        ["insert" | "delete", ..] => 1,
+        ["truncate", ..] => return "TRUNCATE TABLE".into(),
         [_, "materialized", ..] => 3,
         _ => 2,
     };

@@ -38,6 +38,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
         | Step::DropPlainView(_) => Right::Admin,
+        Step::Delete { .. } => Right::Remove,
     })
 }
 
@@ -45,6 +46,7 @@ fn right_for(statement: &Statement) -> Right {
     match statement {
         Statement::Query(_) | Statement::Explain { .. } => Right::Read,
         Statement::Insert(_) => Right::Write,
+        Statement::Delete(_) => Right::Remove,
         Statement::CreateTable { .. }
         | Statement::UndropTable(_)
         | Statement::AlterTable { .. }

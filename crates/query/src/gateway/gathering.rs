@@ -5,6 +5,8 @@
 //! 1. Pass over partitions whose new batches lie outside the question.
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
 //! 3. If any held values that a directory had not seen, take a census, and go back to 2.
+//!
+//! If rows that it may have are removed, it begins again from nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -308,7 +310,7 @@ impl Gathering {
         self.held.values_mut().for_each(|held| held.is_unregistered = false);
 
         let mut pieces = scope.pieces(&self.held);
-        if self.has_new_stray_keys(scope, &pieces) {
+        if self.has_new_stray_keys(scope, &pieces) || self.has_removed_rows(gateway, &pieces)? {
             self.begin_again(gateway)?;
             pieces = scope.pieces(&self.held);
         }
@@ -364,6 +366,17 @@ impl Gathering {
             it.strays != it.strays_before
                 && (self.focus.is_some() || columns.contains(&directory.column))
         })
+    }
+
+    /// Whether the partial may have rows that have been removed since.
+    fn has_removed_rows(&self, gateway: &Shared, pieces: &[Piece]) -> Result<bool> {
+        let Plan { table, region, .. } = &*self.plan;
+        for piece in pieces.iter().filter(|piece| piece.span.after > Snapshot::EMPTY) {
+            if gateway.may_have_removals(table, region, piece.partition, piece.span)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Keeps the pieces that a worker must be asked for.

@@ -4,6 +4,7 @@ mod access;
 mod cache;
 mod clock;
 mod ddl;
+mod delete;
 mod directory;
 mod execute;
 mod explain;

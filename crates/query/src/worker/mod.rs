@@ -319,6 +319,9 @@ impl Worker {
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
+        if span.through < reader.erasing_since() {
+            return Err(Error::unavailable(format!("the keys of {shard} have been erased since")));
+        }
         let table = self.table(shard.table)?;
         let summaries = self.summaries(shard, &reader).await?;
         let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {

@@ -7,14 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    data::{Content, Identity, Table},
+    data::{Content, Identity, Row, Table},
     encode::encode,
-    question::Question,
+    question::{Filter, Question},
+    sql,
 };
-use crate::client::{Answer, Failure, Format, Listed, OnUnreachable, Receipt};
+use crate::client::{self, Answer, Failure, Format, Listed, OnUnreachable, Receipt};
 
 /// Changes with the fields below, and with the rows that a seed gives.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// The record of one run. The checker needs nothing else.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,10 @@ pub struct History {
     pub asks: Vec<Call<Ask, Answer>>,
     /// The listings asked for.
     pub lists: Vec<Call<List, Vec<Listed>>>,
+    /// All that was done to [`Table::Corrected`], and the snapshot of each reply.
+    pub corrections: Vec<Call<Correction, u64>>,
+    /// The questions about it. Each is one of [`Self::questions`], with that table in its `FROM`.
+    pub corrected_asks: Vec<Call<Ask, Answer>>,
     /// What was done to the cluster.
     pub faults: Vec<Fault>,
 }
@@ -38,7 +43,22 @@ impl History {
     /// A history in which nothing has happened yet.
     pub fn new(seed: u64, questions: Vec<Question>) -> Self {
         let (saves, asks, lists, faults) = Default::default();
-        Self { version: VERSION, seed, questions, saves, asks, lists, faults }
+        Self {
+            version: VERSION,
+            seed,
+            questions,
+            saves,
+            asks,
+            lists,
+            corrections: Vec::new(),
+            corrected_asks: Vec::new(),
+            faults,
+        }
+    }
+
+    /// The question of one of [`Self::corrected_asks`].
+    pub fn corrected_question(&self, ask: &Ask) -> Question {
+        Question { table: Table::Corrected, ..self.questions[ask.question].clone() }
     }
 
     /// Writes it as JSON.
@@ -136,12 +156,41 @@ pub struct Save {
 impl Save {
     /// The producer's name.
     pub fn producer(&self) -> String {
-        format!("p{}", self.identity.producer)
+        self.identity.producer_name()
     }
 
     /// The body of the request, in the run with this seed.
     pub fn body(&self, seed: u64) -> Bytes {
         encode(&self.content.rows(seed, self.identity.producer), self.format)
+    }
+}
+
+/// A request that changes the table whose rows are removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Correction {
+    /// Saves a batch.
+    Save(Save),
+    /// Saves a batch in the place of the one with this number, of the same producer.
+    Replace(Save, u64),
+    /// Retracts a batch.
+    Retract(Identity),
+    /// Deletes rows.
+    Delete(Deletion),
+}
+
+/// The rows that pass all these filters, which no later batch's do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletion(pub Vec<Filter>);
+
+impl Deletion {
+    /// The request.
+    pub fn question(&self) -> client::Question {
+        client::Question::new(sql::delete(Table::Corrected, &self.0))
+    }
+
+    /// Whether it removes a row.
+    pub fn takes(&self, row: &Row) -> bool {
+        self.0.iter().all(|filter| filter.holds(row))
     }
 }
 
@@ -158,6 +207,18 @@ pub struct Ask {
     pub on_unreachable: OnUnreachable,
     /// How long the gateway was given.
     pub timeout_ms: u64,
+}
+
+impl Ask {
+    /// The request, without a session.
+    pub fn with_sql(&self, sql: String) -> client::Question {
+        client::Question {
+            as_of: self.as_of,
+            on_unreachable: Some(self.on_unreachable),
+            timeout_ms: Some(self.timeout_ms),
+            ..client::Question::new(sql)
+        }
+    }
 }
 
 /// A request for a table's batches in `(after, snapshot]`.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Result, Table};
+use tallyfold_model::{Result, Snapshot, Table};
 
 use super::{
     ColumnKeys, Dictionaries, Form, KeyDictionary, Lineage, State, data_type, presence::Presence,
@@ -27,6 +27,7 @@ pub struct StoredKeys {
     /// The slots of `presence` are cut for this retention, and mean nothing under another.
     retention: Option<Duration>,
     is_built: bool,
+    erasing: Snapshot,
     presence: BlobId,
     /// Absent if the keys are recorded by their fingerprints.
     values: Option<BlobId>,
@@ -88,11 +89,13 @@ impl Dictionaries {
             None => None,
         };
         let lineage = self.new_lineage();
+        let erasing = stored.erasing;
         let decode = move || -> Result<State> {
             let dictionary = values.map(|it| KeyDictionary::decode(lineage, &data_type, &it));
             Ok(State {
                 dictionary: dictionary.transpose()?.map(Arc::new),
                 presence: Presence::decode(&presence)?,
+                erasing,
                 ..State::default()
             })
         };
@@ -122,10 +125,10 @@ impl Dictionaries {
         for (column, keys) in self.all() {
             let is_built = keys.is_built.load(Relaxed);
             // The values are encoded after the presence, so they include all that it refers to.
-            let (presence, dictionary) = {
+            let (presence, dictionary, erasing) = {
                 let mut state = keys.state.write();
                 state.unsaved_rows = 0;
-                (draft.add(state.presence.encode()?), state.dictionary.clone())
+                (draft.add(state.presence.encode()?), state.dictionary.clone(), state.erasing)
             };
             let mut values = None;
             if let Some(dictionary) = dictionary {
@@ -140,7 +143,14 @@ impl Dictionaries {
                     .insert(column, StoredValues { lineage: dictionary.lineage, version, blob });
                 drafted.lineages.push(dictionary.lineage);
             }
-            drafted.entries.push(StoredKeys { column, retention, is_built, presence, values });
+            drafted.entries.push(StoredKeys {
+                column,
+                retention,
+                is_built,
+                erasing,
+                presence,
+                values,
+            });
         }
         Ok(drafted)
     }

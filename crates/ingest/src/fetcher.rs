@@ -1,0 +1,71 @@
+//! Gives a saved batch's rows back, as some snapshot has them.
+
+use arrow::array::RecordBatch;
+use tallyfold_host::Host;
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, Span};
+use tallyfold_net::Net;
+use tallyfold_store::{Erasure, undeleted};
+
+use crate::{PredicateCompiler, compiler_for, copies::Fetch};
+
+/// Fetches batches from their holders, on a gateway. Cheap to clone.
+#[derive(Clone)]
+pub struct Fetcher {
+    host: Host,
+    net: Net,
+    ledger: Ledger,
+    compiler: PredicateCompiler,
+}
+
+impl Fetcher {
+    /// A fetcher that goes by this replica of the ledger.
+    pub fn new(host: Host, net: Net, ledger: Ledger, compiler: PredicateCompiler) -> Self {
+        Self { host, net, ledger, compiler }
+    }
+
+    /// The rows of a saved batch that a snapshot has, which by default is the newest. They are proven
+    /// against the ledger's digest, unless an erasure may have taken some.
+    pub async fn fetch(
+        &self,
+        table: &str,
+        batch: &BatchId,
+        at: Option<Snapshot>,
+    ) -> Result<RecordBatch> {
+        let Self { host, net, ledger, compiler } = self;
+        ledger.newest().await?;
+        let newest = ledger.applied();
+        let at = at.unwrap_or(newest);
+        if newest < at {
+            let message = format!("snapshot: the newest is {newest}, not {at}");
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        let table = ledger.catalog().table(table)?.clone();
+        let found = ledger.find(table.id, batch).await?.filter(|(_, entry)| entry.snapshot <= at);
+        let (partition, entry) = found.ok_or_else(|| {
+            let message =
+                format!("batch {batch} has not been saved, or has expired or been given up");
+            Error::new(Code::UnknownBatch, message)
+        })?;
+        let removals = ledger.removals(table.id);
+        if let Some(removed) = removals.removal_of(&entry).await?.filter(|&it| it <= at) {
+            let message = format!("batch {batch} was removed at snapshot {removed}");
+            return Err(Error::new(Code::Expired, message));
+        }
+        let state = removals.state().unwrap_or_default();
+        if at < state.erasing {
+            let message = format!("rows that were removed after snapshot {at} have been erased");
+            return Err(Error::new(Code::Expired, message));
+        }
+
+        let shard = Shard { table: table.id, partition };
+        let erasure = Erasure { clean: state.erased, erasing: state.erasing };
+        let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure };
+        let rows = fetch.rows(host, net, &ledger.layout(), &table).await.ok_or_else(|| {
+            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+        })?;
+        let compile = compiler_for(compiler, &table);
+        let later = Span { after: entry.snapshot, through: at };
+        host.compute(move || undeleted(rows, state.deletions_in(later).cloned(), &compile)).await
+    }
+}
