@@ -55,6 +55,9 @@ a plan can reach only those of its own tables. A sandbox keeps sixteen catalogs 
 The *right* that a statement needs is a `match` without a default arm, on every plan and on every step of a commit. An HTTP route that nobody has listed is for admins,
 and one with `{table}` in its path is checked before its handler runs.
 
+Reading is checked where a run begins, and not by the kind of statement. At first `DELETE` needed only `remove`, and its count of rows in a transaction that is rolled back,
+or the value in a failed cast, let such a token read the table.
+
 A limit names tables and not their ids, so that a job which drops and creates its table keeps its token. That is why `admin` cannot be limited: it could rename
 another table into its reach. A writer may now run a query that reads no table, and see `pg_catalog`, since drivers do both before they insert.
 A `write` token of 0.1 does not get `remove`. Nothing could be removed when it was issued, and collectors' tokens are the least guarded.

@@ -76,7 +76,7 @@ async fn count_rows(
         let Some(predicate) = predicate else { return Ok((Removal::Nothing, Some(0))) };
         fragment.filter.insert(0, mismatch(&gateway.planner, table, predicate)?);
     }
-    let mut run = statement.start()?;
+    let mut run = statement.start(&query)?;
     run.may_cache = false;
     run.transaction = None;
     let rows: Vec<_> =

@@ -137,7 +137,7 @@ impl<'a> Statement<'a> {
         let answer = match planned {
             Planned::Query(query) => return self.run(&query).await,
             Planned::Explain(query, explanation) => {
-                let run = self.start()?;
+                let run = self.start(&query)?;
                 Box::pin(run.explain(&query, &explanation, self.question, session)).await?
             }
             Planned::Change(tallyfold_sql::Statement::Insert(insert)) => Answer {
@@ -163,17 +163,19 @@ impl<'a> Statement<'a> {
 
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
-        // The query may be part of a statement that needs another right, such as `INSERT … SELECT`.
-        authorize_query(&self.question.rights, query)?;
         self.take_place().await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
-        let running = Box::pin(self.start()?.answer(query, self.question, self.session.clone()));
+        let running =
+            Box::pin(self.start(query)?.answer(query, self.question, self.session.clone()));
         let answer = running.await?;
         Ok(self.hand_over(answer))
     }
 
-    pub fn start(&self) -> Result<Run<'a>> {
+    /// Every read of a table begins here. It needs the right to read even within a statement that has
+    /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
+    pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
+        authorize_query(&self.question.rights, query)?;
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
         Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)

@@ -45,6 +45,15 @@ async fn every_example_works() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
+#[test]
+fn the_reference_names_every_route() {
+    let reference = include_str!("../../../../docs/http.md");
+    let texts = include_str!("../../src/http/mod.rs").split('"');
+    for route in texts.filter(|text| text.starts_with("/v1/")) {
+        assert!(reference.contains(route), "docs/http.md does not name {route}");
+    }
+}
+
 /// Something to type, and what should be seen.
 struct Example {
     line: usize,

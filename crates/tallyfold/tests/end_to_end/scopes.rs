@@ -16,6 +16,7 @@ async fn cluster() -> Cluster {
         "CREATE TABLE secret (salary INT)",
         "CREATE MATERIALIZED VIEW t_total AS SELECT sum(n) FROM t",
         "CREATE MATERIALIZED VIEW secret_total AS SELECT sum(salary) FROM secret",
+        "CREATE VIEW secret_plain AS SELECT salary FROM secret",
     ] {
         cluster.ask(sql).await;
     }
@@ -43,6 +44,13 @@ async fn a_limited_token_finds_no_trace_of_other_tables() {
         "SELECT * FROM NAME LIMIT 0",
         "SELECT count(*) FROM t WHERE n < (SELECT max(salary) FROM NAME)",
         "SELECT * FROM t_total, NAME_total",
+        "SELECT * FROM NAME_plain",
+        "SELECT * FROM NAME",
+        "SELECT count(*) FROM t JOIN NAME ON n = salary",
+        "SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT salary FROM NAME) AS both_tables",
+        "INSERT INTO NAME VALUES (0)",
+        "INSERT INTO t SELECT salary FROM NAME WHERE salary < 0",
+        "DELETE FROM NAME WHERE salary < 0",
         "EXPLAIN SELECT sum(salary) FROM NAME",
         "EXPLAIN ANALYZE SELECT sum(salary) FROM NAME",
     ] {
@@ -68,6 +76,7 @@ async fn a_limited_token_finds_no_trace_of_other_tables() {
         assert_eq!(status(ask(&format!("SELECT * FROM system.{of_everything}")).await), 403);
     }
     assert_eq!(status(ask("DROP TABLE t").await), 403);
+    assert_eq!(status(ask("TRUNCATE secret").await), 404);
 
     let names: Vec<_> = ann.tables().await.unwrap().into_iter().map(|table| table.name).collect();
     assert_eq!(names, ["t"]);
@@ -82,10 +91,49 @@ async fn a_limited_token_finds_no_trace_of_other_tables() {
             status(client.put(table, "ann", node as u64, Format::Csv, csv.into()).await)
         };
         assert_eq!([put("t", "n\n2\n").await, put("secret", "salary\n2\n").await], [200, 403]);
+        assert_eq!(status(client.retract("secret", "p", 0).await), 403);
+        assert_eq!(status(client.advance("secret", "p", 0..1).await), 403);
     }
 
+    // A view that the token names is no way round the limit.
+    cluster.ask("CREATE VIEW later AS SELECT salary FROM secret").await;
+    assert_eq!(status(ask("SELECT * FROM later").await), 404);
+    cluster.ask("DROP VIEW later").await;
     cluster.ask("CREATE TABLE later (n INT)").await;
     assert_eq!(ask("SELECT count(*) FROM later").await.unwrap().rows, [[0]]);
+}
+
+#[tokio::test]
+async fn each_way_to_change_rows_wants_its_rights() {
+    let cluster = cluster().await;
+    for (seq, rights) in
+        (1..).zip(["read", "write", "remove", "read,write", "read,remove", "write,remove"])
+    {
+        let token = cluster.token(&format!("create token{seq} --rights {rights} --tables t"));
+        let expected = |needed: &[&str]| match needed.iter().all(|right| rights.contains(right)) {
+            true => 200,
+            false => 403,
+        };
+        let worker = cluster.bearer(6, Some(&token));
+        cluster.put(0, seq, "n\n1\n").await.unwrap();
+        let replacing = worker.replace("t", "p", (100 + seq, seq), Format::Csv, "n\n2\n".into());
+        assert_eq!(status(replacing.await), expected(&["write", "remove"]), "{rights}");
+        assert_eq!(status(worker.retract("t", "p", 0).await), expected(&["remove"]), "{rights}");
+
+        let gateway = cluster.bearer(0, Some(&token));
+        for (sql, needed) in [
+            ("INSERT INTO t VALUES (3)", &["write"][..]),
+            ("INSERT INTO t SELECT max(n) FROM t", &["write", "read"]),
+            ("DELETE FROM t WHERE n = 3", &["remove", "read"]),
+            ("TRUNCATE t", &["remove"]),
+            ("ALTER TABLE t RENAME TO u", &["admin"]),
+            ("ALTER TABLE IF EXISTS nothing ADD COLUMN m INT", &["admin"]),
+            ("UNDROP TABLE t", &["admin"]),
+        ] {
+            let outcome = gateway.ask(&Question::new(sql)).await;
+            assert_eq!(status(outcome), expected(needed), "{sql} with {rights}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -168,6 +168,10 @@ def the_table_may_change_under_a_consumer():
     it.send([3])
     same(it.drain(), None)
     same(it.rows("SELECT n, extra FROM changing ORDER BY n"), [[0, None], [1, 7], [2, None], [3, None]])
+    cluster.ask("TRUNCATE changing")
+    it.send([4])
+    same(it.drain(), None)
+    same(it.numbers(), [4])
 
 
 def a_token_that_may_only_write_its_tables_will_do():
