@@ -33,7 +33,7 @@ impl World {
     ) -> Result<T, Failure> {
         let node = self.node(NodeId(node as u32));
         let node = node.ok_or_else(|| Failure::Unanswered("connection refused".into()))?;
-        while_alive(&node, request(node.clone())).await
+        while_alive(&node, Box::pin(request(node.clone()))).await
     }
 }
 
