@@ -27,7 +27,20 @@ Instead the query is planned as a union of the committed table and of the rows t
 
 ## Speed
 
-[`write_speed.py`](../crates/postgres/clients/write_speed.py) measures it on one machine. SPEED
+[`write_speed.py`](../crates/postgres/clients/write_speed.py) measures it on one machine. These are from one run of a release build, while other work kept the machine's load near 200, so the CPU says more than the rate.
+
+| rows of five columns | rows a second | µs of CPU a row, all nodes |
+| --- | ---: | ---: |
+| `COPY`, CSV | 2,305,000 | 0.49 |
+| `COPY`, binary | 1,459,000 | 0.74 |
+| `INSERT … SELECT` | 1,020,000 | 0.96 |
+| `VALUES`, 1,000 rows of constants | 32,100 | 23 |
+| the same with one expression, so through the planner | 2,700 | 336 |
+| `executemany`, in one transaction | 995 | 1,154 |
+| a transaction for each row, 1 client | 66 | 7,600 |
+| the same, 32 clients | 550 | 1,869 |
+
+A plan has an expression for each value, so constants are evaluated a column at a time instead, for a fifteenth of the CPU. Each statement still costs about a millisecond. Bulk loads should use `COPY`.
 
 ## `ALTER TABLE`
 

@@ -35,11 +35,12 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
         return Err(Error::new(Code::Unsupported, message));
     }
     let tables = Vec::from_iter(count.is_some().then(|| table.clone()));
+    // Taken before the count, since a transaction may hold its commit to this snapshot.
+    let mut snapshot = statement.newest();
     let (removal, rows_affected) = match count {
         Some(count) => count_rows(statement, table, &count, &earlier).await?,
         None => (Removal::Rows(None), None),
     };
-    let mut snapshot = statement.newest();
     let mut uncommitted = match removal {
         Removal::Nothing => None,
         Removal::Rows(predicate) => Some(Step::Delete { id: table.id, name, predicate }),
