@@ -1,7 +1,7 @@
 """Starts a cluster on this machine, fills it with readings, and measures queries whose rows are streamed.
 
 Each answer is read as Arrow, and compared with DuckDB's. Memory is the most that one node and its
-sandboxes had, beyond what they had before the query. Last, a worker is killed in the middle of an export.
+sandboxes had during the query. Last, a worker is killed in the middle of an export.
 """
 
 import argparse
@@ -128,7 +128,7 @@ def measure(cluster, truth, name, sql, after_first_rows=lambda: None):
     check(truth, name, sql, found)
     times = map(report.figure, [found.num_rows, first_seconds[0] * 1e3, seconds * 1e3])
     costs = [report.milliseconds(usage), report.kilobytes(usage)] if "killed" not in name else ["", ""]
-    report.row(name, *times, *costs, report.figure(memory.most_growth / 1e6))
+    report.row(name, *times, *costs, report.figure(memory.most_bytes / 1e6))
 
 
 def check(truth, name, sql, found):
@@ -150,15 +150,14 @@ def kill_a_source(cluster):
 
 class MemoryWatch:
     def __init__(self, pids):
-        self.before = {pid: resident_bytes(pid) for pid in pids}
-        self.most_growth = 0
+        self.pids = pids
+        self.most_bytes = 0
         self.is_over = threading.Event()
         self.thread = threading.Thread(target=self.watch)
 
     def watch(self):
         while not self.is_over.wait(0.05):
-            growths = (resident_bytes(pid) - before for pid, before in self.before.items())
-            self.most_growth = max(self.most_growth, *growths)
+            self.most_bytes = max(self.most_bytes, *map(resident_bytes, self.pids))
 
     def __enter__(self):
         self.thread.start()
