@@ -84,7 +84,8 @@ impl Front {
         if let Some(step) = answer.uncommitted.take() {
             writes.steps.push(step)?;
         }
-        if let Some((insert, table)) = answer.insert.take().zip(answer.tables.pop()) {
+        if let Some(insert) = answer.insert.take() {
+            let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;
             let inserting = self.insert(writes, &table, &insert, question, answer);
             answer.rows_affected = Some(before(deadline, inserting).await?);
         }
