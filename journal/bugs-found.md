@@ -355,7 +355,7 @@ The bug came from a merge of two changes, and the stories asked only after the g
 
 ## While transactions joined the simulation
 
-**A scan of a shard left out rows with long texts** (12 of 60 seeds, before it was released). A tile whose texts are long is read in several slices, and `ShardReader::scan` took only the first.
+**A scan of a shard left out rows with long texts** (13 of 60 seeds, before it was released). A tile whose texts are long is read in several slices, and `ShardReader::scan` took only the first.
 Queries read another way and were right. The simulation's audit reads the replicas with that scan, and missed rows.
 No test of the scan had them. `a_scan_gives_all_the_slices_of_a_tile_with_long_texts` now does.
 
