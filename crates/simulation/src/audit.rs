@@ -90,11 +90,16 @@ pub async fn replicated(world: &World) -> Result<()> {
     eventually(is_replicated).await.context("the data is not on three disks")
 }
 
-/// Returns once all removed rows are said to be erased, if that is due soon.
+/// Returns once all removed rows are said to be erased, if that is due soon. An erasure waits for
+/// every member, so those that have died for good are retired, as an operator would have to.
 pub async fn erased(world: &World) -> Result<()> {
     let is_erased = async || {
         let gateway = world.node(NodeId(0)).context("a gateway is down")?;
         gateway.ledger()?.newest().await?;
+        let alive = world.all(|_| true);
+        for &dead in gateway.ledger()?.layout().members.keys().filter(|id| !alive.contains(id)) {
+            gateway.front()?.retire(dead).await?;
+        }
         let erasures = gateway.front()?.steward.erasures().await;
         ensure!(erasures.iter().all(|erasure| erasure.done), "{erasures:?}");
         Ok(())

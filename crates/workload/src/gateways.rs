@@ -94,6 +94,22 @@ impl Gateways {
         self.save(table, producer, attempt).await
     }
 
+    /// The same in the place of another batch of the producer, whose seq is the second.
+    pub async fn replace(
+        &self,
+        table: &str,
+        producer: &str,
+        seqs: (u64, u64),
+        body: &Bytes,
+        timeout: Duration,
+    ) -> Tried<Receipt> {
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(timeout);
+            async move { client.replace(table, producer, seqs, Format::Arrow, body.clone()).await }
+        };
+        self.save(table, producer, attempt).await
+    }
+
     /// Saves a producer's batch by any request that is safe to repeat, at its home if it has one.
     pub async fn save<Attempt: Future<Output = Result<Saved, Failure>>>(
         &self,

@@ -44,10 +44,12 @@ impl Replica {
                     self.bases.forget(shard);
                 }
             }
-            if let Some(fences) = fences {
+            if let Some(fences) = &fences {
                 self.store.collect(through, |attempt| fences.covers(attempt));
             }
-            self.view.send_replace(View { through, catalog, layout, cursor: cursor.clone() });
+            let fences = fences.unwrap_or_else(|| self.view.borrow().fences.clone());
+            let view = View { through, catalog, layout, cursor: cursor.clone(), fences };
+            self.view.send_replace(view);
             self.start_repairs();
         }
     }

@@ -25,7 +25,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_ledger::{Cursor, Follower};
+use tallyfold_ledger::{Cursor, Fences, Follower};
 use tallyfold_model::{Attempt, Catalog, Code, Digest, Error, Layout, Result, Shard, Snapshot};
 use tallyfold_net::Net;
 use tallyfold_store::Store;
@@ -80,6 +80,7 @@ struct View {
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
     cursor: Cursor,
+    fences: Arc<Fences>,
 }
 
 impl Replica {

@@ -148,10 +148,12 @@ impl Replica {
     /// The snapshot through which no file on this node has a row that was removed from a table.
     fn erased(&self, table: TableId) -> Snapshot {
         let Some(removals) = self.follower.removals(table) else { return Snapshot::EMPTY };
-        let is_heard = removals.erasing_since <= self.view.borrow().through;
-        if !is_heard || self.bases.must_erase() {
+        let view = self.view.borrow();
+        if view.through < removals.erasing_since || self.bases.must_erase() {
             return Snapshot::EMPTY;
         }
+        // A copy that came after its fence would otherwise stay until a fence rises again.
+        self.store.collect(view.through, |attempt| view.fences.covers(attempt));
         let shards = self.store.shards().into_iter().filter(|shard| shard.table == table);
         shards.map(|shard| self.store.erased(shard)).fold(removals.erasing, Snapshot::min)
     }

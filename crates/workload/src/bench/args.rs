@@ -61,6 +61,12 @@ pub struct Args {
     /// Make another district the hot one this often
     #[arg(long, help_heading = LOAD, value_name = "SECONDS")]
     pub hot_spot_moves: Option<NonZeroU32>,
+    /// In the phase `everything`, also replace this share of the batches, some time after they were saved
+    #[arg(long, help_heading = LOAD, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..=100))]
+    pub replaced_percent: Option<u32>,
+    /// How old their readings are by then
+    #[arg(long, help_heading = LOAD, default_value_t = 24, requires = "replaced_percent")]
+    pub replaced_after_hours: u16,
     /// Forbid the load's queries to use what earlier ones left in any cache
     #[arg(long, help_heading = LOAD)]
     pub no_cache: bool,
@@ -252,6 +258,6 @@ impl Args {
         let rates = [self.readings_per_s, self.queries_per_s, self.hot_spot_moves];
         let counts =
             [self.collectors, self.meters_each, self.ad_hoc_per_minute, self.history_hours];
-        rates == [None; 3] && counts == [None; 4]
+        rates == [None; 3] && counts == [None; 4] && self.replaced_percent.is_none()
     }
 }

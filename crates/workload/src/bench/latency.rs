@@ -15,6 +15,7 @@ use super::query::Kind;
 pub enum Request {
     Write,
     Backfill,
+    Replace,
     Query(Kind),
 }
 
@@ -30,6 +31,7 @@ impl fmt::Display for Request {
         match self {
             Self::Write => f.write_str("write"),
             Self::Backfill => f.write_str("backfill"),
+            Self::Replace => f.write_str("replace"),
             Self::Query(kind) => write!(f, "{kind:?}"),
         }
     }

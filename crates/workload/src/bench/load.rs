@@ -34,6 +34,7 @@ const ANSWERS_A_SAMPLE: usize = 32;
 pub enum Source {
     Collectors,
     Backfill,
+    Corrections,
     Dashboards,
     Analysts,
 }
@@ -154,9 +155,13 @@ impl Driver {
         let query = match source {
             Source::Dashboards => Some(self.mix.lock().dashboard(&self.feed.schedule(), now_s())),
             Source::Analysts => Some(self.mix.lock().ad_hoc()),
-            Source::Collectors | Source::Backfill => None,
+            Source::Collectors | Source::Backfill | Source::Corrections => None,
         };
-        let write = if source == Source::Backfill { Request::Backfill } else { Request::Write };
+        let write = match source {
+            Source::Backfill => Request::Backfill,
+            Source::Corrections => Request::Replace,
+            _ => Request::Write,
+        };
         let request = query.map_or(write, |query| Request::Query(query.kind));
 
         let Ok(_turn) = timeout_at(due + self.timeout, turns.acquire()).await else {
@@ -172,6 +177,7 @@ impl Driver {
     async fn write(&self, request: Request, due: Instant) -> Timing {
         let delivery = match request {
             Request::Backfill => self.feed.schedule().backfill(now_s()),
+            Request::Replace => self.feed.schedule().correction().expect("enough were saved first"),
             _ => self.feed.schedule().live(now_s()),
         };
         let acknowledged = |receipt: &_| self.record.lock().acknowledged(receipt);

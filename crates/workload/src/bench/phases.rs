@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -75,7 +76,10 @@ impl<'a> Run<'a> {
                 return Ok(());
             }
             Phase::Ingest | Phase::Rollup => vec![readings],
-            Phase::Everything => vec![readings, dashboards, analysts],
+            Phase::Everything => {
+                let corrections = self.prepare_corrections().await?;
+                [readings, dashboards, analysts].into_iter().chain(corrections).collect()
+            }
             Phase::Backfill => vec![readings, dashboards, analysts, backfill],
         };
         let (warm_up_s, seconds) = (self.args.warm_up_seconds, self.args.measured_s());
@@ -92,6 +96,28 @@ impl<'a> Run<'a> {
         let is_news = !history.is_empty();
         record.batches.extend(history);
         Ok(is_news)
+    }
+
+    /// Saves the batches that a phase is to replace, and gives the stream that does so.
+    async fn prepare_corrections(&mut self) -> Result<Option<(Source, Pace)>> {
+        let Args { replaced_percent: Some(percent), replaced_after_hours: hours, .. } = *self.args
+        else {
+            return Ok(None);
+        };
+        self.notes.push(format!("{percent}% of the batches were replaced after {hours} hours."));
+        let per_s = self.args.size().batches_per_s * f64::from(percent) / 100.0;
+        let count = (per_s * (self.args.warm_up_seconds + self.args.measured_s()) as f64).ceil();
+        let feed = self.driver.feed.clone();
+        let time_s = now_s() - i64::from(hours) * HOUR_S;
+        let mistakes = (0..count as u64).map(|_| feed.schedule().mistake(time_s));
+        for sent in feed.send_all(stream::iter(mistakes)).collect::<Vec<_>>().await {
+            let receipt = sent.outcome.clone().context("saving a batch that is to be replaced")?;
+            let mut record = self.driver.record.lock();
+            record.acknowledged(&receipt);
+            record.batches.push(sent);
+        }
+        self.settle().await?;
+        Ok(Some((Source::Corrections, Pace::PerSecond(per_s))))
     }
 
     async fn set_rollup(&mut self, wanted: bool) -> Result<()> {

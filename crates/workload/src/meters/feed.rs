@@ -24,6 +24,8 @@ const UNHURRIED: Duration = Duration::from_secs(30);
 pub struct Sent {
     /// The batch.
     pub batch: Batch,
+    /// See [`Delivery::replaces`].
+    pub replaces: Option<u32>,
     /// How many rows it has.
     pub rows: u64,
     /// Its acknowledgement, or why the producer gave up.
@@ -141,7 +143,7 @@ impl Feed {
     /// Sends one batch, allowing `timeout` for each attempt. `acknowledged` hears of it at once.
     pub async fn send(
         &self,
-        Delivery { batch, twice }: Delivery,
+        Delivery { batch, twice, replaces }: Delivery,
         timeout: Duration,
         acknowledged: impl FnOnce(&Receipt),
     ) -> Sent {
@@ -150,11 +152,18 @@ impl Feed {
         let rows = table.num_rows() as u64;
         drop(table);
         let producer = batch.producer();
-        let put = || self.gateways.put(&self.table, &producer, batch.seq.into(), &body, timeout);
+        let put = async || {
+            let table = &self.table;
+            let seq = batch.seq.into();
+            let Some(replaced) = replaces else {
+                return self.gateways.put(table, &producer, seq, &body, timeout).await;
+            };
+            self.gateways.replace(table, &producer, (seq, replaced.into()), &body, timeout).await
+        };
 
         let first = put().await;
         let (ended, outcome) = (Instant::now(), first.outcome.inspect(acknowledged));
         let again = if twice && outcome.is_ok() { Some(put().await.outcome) } else { None };
-        Sent { batch, rows, outcome, ended, retries: first.retries, again }
+        Sent { batch, replaces, rows, outcome, ended, retries: first.retries, again }
     }
 }

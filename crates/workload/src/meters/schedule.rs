@@ -15,6 +15,8 @@ pub struct Delivery {
     pub batch: Batch,
     /// Whether to send it again once it is acknowledged.
     pub twice: bool,
+    /// The seq of the same collector's batch whose place it takes.
+    pub replaces: Option<u32>,
 }
 
 /// Hands out batches, each with an identity of its own.
@@ -28,6 +30,8 @@ pub struct Schedule {
     next_history_s: i64,
     next_live: u32,
     next_backfill: u32,
+    /// The batches that are yet to be replaced.
+    mistakes: Vec<Batch>,
 }
 
 impl Schedule {
@@ -42,6 +46,7 @@ impl Schedule {
             next_history_s: last_s + HISTORY_STEP_S - i64::from(size.history_hours) * HOUR_S,
             next_live: 0,
             next_backfill: 0,
+            mistakes: Vec::new(),
             fleet,
         }
     }
@@ -82,6 +87,21 @@ impl Schedule {
         self.deliver(collector, self.district(collector, now_s), now_s - 48 * HOUR_S, 1)
     }
 
+    /// Any collector's report of an earlier time, which [`Self::correction`] will replace.
+    pub fn mistake(&mut self, time_s: i64) -> Delivery {
+        let collector = self.random.random_range(0..self.fleet.size().collectors);
+        let delivery = self.deliver(collector, self.district(collector, time_s), time_s, 1);
+        self.mistakes.push(delivery.batch);
+        delivery
+    }
+
+    /// The replacement of a mistake. It is a second later, and so has other rows.
+    pub fn correction(&mut self) -> Option<Delivery> {
+        let Batch { collector, seq, district, first_s, rounds } = self.mistakes.pop()?;
+        let delivery = self.deliver(collector, district, first_s + 1, rounds);
+        Some(Delivery { replaces: Some(seq), ..delivery })
+    }
+
     /// The district that a collector reports for, wherever the hot spot has got to.
     pub fn district(&self, collector: u32, now_s: i64) -> u8 {
         let elapsed_s = (now_s - self.fleet.present_s()).max(0);
@@ -107,7 +127,7 @@ impl Schedule {
         let next_seq = &mut self.next_seqs[collector as usize];
         let batch = Batch { collector, seq: *next_seq, district, first_s, rounds };
         *next_seq += 1;
-        Delivery { batch, twice: self.random.random_bool(0.01) }
+        Delivery { batch, twice: self.random.random_bool(0.01), replaces: None }
     }
 }
 

@@ -4,13 +4,15 @@
 //! without asking. The answers to one question are sorted by snapshot and checked in one sweep
 //! through the batches: add those up to the next answer's snapshot, compare, go on. A thousand
 //! answers thus cost little more than one, and different questions are swept on different cores.
+//! Nothing is ever subtracted: a new sweep begins wherever a batch of the window is replaced.
 
 mod compare;
 mod recompute;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -52,6 +54,12 @@ pub struct Checked {
     pub tally: Tally,
 }
 
+/// A batch, and the snapshots that hold it.
+struct Held {
+    batch: Batch,
+    snapshots: Range<u64>,
+}
+
 /// Checks a record, given the cluster's own list of the table's batches.
 pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
     let mut broken = Vec::new();
@@ -74,8 +82,8 @@ pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
     Findings { batches: log.len(), kinds, broken }
 }
 
-/// Holds receipts and list to each other. Returns the saved batches, in order, with snapshots.
-fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Vec<(u64, Batch)> {
+/// Holds receipts and list to each other. Returns the saved batches, in order.
+fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Vec<Held> {
     let mut unclaimed = BTreeMap::new();
     for entry in listed {
         if unclaimed.insert((entry.producer.clone(), entry.seq), entry).is_some() {
@@ -83,22 +91,32 @@ fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Ve
         }
     }
 
+    let replacements = record.batches.iter().filter_map(|sent| {
+        let listed = unclaimed.get(&(sent.batch.producer(), sent.batch.seq.into()))?;
+        Some(((sent.batch.collector, sent.replaces?), listed.snapshot))
+    });
+    let replaced_at = BTreeMap::from_iter(replacements);
+
     let mut log = Vec::with_capacity(listed.len());
     for sent in &record.batches {
         let (producer, seq) = (sent.batch.producer(), u64::from(sent.batch.seq));
         let entry = unclaimed.remove(&(producer.clone(), seq));
+        let replaced = replaced_at.get(&(sent.batch.collector, sent.batch.seq));
+        let held_from =
+            |first| Held { batch: sent.batch, snapshots: first..*replaced.unwrap_or(&u64::MAX) };
         let Ok(receipt) = sent.outcome else {
             // Its producer gave up, so it may have been saved or not.
-            log.extend(entry.map(|entry| (entry.snapshot, sent.batch)));
+            log.extend(entry.map(|entry| held_from(entry.snapshot)));
             continue;
         };
-        log.push((receipt.snapshot, sent.batch));
+        log.push(held_from(receipt.snapshot));
 
         let mut complain = |but| broken.push(format!("batch {producer}/{seq}: {receipt:?}, {but}"));
         if receipt.rows != sent.rows || (receipt.duplicate && sent.retries == 0) {
             complain(format!("but it was new and had {} rows", sent.rows));
         }
-        if entry.is_none_or(|entry| (entry.snapshot, entry.rows) != (receipt.snapshot, sent.rows)) {
+        let expected = replaced.is_none().then_some((receipt.snapshot, sent.rows));
+        if entry.map(|entry| (entry.snapshot, entry.rows)) != expected {
             complain(format!("but the list has {entry:?}"));
         }
         match &sent.again {
@@ -109,18 +127,18 @@ fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Ve
         }
     }
     broken.extend(unclaimed.values().map(|entry| format!("nobody sent {entry:?}")));
-    log.sort_by_key(|&(snapshot, _)| snapshot);
+    log.sort_by_key(|held| held.snapshots.start);
     log
 }
 
-fn stale(log: &[(u64, Batch)], &Behind { snapshot, seen_before }: &Behind) -> Option<String> {
-    let (lacked, _) = log.get(log.partition_point(|&(held_by, _)| held_by <= snapshot))?;
-    (*lacked <= seen_before).then(|| {
+fn stale(log: &[Held], &Behind { snapshot, seen_before }: &Behind) -> Option<String> {
+    let lacked = log.get(log.partition_point(|held| held.snapshots.start <= snapshot))?;
+    (lacked.snapshots.start <= seen_before).then(|| {
         format!("a stale answer: it names snapshot {snapshot}, but {seen_before} had been seen")
     })
 }
 
-fn check_answers(fleet: &Fleet, log: &[(u64, Batch)], answers: &[&Kept]) -> Tally {
+fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
     // An answer given as the hour turned may be of either window, so it is tried against both.
     let mut questions = BTreeMap::<(Query, i64), Vec<usize>>::new();
     for (index, Kept { query, during_s, .. }) in answers.iter().enumerate() {
@@ -131,20 +149,27 @@ fn check_answers(fleet: &Fleet, log: &[(u64, Batch)], answers: &[&Kept]) -> Tall
     }
 
     let mut sweeps = Vec::new();
-    for (&question, indices) in &mut questions {
+    for (&(query, live_hour), indices) in &mut questions {
+        let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
+        let replaced = log.iter().filter(|held| held.snapshots.end < u64::MAX);
+        let in_window = replaced.filter(|held| held.batch.times_s().any(|time| time >= from_s));
+        let ends = BTreeSet::from_iter(in_window.map(|held| held.snapshots.end));
+        let next_end = |&index: &usize| ends.range(answers[index].snapshot + 1..).next();
         indices.sort_by_key(|&index| answers[index].snapshot);
         let share = indices.len().div_ceil(SWEEPS_A_QUESTION).max(LEAST_ANSWERS_A_SWEEP);
-        sweeps.extend(indices.chunks(share).map(|indices| (question, indices)));
+        let runs = indices.chunk_by(|one, other| next_end(one) == next_end(other));
+        sweeps.extend(runs.flat_map(|run| run.chunks(share)).map(|run| (query, from_s, run)));
     }
 
-    let sweep = |((query, live_hour), indices): ((Query, i64), &[usize])| {
-        let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
+    let sweep = |(query, from_s, indices): (Query, i64, &[usize])| {
         let mut truth = Recomputation::new(fleet, query, from_s);
         let mut log = log.iter().peekable();
         let check = |&index: &usize| {
             let answer: &Kept = answers[index];
-            while let Some((_, batch)) = log.next_if(|(held_by, _)| *held_by <= answer.snapshot) {
-                truth.add(batch);
+            while let Some(held) = log.next_if(|held| held.snapshots.start <= answer.snapshot) {
+                if held.snapshots.contains(&answer.snapshot) {
+                    truth.add(&held.batch);
+                }
             }
             (index, compare(answer, &truth))
         };

@@ -30,7 +30,15 @@ impl Run {
             let rows = (all.len() - before) as u64;
             let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
             let ended = tokio::time::Instant::now();
-            record.batches.push(Sent { batch, rows, outcome, ended, retries: 0, again: None });
+            record.batches.push(Sent {
+                batch,
+                replaces: None,
+                rows,
+                outcome,
+                ended,
+                retries: 0,
+                again: None,
+            });
             listed.push(Listed {
                 producer: batch.producer(),
                 seq: 0,
