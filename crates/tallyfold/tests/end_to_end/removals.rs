@@ -191,6 +191,35 @@ async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
 }
 
 #[tokio::test]
+async fn tombstones_leave_the_ledger_once_erased_and_still_count() {
+    let cluster = Cluster::with_settings(3, &["epoch_batches=2", "erase_within_ms=300"]);
+    create(&cluster).await;
+    let mut replaced = Vec::new();
+    for seq in 0..8 {
+        cluster.put(0, seq, &csv([(seq, "old")])).await.unwrap();
+        replaced.push(replace(&cluster, 1, (10 + seq, seq), csv([(10, "new")])).await.unwrap());
+    }
+    wait_for_erasure(&cluster, json!([[true, []]])).await;
+    let manifests = cluster.node(0).data_dir.join("manifests");
+    eventually("tombstones have manifests too", || {
+        fs::read_dir(&manifests).is_ok_and(|shards| shards.count() >= 2)
+    });
+
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(cluster.node(2).data_dir).unwrap();
+    cluster.local.up().unwrap();
+    for (seq, snapshot) in (0..).zip(replaced) {
+        assert!(cluster.put(2, seq, &csv([(seq, "old")])).await.unwrap().duplicate);
+        assert_eq!(cluster.client(2).retract("t", "p", seq).await.unwrap(), snapshot);
+        let again = replace(&cluster, 2, (10 + seq, seq), csv([(10, "new")])).await;
+        assert_eq!(again.unwrap(), snapshot);
+        assert_eq!(refusal(replace(&cluster, 2, (99, seq), csv([(0, 0)])).await).status, 409);
+    }
+    assert_eq!(cluster.rows(TOTALS).await, json!([[8, 10, 10, 1]]));
+    assert_eq!(cluster.client(2).all_batches("t").await.unwrap().len(), 8);
+}
+
+#[tokio::test]
 async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_old_disk() {
     let cluster = Cluster::with_settings(3, &["erase_within_ms=1500"]);
     let folders = [0, 1, 2].map(|node| cluster.node(node).data_dir);

@@ -124,6 +124,28 @@ fn an_answer_given_as_the_hour_turns_may_be_of_either_window() {
 }
 
 #[test]
+fn a_replaced_batch_must_leave_the_answers_and_the_list() {
+    let mut run = Run::new();
+    run.hear(&run.honest_answer(40), NOW_S, 40);
+    let old = &run.record.batches[0];
+    let batch = Batch { seq: 1, first_s: NOW_S + 1, ..old.batch };
+    let outcome = Ok(Receipt { snapshot: 41, rows: old.rows, duplicate: false });
+    let sent = Sent { batch, replaces: Some(0), outcome, again: None, ..*old };
+    run.record.batches.push(sent);
+    run.fleet.read(&batch, batch.first_s, |row| run.rows.push((41, batch.district, row)));
+    run.listed.push(Listed { seq: 1, snapshot: 41, ..run.listed[0].clone() });
+    assert!(run.broken().contains("but the list has Some"));
+
+    run.listed.remove(0);
+    let with_both = run.honest_answer(41);
+    run.rows.retain(|(held_by, ..)| *held_by != 1);
+    run.hear(&run.honest_answer(41), NOW_S, 41);
+    assert_eq!(run.broken(), "");
+    run.hear(&with_both, NOW_S, 41);
+    assert!(run.broken().contains("1 of 3 are wrong"));
+}
+
+#[test]
 fn a_wrong_exact_value_is_caught() {
     assert_caught("is \"1.000\": it should be", |answer| answer["rows"][0][2] = json!("1.000"));
     assert_caught("it should be", |answer| {
