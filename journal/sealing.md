@@ -82,7 +82,7 @@ A *loss* is a list of spans and single batches in its table's entry in the catal
 A worker's summaries of that shard begin again. A segment that lists a lost batch, even a sound one from a backup, is written anew before the shard answers.
 Nothing is called lost until every holder has said that it has no copy. The identities are free again, so a producer that still has the batches can send them.
 
-A removal can go the same way: it is a later record that readers take off the earlier ones, and no manifest or digest has to change. It would stay in the open records and then be sealed, and not live in the catalog.
+A [removal](removals.md) goes the same way: it is a later record that readers take off the earlier ones, and no manifest or digest has to change. But it does not live in the catalog, and is sealed in its turn.
 
 ## Measured
 

@@ -13,7 +13,7 @@ Each step of the retention floor made a dictionary read all its rows again, no k
 | **Pages over ranges of time, halved when they pass 2 MiB in memory.** | Chosen. Their width follows the view's density: about 18 hours at the deep scale, and one page for a small view. |
 
 Each page has the snapshot that it runs through, and a query scans what a page lacks. That one rule replaced shedding, and covers a new view, a restart, a lost file and a look back: a page that has not changed since an old snapshot serves it too.
-A removal fits the same rule. It must invalidate the pages that its times touch, and drop and read again those slots of a dictionary's presence; nothing else is summarised again.
+A [removal](removals.md) fits the same rule. It invalidates the buckets that its times touch, and its erasure has those slots of a dictionary's presence read again; nothing else is summarised again.
 
 ## Which files belong together
 

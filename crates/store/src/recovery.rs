@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tallyfold_model::{PartitionId, Result, Shard, TableId};
+use tallyfold_model::{PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
@@ -114,7 +114,8 @@ impl Folder {
             tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
         }
         let mut holdings = self.holdings.lock();
-        holdings.erasure.restore(erasure::last_mark(&others));
+        let marked = erasure::last_mark(&others);
+        holdings.erasure.restore(marked);
         salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
         let clutter_bytes = log_files * self.around.config.clutter_bytes();
         holdings.dead_bytes = salvage.bytes - holdings.live_bytes() + clutter_bytes;
@@ -149,6 +150,10 @@ impl Folder {
             if !has_its_length || !twins.is_empty() {
                 suspects.extend(holdings.segment_at(span.through).map(|s| (s.clone(), twins)));
             }
+        }
+        if !self.are_vouched_for(marked, &holdings)? {
+            tracing::warn!(path = self.path, "a segment is older than the folder's last erasure");
+            holdings.erasure.restore(Snapshot::EMPTY);
         }
         salvage.listings.sort_by_key(|listing| listing.span);
         let mut listings_ahead = Vec::new();

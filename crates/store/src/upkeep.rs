@@ -145,7 +145,7 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     *claim = None;
     let folder = folder.clone();
     let put_to_use = move || {
-        let written = writer.and_then(SegmentWriter::finish);
+        let written = writer.and_then(|it| it.finish(|outline| folder.vouch_for(outline)));
         folder.install(written.inspect_err(|_| folder.abandon(span))?);
         Ok(true)
     };

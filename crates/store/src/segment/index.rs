@@ -58,6 +58,11 @@ impl Outline {
         serials.is_some_and(|&(first, last)| (first..=last).contains(&attempt.serial))
     }
 
+    /// Tells a segment from another of the same span that has more rows.
+    pub fn fingerprint(&self) -> u64 {
+        self.weight << u32::BITS | u64::from(crc32c::crc32c(&serialize(self)))
+    }
+
     /// Where the directory and the contents lie in an index whose outline takes so much.
     pub fn frames_after(&self, outline_bytes: u64) -> [Range<u64>; 2] {
         let middle = outline_bytes + u64::from(self.directory_bytes);

@@ -154,6 +154,7 @@ impl Checked {
         // A file in the trash may overlap this one, and a restart might keep that instead.
         folder.empty_trash()?;
         let outline = self.open.outline;
+        folder.vouch_for(&outline)?;
         let span = outline.span;
         let path = Segment::path(&folder.path, span);
         let host = &folder.around.host;

@@ -248,11 +248,16 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
     wait_for_erasure(&cluster, json!([[false, ["n2"]]])).await;
     assert_eq!(refusal(as_of(&cluster, before).await).status, 410);
 
-    for has_old_disk in [false, true] {
+    for (has_old_disk, keeps_new_files) in [(false, true), (true, true), (true, false)] {
         if has_old_disk {
             signal(cluster.node(2).pid, Signal::SIGKILL);
+        }
+        if !keeps_new_files {
             eventually("it is gone", || fs::remove_dir_all(&folders[2]).is_ok());
             fs::rename(&old_disk, &folders[2]).unwrap();
+        } else if has_old_disk {
+            let shards = old_disk.join("shards");
+            Command::new("cp").arg("-r").arg(shards).arg(&folders[2]).status().unwrap();
         }
         cluster.local.start_node("n2").unwrap();
         wait_for_erasure(&cluster, json!([[true, []]])).await;
