@@ -1,7 +1,6 @@
 //! Corrections and erasure on real processes.
 
 use std::{
-    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -158,20 +157,20 @@ fn files_with(wanted: &str, folder: &Path) -> Vec<PathBuf> {
 }
 
 /// Every number in a worker's files. A store that has not heard from the ledger hides no rows.
-async fn numbers_in(folder: &Path) -> BTreeSet<i64> {
+async fn numbers_in(folder: &Path) -> Vec<i64> {
     let copy = tempfile::tempdir().unwrap();
     Command::new("cp").arg("-r").arg(folder.join("shards")).arg(copy.path()).status().unwrap();
     let host = Host::new(LocalMachine::new(copy.path(), 1, 2 << 20).unwrap());
     let store = Store::open(host.clone(), StoreConfig::default()).await.unwrap();
     let types = [DataType::Int64, DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, None)];
     let schema = Schema::new(Vec::from_iter(types.map(|it| Field::new("", it, true)))).into();
-    let mut numbers = BTreeSet::new();
+    let mut numbers = Vec::new();
     for reader in store.shards().into_iter().map(|shard| store.local_reader(shard).unwrap()) {
         let span = Span::through(reader.through());
         for rows in
             reader.scan(Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }, &schema)
         {
-            numbers.extend(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
+            numbers.extend_from_slice(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
         }
     }
     host.stop();
@@ -261,16 +260,17 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
         }
         cluster.local.start_node("n2").unwrap();
         wait_for_erasure(&cluster, json!([[true, []]])).await;
-        for (number, name) in [DELETED, RETRACTED] {
-            for folder in &folders {
+        for folder in &folders {
+            for (_, name) in [DELETED, RETRACTED] {
                 if has_old_disk {
                     eventually("the old disk is erased too", || {
                         files_with(name, folder).is_empty()
                     });
                 }
                 assert_eq!(files_with(name, folder), [] as [PathBuf; 0]);
-                assert!(!numbers_in(folder).await.contains(&(number as i64)));
             }
+            let numbers = numbers_in(folder).await;
+            assert!([DELETED.0, RETRACTED.0].iter().all(|&it| !numbers.contains(&(it as i64))));
         }
     }
     // The replica that had an old disk is now the only one with rows, and fills the two others.
