@@ -43,6 +43,9 @@ const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
 /// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
 const PCO_LEVEL_FOR_SCANS: usize = 4;
+/// A long column is given to pco only if a sample of so many values shrinks by one part in so many.
+const SAMPLE_VALUES: usize = 2048;
+const LEAST_SAVING: usize = 32;
 /// In a tile, a model of the distribution must save this many bits a value to be worth its decoding.
 const MODELLING_BITS: usize = 6;
 /// In a tile, a column with no more distinct values than this may be stored as their codes.
@@ -61,6 +64,9 @@ impl Writer {
             if !is_worth_modelling(values, self.len() - start) {
                 return;
             }
+        }
+        if !self.for_tiles && is_near_entropy(values, self.len() - start) {
+            return;
         }
         let enough = if self.for_scans { PCO_FROM_VALUES_FOR_SCANS } else { PCO_FROM_VALUES };
         // A column that is down to a few bytes, or to a bit a row, has little left for pco to find.
@@ -248,6 +254,20 @@ fn bytes_under(values: &[i64], limit: usize, bytes_of: impl Fn(i64) -> usize) ->
         }
     }
     Some(bytes(values)).filter(|&bytes| bytes < limit)
+}
+
+/// Whether a column is long, and a sample shows that pco would save next to nothing of `plain_bytes`.
+/// Keys and measures that are evenly spread are such, and pco takes ten times as long as packing.
+fn is_near_entropy(values: &[i64], plain_bytes: usize) -> bool {
+    if values.len() < 4 * SAMPLE_VALUES {
+        return false;
+    }
+    let pieces = values.chunks_exact(values.len() / GLANCES).take(GLANCES);
+    let sample = Vec::from_iter(pieces.flat_map(|piece| &piece[..SAMPLE_VALUES / GLANCES]).copied());
+    let config = ChunkConfig::default().with_compression_level(PCO_LEVEL_FOR_SCANS);
+    simple_compress(&sample, &config).is_ok_and(|modelled| {
+        modelled.len() * values.len() / SAMPLE_VALUES >= plain_bytes - plain_bytes / LEAST_SAVING
+    })
 }
 
 /// Whether pco, judged by a sample, would be far smaller than a coding that takes `plain_bytes`.

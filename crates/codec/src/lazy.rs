@@ -89,6 +89,11 @@ impl Ints {
     /// The values of some rows.
     pub fn pick(&self, rows: Rows) -> Vec<i64> {
         let Some(rows) = rows else { return self.to_vec() };
+        if let (Self::Packed(packed), [first, ..]) = (self, rows)
+            && are_consecutive(rows)
+        {
+            return packed.range(*first as usize, rows.len());
+        }
         let rows = rows.iter().map(|&row| row as usize);
         match self {
             Self::Plain(values) => rows.map(|row| values[row]).collect(),
@@ -112,6 +117,14 @@ impl Ints {
             }
         }
     }
+}
+
+/// Whether each row follows the one before it, as in a slice that no condition has thinned.
+pub(crate) fn are_consecutive(rows: &[u32]) -> bool {
+    let follows = |all: bool, &[row, next]: &[u32; 2]| all & (next == row.wrapping_add(1));
+    rows.last().zip(rows.first()).is_some_and(|(last, first)| {
+        last.wrapping_sub(*first) as usize == rows.len() - 1 && rows.array_windows().fold(true, follows)
+    })
 }
 
 #[multiversion(targets = "simd")]

@@ -21,6 +21,7 @@ mod ints;
 mod ipc;
 mod lazy;
 mod packing;
+mod prefetch;
 mod rows;
 mod scalars;
 mod scan;
@@ -35,6 +36,7 @@ pub use block::{
 };
 pub use delta::{DeltaContext, Labels};
 pub use digest::digest;
+pub use prefetch::prefetch;
 pub use scalars::{Reader, Writer};
 pub use scan::{Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use uniform::is_uniform;

@@ -139,8 +139,14 @@ impl Packed {
     }
 
     pub fn all<T: Lane>(&self) -> Vec<T> {
+        self.range(0, self.count)
+    }
+
+    /// So many values from the `first` on.
+    pub fn range<T: Lane>(&self, first: usize, count: usize) -> Vec<T> {
+        assert!(first + count <= self.count, "the rows lie within their column");
         let width = self.width as u8;
-        let stretch = Stretch { bit: 0, count: self.count, width, base: self.base };
+        let stretch = Stretch { bit: first * self.width, count, width, base: self.base };
         let mut values = Vec::new();
         unpack(&self.bits.0, &[stretch], &mut values);
         values

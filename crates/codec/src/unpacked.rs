@@ -16,7 +16,7 @@ use tallyfold_model::Result;
 
 use crate::{
     Buckets, LARGEST_COLUMN_BYTES, corrupt,
-    lazy::{Ints, Rows},
+    lazy::{Ints, Rows, are_consecutive},
     text::spell_out,
 };
 
@@ -84,6 +84,9 @@ impl Unpacked {
                 Values::Words { words: words.clone(), codes: picked(codes) }
             }
             (Values::Array(array), None) => Values::Array(array.clone()),
+            (Values::Array(array), Some(rows @ [first, ..])) if are_consecutive(rows) => {
+                Values::Array(array.slice(*first as usize, rows.len()))
+            }
             (Values::Array(array), Some(rows)) => {
                 if let Some(text) = array.as_string_opt::<i32>() {
                     let lengths = rows.iter().map(|&row| text.value_length(row as usize) as usize);

@@ -3,8 +3,9 @@
 //! A job that has started cannot be stopped from outside. One that may take long therefore asks now
 //! and then whether anybody still waits for it. On any other thread, the answer is always yes.
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{cell::RefCell, iter, panic::resume_unwind, sync::Arc, thread, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -29,6 +30,8 @@ pub(crate) struct Running {
     pub(crate) permit: Option<OwnedSemaphorePermit>,
     /// The machine's [`MOST_WAITING`] places.
     pub(crate) waiting: Arc<Semaphore>,
+    /// The cores of the background lane, of which [`spread`] borrows the idle ones.
+    pub(crate) spare_cores: Arc<Semaphore>,
 }
 
 impl Running {
@@ -48,6 +51,46 @@ impl Running {
 /// Whether the result of this thread's job is no longer wanted.
 pub fn is_abandoned() -> bool {
     CURRENT.with_borrow(|job| job.as_ref().is_some_and(|job| job.abandoned.is_cancelled()))
+}
+
+/// Does some work on each item, and returns the results in the order of the items.
+///
+/// The job borrows whichever cores of the background lane are idle, and never waits for one. In a
+/// simulation, or outside a job, this is a plain loop. Each borrowed core costs the start of a
+/// thread, so an item should be a millisecond of work or more.
+pub fn spread<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let items = Vec::from_iter(items);
+    let borrow = || CURRENT.with_borrow(|job| job.as_ref()?.spare_cores.clone().try_acquire_owned().ok());
+    let cores = Vec::from_iter(iter::from_fn(borrow).take(items.len().saturating_sub(1)));
+    if cores.is_empty() {
+        return items.into_iter().map(work).collect();
+    }
+    let queue = Mutex::new(items.into_iter().enumerate());
+    let work_through = || {
+        let taken = iter::from_fn(|| queue.lock().next());
+        Vec::from_iter(taken.map(|(position, item)| (position, work(item))))
+    };
+    let mut results = thread::scope(|scope| {
+        let start = |core| {
+            let borrowed = move || {
+                let _core = core;
+                work_through()
+            };
+            // If the system has no thread to give, the others do its share.
+            thread::Builder::new().spawn_scoped(scope, borrowed).ok()
+        };
+        let threads = Vec::from_iter(cores.into_iter().filter_map(start));
+        let mut results = work_through();
+        for thread in threads {
+            results.extend(thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        }
+        results
+    });
+    results.sort_by_key(|(position, _)| *position);
+    results.into_iter().map(|(_, result)| result).collect()
 }
 
 /// Blocks this thread until `work` is done on a multi-threaded runtime. If the thread's job is

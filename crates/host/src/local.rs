@@ -131,7 +131,7 @@ impl Machine for LocalMachine {
         let background = background.map(|runtime| runtime.handle().clone());
         let abandoned = CancellationToken::new();
         let running =
-            Running { abandoned: abandoned.clone(), permit: None, waiting: self.waiting.clone() };
+            Running { abandoned: abandoned.clone(), permit: None, waiting: self.waiting.clone(), spare_cores: self.background_cores.clone() };
         let brief_turn = (lane == Lane::Brief).then(|| self.brief_turn.clone());
         Box::pin(async move {
             if let Some(turn) = brief_turn
@@ -322,6 +322,24 @@ mod tests {
         assert_ne!(host.bulk_of(1 << 20, thread).await, thread());
         let _taken = turn.acquire().await;
         assert_ne!(host.bulk_of(1000, thread).await, thread());
+    }
+
+    #[tokio::test]
+    async fn a_job_spreads_over_idle_cores_and_gives_them_back() {
+        let machine = LocalMachine::new(std::env::temp_dir(), 4, 1 << 20).unwrap();
+        let cores = machine.background_cores.clone();
+        let host = Host::new(machine);
+        // This would never return unless three threads took an item each.
+        let together = std::sync::Barrier::new(3);
+        let doubled = move |item| {
+            together.wait();
+            2 * item
+        };
+        assert_eq!(host.compute(|| crate::job::spread(0..6, doubled)).await, [0, 2, 4, 6, 8, 10]);
+
+        let _none_idle = cores.try_acquire_many(2).unwrap();
+        let threads = host.compute(|| crate::job::spread(0..6, |_| std::thread::current().id())).await;
+        assert!(threads.iter().all(|thread| *thread == threads[0]));
     }
 
     #[tokio::test]

@@ -19,7 +19,7 @@ use tallyfold_sql::OutputColumn;
 
 use crate::{
     Facts, encoded,
-    json::value::{unwritable, values},
+    json::value::{Column, csv_field, unwritable},
 };
 
 /// A header row, and values as in JSON. As in a batch, an unquoted empty field is NULL.
@@ -28,10 +28,13 @@ pub fn csv(answer: Answer) -> impl Stream<Item = Result<Bytes>> + Send {
         answer.columns.iter().map(|column| column.name.clone().into()).collect();
     let header = (!names.is_empty()).then(|| Ok(line(names.iter()).into()));
     let lines = |batch: &RecordBatch| {
-        let columns: Result<Vec<_>, _> = batch.columns().iter().map(values).collect();
-        let columns = columns.map_err(unwritable)?;
+        let columns = Column::all_of(batch)?;
         EncodedRows::write(batch.num_rows(), |row, out| {
-            out.extend(line(columns.iter().map(|column| &column[row])).bytes());
+            for (at, column) in columns.iter().enumerate() {
+                out.extend((at > 0).then_some(b','));
+                column.write_csv(row, out)?;
+            }
+            out.push(b'\n');
             Ok(())
         })
     };
@@ -39,16 +42,12 @@ pub fn csv(answer: Answer) -> impl Stream<Item = Result<Bytes>> + Send {
     stream::iter(header).chain(rows.map_ok(|rows| rows.all()))
 }
 
-/// One row of CSV. Empty text is quoted, which is all that tells it from NULL.
+/// One row of CSV.
 pub fn line<'a>(values: impl Iterator<Item = &'a Value>) -> String {
-    let field = |value: &Value| {
-        let text = match value {
-            Value::Null => return String::new(),
-            Value::String(text) => text.clone(),
-            other => other.to_string(),
-        };
-        let needs_quotes = text.is_empty() || text.contains([',', '"', '\n', '\r']);
-        if needs_quotes { format!("\"{}\"", text.replace('"', "\"\"")) } else { text }
+    let field = |value: &'a Value| match value {
+        Value::Null => "".into(),
+        Value::String(text) => csv_field(text),
+        other => csv_field(&other.to_string()).into_owned().into(),
     };
     values.map(field).collect::<Vec<_>>().join(",") + "\n"
 }

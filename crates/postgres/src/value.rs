@@ -1,7 +1,7 @@
 //! Values in PostgreSQL's two forms, text and binary.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch},
     datatypes::*,
     error::ArrowError,
 };
@@ -17,9 +17,6 @@ pub const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * TimeSpan::MICROS_PER_DAY;
 /// The sign of a negative `NUMERIC`.
 pub const NEGATIVE: u16 = 0x4000;
 
-/// A column's values. `None` is NULL.
-type Cells = Vec<Option<Vec<u8>>>;
-
 /// Each row as a whole `DataRow` message.
 pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<EncodedRows> {
     let encode = |(column, &is_binary)| if is_binary { binary(column) } else { text(column) };
@@ -28,42 +25,46 @@ pub fn rows(batch: &RecordBatch, are_binary: &[bool]) -> Result<EncodedRows> {
     let columns = columns.map_err(unwritable)?;
     EncodedRows::write(batch.num_rows(), |row, out| {
         let values_bytes: usize =
-            columns.iter().map(|cells| 4 + cells[row].as_ref().map_or(0, Vec::len)).sum();
+            columns.iter().map(|cells| 4 + cell(cells, row).map_or(0, <[u8]>::len)).sum();
         let too_long = |_| Error::new(Code::TooLarge, "a row is too long for a message");
         out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
         out.put_i32(i32::try_from(4 + 2 + values_bytes).map_err(too_long)?);
         out.put_i16(columns.len() as i16);
-        columns.iter().for_each(|cells| put(out, &cells[row]));
+        columns.iter().for_each(|cells| put(out, cell(cells, row)));
         Ok(())
     })
 }
 
-fn put(out: &mut impl BufMut, cell: &Option<Vec<u8>>) {
-    out.put_i32(cell.as_ref().map_or(-1, |bytes| bytes.len() as i32));
-    out.put_slice(cell.as_deref().unwrap_or_default());
+fn cell(cells: &BinaryArray, row: usize) -> Option<&[u8]> {
+    cells.is_valid(row).then(|| cells.value(row))
 }
 
-fn each(
+fn put(out: &mut impl BufMut, cell: Option<&[u8]>) {
+    out.put_i32(cell.map_or(-1, |bytes| bytes.len() as i32));
+    out.put_slice(cell.unwrap_or_default());
+}
+
+fn each<B: AsRef<[u8]>>(
     column: &ArrayRef,
-    write: impl Fn(usize) -> Result<Vec<u8>, ArrowError>,
-) -> Result<Cells, ArrowError> {
+    write: impl Fn(usize) -> Result<B, ArrowError>,
+) -> Result<BinaryArray, ArrowError> {
     (0..column.len()).map(|row| column.is_valid(row).then(|| write(row)).transpose()).collect()
 }
 
-fn text(column: &ArrayRef) -> Result<Cells, ArrowError> {
-    Ok(output_text(column)?.iter().map(|text| text.map(Into::into)).collect())
+fn text(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
+    Ok(output_text(column)?.into())
 }
 
-fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
-    fn fixed<T: ArrowPrimitiveType, B: Into<Vec<u8>>>(
+fn binary(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
+    fn fixed<T: ArrowPrimitiveType, B: AsRef<[u8]>>(
         column: &ArrayRef,
         write: impl Fn(T::Native) -> B,
-    ) -> Result<Cells, ArrowError> {
-        each(column, |row| Ok(write(column.as_primitive::<T>().value(row)).into()))
+    ) -> Result<BinaryArray, ArrowError> {
+        each(column, |row| Ok(write(column.as_primitive::<T>().value(row))))
     }
     match column.data_type() {
-        DataType::Boolean => each(column, |row| Ok(vec![column.as_boolean().value(row).into()])),
-        DataType::Binary => each(column, |row| Ok(column.as_binary::<i32>().value(row).into())),
+        DataType::Boolean => each(column, |row| Ok([u8::from(column.as_boolean().value(row))])),
+        DataType::Binary => Ok(column.as_binary().clone()),
         DataType::Int32 => fixed::<Int32Type, _>(column, i32::to_be_bytes),
         DataType::Int64 => fixed::<Int64Type, _>(column, i64::to_be_bytes),
         DataType::Float64 => fixed::<Float64Type, _>(column, f64::to_be_bytes),
@@ -92,7 +93,7 @@ fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
             // Dimensions, whether any is NULL, their type, and then how many from which index.
             let header = [
                 (!cells.is_empty()).into(),
-                cells.contains(&None).into(),
+                (cells.null_count() > 0).into(),
                 oid,
                 cells.len() as u32,
                 1,
@@ -109,7 +110,7 @@ fn binary(column: &ArrayRef) -> Result<Cells, ArrowError> {
                 let mut out = (fields.len() as u32).to_be_bytes().to_vec();
                 for (field, part) in fields.iter().zip(&parts) {
                     out.put_u32(postgres_type(field.data_type()).oid);
-                    put(&mut out, &part[row]);
+                    put(&mut out, cell(part, row));
                 }
                 Ok(out)
             })

@@ -40,7 +40,7 @@ impl Memory {
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [spilling, serving, merging] =
-            [2, 2 * plenty, 4 * plenty].map(|turns| Turns(Semaphore::new(turns)));
+            [2, 2 * plenty, 4 * plenty].map(|turns| Turns { free: Semaphore::new(turns), count: turns });
         Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })
     }
 
@@ -60,11 +60,19 @@ impl Memory {
 }
 
 /// Lets a few in at a time, in order of arrival.
-pub struct Turns(Semaphore);
+pub struct Turns {
+    free: Semaphore,
+    count: usize,
+}
 
 impl Turns {
+    /// How many it lets in at a time.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     pub async fn take(&self) -> SemaphorePermit<'_> {
-        self.0.acquire().await.expect("it is never closed")
+        self.free.acquire().await.expect("it is never closed")
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Coverage, PartitionId, Result, Span};
@@ -43,8 +44,8 @@ impl Tree {
         silent.map(|&(partition, ..)| partition).collect()
     }
 
-    /// Pulls a slice from every source, and finishes its groups.
-    pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
+    /// Pulls a slice from every source, and finishes its groups. Their rows are given to `pack`.
+    pub async fn merge_slice<Rows: Send + 'static>(&self, plan: Arc<Plan>, request: &MergeSlice, pack: fn(RecordBatch) -> Result<Rows>) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
         let _turn = self.memory.merging.take().await;
         // The sources were named before the wait for a turn. If each slice in the queue waited out
@@ -85,10 +86,7 @@ impl Tree {
             }
             let rows = partial.take_changes(&expected)?;
             drop(partial);
-            let (rows, mut out) = (plan.present(&rows)?, Writer::new());
-            out.varint(rows.num_rows() as u64);
-            rows.columns().iter().try_for_each(|column| out.column(column))?;
-            Ok(Merged::Rows { rows: out.into_bytes().into(), pulled_bytes })
+            Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
         };
         self.shuffle_step(bytes, finish).await
     }
@@ -114,7 +112,15 @@ async fn until_answered<Call: Future>(call: impl Fn() -> Call) -> Call::Output {
     }
 }
 
-/// The rows of a [`Merged`].
+/// The rows of a [`Merged`], as they travel.
+pub fn write_rows(rows: RecordBatch) -> Result<Bytes> {
+    let mut out = Writer::new();
+    out.varint(rows.num_rows() as u64);
+    rows.columns().iter().try_for_each(|column| out.column(column))?;
+    Ok(out.into_bytes().into())
+}
+
+/// The inverse of [`write_rows`].
 pub fn read_rows(plan: &Plan, mut input: Reader) -> Result<RecordBatch> {
     let rows = input.count()?;
     let columns = plan.output.fields().iter().map(|field| input.column(field.data_type(), rows));

@@ -252,9 +252,9 @@ pub struct MergeSlice {
 
 /// The reply to a [`MergeSlice`].
 #[derive(Serialize, Deserialize)]
-pub enum Merged {
+pub enum Merged<Rows = Bytes> {
     /// With what each source sent.
-    Rows { rows: Bytes, pulled_bytes: Vec<u32> },
+    Rows { rows: Rows, pulled_bytes: Vec<u32> },
     /// These sources did not send theirs.
     Lost(Vec<PartitionId>),
 }

@@ -184,8 +184,11 @@ impl Plan {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =
                 keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();
-            let sorted =
-                take_record_batch(&rows, &lexsort_to_indices(&by, None).or_model()?).or_model()?;
+            let order = lexsort_to_indices(&by, None).or_model()?;
+            let sorted = match order.values().is_sorted() {
+                true => rows,
+                false => take_record_batch(&rows, &order).or_model()?,
+            };
             return if self.counts_last_key { self.count_runs(&sorted) } else { Ok(sorted) };
         }
         if rows.num_rows() > 0 {

@@ -175,8 +175,8 @@ pub mod shuffle {
     pub const FEWEST_SLICES: usize = 16;
     /// How many slices are under way at once, if mergers have them.
     pub const AHEAD_SPREAD: usize = 32;
-    /// The same if the gateway merges them, which holds them all in its own memory.
-    pub const AHEAD_HERE: usize = 4;
+    /// The same if the gateway merges them. It holds them all in memory, so a small node takes fewer.
+    pub const AHEAD_HERE: usize = 8;
     /// A slice is handed on in batches of the size that DataFusion works in.
     pub const ROWS_PER_BATCH: usize = 8192;
     /// With more groups than this, sets are not counted by value but left to a plain shuffle.

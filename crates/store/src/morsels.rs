@@ -45,13 +45,14 @@ pub struct Morsels {
     /// `None` if all the morsels are tiles.
     request: Option<Arc<Request>>,
     queue: Arc<Mutex<VecDeque<Morsel>>>,
+    most_rows: u64,
 }
 
 impl FromIterator<Result<Tile>> for Morsels {
     fn from_iter<All: IntoIterator<Item = Result<Tile>>>(tiles: All) -> Self {
         let morsel =
             |tile: Result<Tile>| tile.map_or_else(Morsel::Failure, |it| Morsel::Tile(it.into()));
-        Self { request: None, queue: Arc::new(Mutex::new(tiles.into_iter().map(morsel).collect())) }
+        Self::of(None, tiles.into_iter().map(morsel).collect())
     }
 }
 
@@ -64,7 +65,22 @@ impl Morsels {
             }
             Err(error) => [Morsel::Failure(error)].into(),
         };
-        Self { request: Some(Arc::new(request)), queue: Arc::new(Mutex::new(queue)) }
+        Self::of(Some(Arc::new(request)), queue)
+    }
+
+    fn of(request: Option<Arc<Request>>, queue: VecDeque<Morsel>) -> Self {
+        let rows = queue.iter().map(|morsel| match morsel {
+            Morsel::Segment(segment) => segment.outline.weight,
+            Morsel::Logged(batch, _) => batch.rows.into(),
+            Morsel::Tile(tile) => tile.rows() as u64,
+            Morsel::Unit(..) | Morsel::Failure(_) => 0,
+        });
+        Self { most_rows: rows.fold(0, u64::saturating_add), request, queue: Arc::new(Mutex::new(queue)) }
+    }
+
+    /// At most how many rows the scan had to read when it began. Wide rows count more than once.
+    pub fn most_rows(&self) -> u64 {
+        self.most_rows
     }
 
     /// How many are in nobody's hand.

@@ -24,6 +24,8 @@ use crate::{
 const COUNTERS_PER_VALUE: i64 = 8;
 /// A shorter list is not worth settling.
 const SETTLE_FROM_ENTRIES: usize = 32;
+/// A list that settling did not shorten is left alone until it is this many times as long.
+const DEFERRAL: usize = 16;
 
 /// A value, and how many rows it stands for.
 pub type Entry<V> = (V, u64);
@@ -40,6 +42,8 @@ pub struct Histogram<V> {
     settled: usize,
     /// The memory that the values in `outside` own.
     value_bytes: usize,
+    /// The list is not settled again until it has so many entries.
+    deferred_until: usize,
 }
 
 impl<V: Value> Histogram<V> {
@@ -59,7 +63,12 @@ impl<V: Value> Histogram<V> {
         }
         entries.shrink_to_fit();
         let value_bytes = entries.iter().map(|entry| V::heap_bytes(entry.0.raw())).sum();
-        Self { rows, window, base, settled: entries.len(), outside: entries, value_bytes }
+        Self { rows, window, base, settled: entries.len(), outside: entries, value_bytes, deferred_until: 0 }
+    }
+
+    /// The same for entries in any order, of which several may have one value.
+    pub fn of_unordered(entries: Vec<Entry<V>>) -> Self {
+        Self::of(sorted(entries, 0))
     }
 
     /// How many rows it stands for.
@@ -70,6 +79,11 @@ impl<V: Value> Histogram<V> {
     /// Each distinct value with its count, in rising order.
     pub fn entries(&self) -> Vec<Entry<V>> {
         self.with_window(sorted(self.outside.clone(), self.settled))
+    }
+
+    /// The same in any order, and perhaps with a value more than once.
+    pub fn unordered(&self) -> impl Iterator<Item = Entry<V>> {
+        self.counted(0..self.window.len()).chain(self.outside.iter().cloned())
     }
 
     /// Counts these values, and leaves settling to the caller.
@@ -116,6 +130,7 @@ impl<V: Value> Histogram<V> {
         for (value, count) in unshared.chain(other.counted(shared.end..other.window.len())) {
             self.put(value.raw(), count);
         }
+        self.outside.reserve(if self.window.is_empty() { other.outside.len() } else { 0 });
         for (value, count) in &other.outside {
             self.put(value.raw(), *count);
         }
@@ -126,13 +141,15 @@ impl<V: Value> Histogram<V> {
     #[inline]
     pub fn settle_if_due(&mut self, most_values: usize, reduce: impl FnOnce(&mut Vec<Entry<V>>)) {
         // Settling reads the whole window, so a large one must wait for more strays.
-        if self.outside.len() >= 2 * self.settled + self.window.len() / 8 + SETTLE_FROM_ENTRIES {
+        let due = 2 * self.settled + self.window.len() / 8 + SETTLE_FROM_ENTRIES;
+        if self.outside.len() >= due.max(self.deferred_until) {
             self.settle(most_values, reduce);
         }
     }
 
     #[inline(never)]
     fn settle(&mut self, most_values: usize, reduce: impl FnOnce(&mut Vec<Entry<V>>)) {
+        let listed = self.outside.len();
         self.outside = sorted(mem::take(&mut self.outside), self.settled);
         let counted = self.window.iter().filter(|&&count| count > 0).count();
         let is_too_many = counted + self.outside.len() > most_values;
@@ -146,6 +163,10 @@ impl<V: Value> Histogram<V> {
             reduce(&mut entries);
         }
         *self = Self::of(entries);
+        // Values that neither repeat nor crowd, as doubles tend to be, gain nothing by being sorted.
+        if self.outside.len() == listed {
+            self.deferred_until = most_values.min(listed * DEFERRAL);
+        }
     }
 
     /// Extends the window over those of its neighbours in the sorted list that crowd enough.

@@ -6,7 +6,7 @@
 use std::any::Any;
 
 use arrow::{array::ArrayRef, datatypes::DataType};
-use num_bigint::BigUint;
+use dashu_int::UBig;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
@@ -27,7 +27,7 @@ pub struct Moments<T> {
 
 impl<T: Total> Moments<T> {
     /// The sum of squared deviations over n − `lost_degrees`; NULL unless that is positive.
-    fn variance(&self, lost_degrees: u64, unit_squared: &BigUint) -> Result<Option<f64>> {
+    fn variance(&self, lost_degrees: u64, unit_squared: &UBig) -> Result<Option<f64>> {
         let n = self.sum.count.0;
         if n <= lost_degrees {
             return Ok(None);
@@ -59,7 +59,7 @@ fn least_squares<T: Total>(sum: &Sum<T>) -> Dyadic {
 impl<T: Total> Summary for Moments<T> {
     type Input = T::Value;
 
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, values: &[Raw<'_, T::Value>]) {
         self.sum.add(values);
         self.squares.add_squares(values);

@@ -14,6 +14,7 @@ use arrow::datatypes::DataType;
 
 use crate::{
     States, Statistic,
+    count::add_counts,
     histogram::{Entry, Histogram},
     percentile::ranks,
     quantiles::thin,
@@ -72,16 +73,16 @@ impl States {
 }
 
 fn sampled<V: Value>(states: &States, groups: &[usize], salt: u64) -> (States, Thinning) {
-    let mut thinning = Thinning::default();
-    let sample = |&group: &usize| {
-        let all: &Histogram<V> = states.state(group);
+    let sample = |at: usize| {
+        let all: &Histogram<V> = states.state(groups[at]);
         let entries = all.entries();
-        thinning.values += entries.len();
+        let values = entries.len();
         let sample = thin(entries, all.rows(), all.rows().isqrt(), salt);
-        thinning.sampled += sample.len();
-        Histogram::of(sample)
+        (values, sample.len(), Histogram::of(sample))
     };
-    (states.with(groups.iter().map(sample).collect()), thinning)
+    let (values, sampled, samples): (Vec<_>, Vec<_>, _) =
+        states.map(groups.len(), sample).into_iter().collect();
+    (states.with(samples), Thinning { values: values.iter().sum(), sampled: sampled.iter().sum() })
 }
 
 fn brackets<V: Value>(
@@ -90,8 +91,8 @@ fn brackets<V: Value>(
     percentiles: &[Statistic],
     blurs: f64,
 ) -> States {
-    let of_group = |&group: &usize| {
-        let sample: &Histogram<V> = states.state(group);
+    let of_group = |at: usize| {
+        let sample: &Histogram<V> = states.state(groups[at]);
         let rows = sample.rows();
         let slack = (blurs * (rows as f64).sqrt()).ceil() as u64;
         let mut spans = Vec::new();
@@ -112,7 +113,7 @@ fn brackets<V: Value>(
         let ends = ends.chunk_by(|a, b| a == b).map(|same| (same[0].clone(), same.len() as u64));
         Histogram::of(ends.collect())
     };
-    states.with(groups.iter().map(of_group).collect())
+    states.with(states.map(groups.len(), of_group))
 }
 
 /// The ends of one group's brackets in rising order: low, high, low, high.
@@ -133,21 +134,26 @@ impl<V: Value> Ends<V> {
 }
 
 fn collapsed<V: Value>(states: &States, brackets: &States, places: &[Option<usize>]) -> States {
-    let collapse = |(group, &place)| {
+    let collapse = |group: usize| {
         let all: &Histogram<V> = states.state(group);
-        let Some(ends) = Ends::of(brackets, place) else { return all.clone() };
-        let (mut kept, mut previous): (Vec<Entry<V>>, _) = (Vec::new(), None);
-        for (value, count) in all.entries() {
-            let stretch = ends.stretch(&value);
-            match kept.last_mut() {
-                Some(last) if stretch.is_some() && stretch == previous => last.1 += count,
-                _ => kept.push((value, count)),
+        let Some(ends) = Ends::of(brackets, places[group]) else { return all.clone() };
+        let mut kept = Vec::new();
+        // For each stretch, its least value and all its rows.
+        let mut stretches: Vec<Option<Entry<V>>> = vec![None; ends.0.len() / 2 + 1];
+        for (value, count) in all.unordered() {
+            match ends.stretch(&value).map(|stretch| &mut stretches[stretch / 2]) {
+                Some(Some((least, rows))) => {
+                    *least = value.min(std::mem::take(least));
+                    *rows = add_counts(*rows, count);
+                }
+                Some(unseen) => *unseen = Some((value, count)),
+                None => kept.push((value, count)),
             }
-            previous = stretch;
         }
-        Histogram::of(kept)
+        kept.extend(stretches.into_iter().flatten());
+        Histogram::of_unordered(kept)
     };
-    states.with(places.iter().enumerate().map(collapse).collect())
+    states.with(states.map(places.len(), collapse))
 }
 
 fn are_bracketed<V: Value>(
@@ -156,10 +162,12 @@ fn are_bracketed<V: Value>(
     brackets: &States,
     places: &[Option<usize>],
 ) -> bool {
-    places.iter().enumerate().all(|(group, &place)| {
+    let is_bracketed = |group: usize| {
         let merged: &Histogram<V> = states.state(group);
         let wanted = percentiles.iter().flat_map(|percentile| ranks(percentile, merged.rows()));
         let mut values = wanted.filter_map(|rank| merged.value_at(rank));
-        Ends::of(brackets, place).is_none_or(|ends| values.all(|it| ends.stretch(&it).is_none()))
-    })
+        let ends = Ends::of(brackets, places[group]);
+        ends.is_none_or(|ends| values.all(|it| ends.stretch(&it).is_none()))
+    };
+    !states.map(places.len(), is_bracketed).contains(&false)
 }

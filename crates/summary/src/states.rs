@@ -3,13 +3,15 @@
 //! The kind and the input type choose a summary once, in [`States::new`]. After that each call
 //! crosses the `dyn` boundary once for a whole column, and the loops inside know their types.
 
-use std::{any::Any, fmt};
+use std::{any::Any, fmt, ops::Range, slice};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray},
+    compute::concat,
     datatypes::{DataType, Float64Type},
 };
-use tallyfold_codec::{Reader, Totals, Writer};
+use tallyfold_codec::{Reader, Totals, Writer, prefetch};
+use tallyfold_host::job::spread;
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
@@ -24,8 +26,13 @@ use crate::{
     quantiles::Quantiles,
     sum::Sum,
     summary::Summary,
-    value::{Input, NARROW_DIGITS, Text, Value},
+    value::{Input, NARROW_DIGITS, Raw, Text, Value},
 };
+
+/// A loop over scattered groups asks for the state of the row that is this far ahead.
+const PREFETCH_ROWS: usize = 16;
+/// Work on many groups is spread over idle cores, in pieces whose states take about this much.
+const PIECE_BYTES: usize = 1 << 20;
 
 /// One state for each group, all of one kind and input type. A group is an index; naming one
 /// beyond [`Self::len`] is a bug, and panics.
@@ -188,7 +195,19 @@ impl States {
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
         self.check(statistic.kind(), &self.input)?;
         statistic.result_type(&self.input)?;
-        self.column.finish(statistic, &self.input, groups)
+        let finish = |groups| self.column.finish(statistic, &self.input, groups);
+        if groups.len() <= self.column.piece_groups() {
+            return finish(groups);
+        }
+        let pieces = spread(groups.chunks(self.column.piece_groups()), finish);
+        let pieces = pieces.into_iter().collect::<Result<Vec<_>>>()?;
+        concat(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)))
+            .map_err(|error| Error::new(Code::TooLarge, error.to_string()))
+    }
+
+    /// Makes something of each of `count` positions, which takes about as long as to read a group.
+    pub(crate) fn map<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        self.column.map(count, make)
     }
 
     pub(crate) fn input(&self) -> &DataType {
@@ -274,6 +293,23 @@ trait AnyColumn: Any + Send + Sync {
     fn finish(&self, statistic: &Statistic, input: &DataType, groups: &[usize])
     -> Result<ArrayRef>;
     fn boxed_clone(&self) -> Box<dyn AnyColumn>;
+
+    /// How many of its groups make a piece of work for one core.
+    fn piece_groups(&self) -> usize {
+        (PIECE_BYTES * self.len() / self.heap_bytes().max(1)).max(1)
+    }
+}
+
+impl dyn AnyColumn {
+    /// See [`States::map`].
+    fn map<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        let piece = self.piece_groups();
+        let pieces = (0..count).step_by(piece).map(|start| start..count.min(start + piece));
+        let made = spread(pieces, |piece: Range<usize>| Vec::from_iter(piece.map(&make)));
+        let mut all = Vec::with_capacity(count);
+        made.into_iter().for_each(|piece| all.extend(piece));
+        all
+    }
 }
 
 struct Column<S> {
@@ -298,6 +334,63 @@ impl<S: Summary> Column<S> {
         change(state);
         self.owned_bytes += state.heap_bytes();
         self.owned_bytes -= before;
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, group: Option<&usize>) {
+        if let Some(state) = group.and_then(|&group| self.states.get(group)) {
+            prefetch(state);
+        }
+    }
+
+    fn add_by_run(&mut self, groups: &[usize], values: &[Raw<'_, S::Input>]) {
+        let mut start = 0;
+        while start < groups.len() {
+            let run = &values[start..][..run_length(&groups[start..])];
+            self.change(groups[start], |state| state.add(run));
+            start += run.len();
+        }
+    }
+
+    /// `groups` may go on beyond `values`, with the groups that will be needed next.
+    fn add_by_row(&mut self, groups: &[usize], values: &[Raw<'_, S::Input>]) {
+        for (row, (&group, value)) in groups.iter().zip(values).enumerate() {
+            self.prefetch(groups.get(row + PREFETCH_ROWS));
+            self.change(group, |state| state.add(slice::from_ref(value)));
+        }
+    }
+
+    /// For each pair `(theirs, ours)`, merges their state into ours. Each core takes a range of our groups.
+    fn merge_from<'a>(
+        &mut self,
+        pairs: &[(usize, usize)],
+        piece_pairs: usize,
+        theirs: impl Fn(usize) -> &'a S + Sync,
+    ) {
+        let merge = |states: &mut [S], pairs: &[(usize, usize)]| {
+            let mut growth = 0;
+            for (at, &(from, into)) in pairs.iter().enumerate() {
+                if let Some(&(_, next)) = pairs.get(at + PREFETCH_ROWS) {
+                    prefetch(&states[next]);
+                }
+                growth -= states[into].heap_bytes() as isize;
+                states[into].merge(theirs(from));
+                growth += states[into].heap_bytes() as isize;
+            }
+            growth
+        };
+        let growth = if pairs.len() <= piece_pairs {
+            merge(&mut self.states, pairs)
+        } else {
+            let range_bits = (self.states.len() / pairs.len().div_ceil(piece_pairs)).max(1).ilog2();
+            let ranges = self.states.chunks_mut(1 << range_bits);
+            let mut pairs_of = vec![Vec::new(); ranges.len()];
+            for &(from, into) in pairs {
+                pairs_of[into >> range_bits].push((from, into % (1 << range_bits)));
+            }
+            spread(ranges.zip(pairs_of), |(states, pairs)| merge(states, &pairs)).iter().sum()
+        };
+        self.owned_bytes = self.owned_bytes.strict_add_signed(growth);
     }
 
     fn pick(&self, groups: &[usize]) -> Vec<&S> {
@@ -338,12 +431,10 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {
         let values = S::Input::read(column, one_zero)?;
-        let mut add_rows = |(mut start, end): (usize, usize)| {
-            while start < end {
-                let run = &values[start..][..run_length(&groups[start..end])];
-                self.change(groups[start], |state| state.add(run));
-                start += run.len();
-            }
+        let has_runs = comes_in_runs(groups);
+        let mut add_rows = |(start, end): (usize, usize)| match has_runs {
+            true => self.add_by_run(&groups[start..end], &values[start..end]),
+            false => self.add_by_row(&groups[start..], &values[start..end]),
         };
         match column.logical_nulls() {
             Some(nulls) => nulls.valid_slices().for_each(add_rows),
@@ -398,6 +489,7 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn add_totals(&mut self, groups: &[usize], totals: &Totals) {
         for (at, (&group, &count)) in groups.iter().zip(&totals.counts).enumerate() {
+            self.prefetch(groups.get(at + PREFETCH_ROWS));
             let sum = totals.sums.get(at).copied().unwrap_or(0);
             let squares = totals.squares.get(at).copied().unwrap_or(0);
             self.states[group].add_totals(count, sum, squares);
@@ -409,9 +501,12 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]) {
-        for &(theirs, ours) in pairs {
-            let theirs = other.part(theirs, kind).downcast_ref().expect("the kinds were checked");
-            self.change(ours, |state| state.merge(theirs));
+        let piece_pairs = other.piece_groups();
+        match (other as &dyn Any).downcast_ref::<Self>() {
+            Some(alike) => self.merge_from(pairs, piece_pairs, |group| &alike.states[group]),
+            None => self.merge_from(pairs, piece_pairs, |group| {
+                other.part(group, kind).downcast_ref().expect("the kinds were checked")
+            }),
         }
     }
 
@@ -427,10 +522,11 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn> {
-        let lighten = |&(group, rows): &(usize, u64)| {
+        let lighten = |at: usize| {
+            let (group, rows) = groups[at];
             self.states[group].lightened(rows, salt.wrapping_add(group as u64))
         };
-        Box::new(Self::of(groups.iter().map(lighten).collect()))
+        Box::new(Self::of((self as &dyn AnyColumn).map(groups.len(), lighten)))
     }
 
     fn encode(&self, groups: &[usize], writer: &mut Writer) {
@@ -455,6 +551,13 @@ impl<S: Summary> AnyColumn for Column<S> {
     fn boxed_clone(&self) -> Box<dyn AnyColumn> {
         Box::new(Self::of(self.states.clone()))
     }
+}
+
+/// Whether neighbouring rows tend to have the same group, judging by a few of them.
+fn comes_in_runs(groups: &[usize]) -> bool {
+    const GLANCES: usize = 32;
+    let pairs = groups.array_windows().step_by((groups.len() / GLANCES) | 1);
+    pairs.map(|[one, next]| if one == next { 1 } else { -1 }).sum::<i32>() > 0
 }
 
 /// How many rows at the start belong to the first row's group.

@@ -9,7 +9,7 @@ use arrow::{
     array::{ArrayRef, Float64Array},
     datatypes::DataType,
 };
-use num_bigint::BigUint;
+use dashu_int::UBig;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
@@ -34,7 +34,7 @@ pub struct Sum<T> {
 
 impl<T: Total> Sum<T> {
     /// The double nearest to Σx / `divisor`; NULL if there are no values.
-    fn rounded_over(&self, divisor: &BigUint) -> Result<Option<f64>> {
+    fn rounded_over(&self, divisor: &UBig) -> Result<Option<f64>> {
         if self.count.0 == 0 {
             return Ok(None);
         }
@@ -56,7 +56,7 @@ impl<T: Total> Sum<T> {
 
     fn sums(states: &[&Self], output: &DataType) -> Result<ArrayRef> {
         match output {
-            DataType::Float64 => doubles(states, |state| state.rounded_over(&1u8.into())),
+            DataType::Float64 => doubles(states, |state| state.rounded_over(&UBig::ONE)),
             DataType::Int64 => {
                 i64::to_array(Self::integers(states, "BIGINT", |sum| sum.try_into().ok())?, output)
             }
@@ -74,9 +74,9 @@ pub fn doubles<S>(states: &[&S], each: impl Fn(&S) -> Result<Option<f64>>) -> Re
 }
 
 /// The integer that stands for 1 in a column of this type.
-pub fn unit(input: &DataType) -> BigUint {
+pub fn unit(input: &DataType) -> UBig {
     let scale = if let DataType::Decimal128(_, scale) = *input { scale } else { 0 };
-    BigUint::from(10u8).pow(scale.unsigned_abs().into())
+    UBig::from(10u8).pow(scale.unsigned_abs().into())
 }
 
 /// The total with a value that was read from the wire.
@@ -87,7 +87,7 @@ pub fn decoded_total<T: Total>(value: &Dyadic) -> Result<T> {
 impl<T: Total> Summary for Sum<T> {
     type Input = T::Value;
 
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, values: &[Raw<'_, T::Value>]) {
         self.count.0 += values.len() as u64;
         self.specials.include(self.total.add(values));
@@ -99,6 +99,7 @@ impl<T: Total> Summary for Sum<T> {
         self.total.add_integer(sum.into());
     }
 
+    #[inline]
     fn merge(&mut self, other: &Self) {
         self.count.merge(&other.count);
         self.total.merge(&other.total);

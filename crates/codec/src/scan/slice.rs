@@ -107,6 +107,14 @@ impl Slice {
         expression.evaluate(&operands.collect::<Result<Vec<_>>>()?, self.kept.as_deref(), self.rows)
     }
 
+    /// The same as one array. A column that is wanted as it is needs no dictionary on the way.
+    pub fn values(&self, expression: &Expression) -> Result<ArrayRef> {
+        match expression.as_column() {
+            Some(column) => self.column(column, None),
+            None => self.evaluate(expression)?.into_array(),
+        }
+    }
+
     /// A column's value in each row, or in some of the rows.
     pub fn column(&self, column: usize, rows: Option<&[u32]>) -> Result<ArrayRef> {
         self.tile().note_work(WORK_PER_ENTRY * rows.map_or(self.rows, <[u32]>::len));

@@ -107,6 +107,11 @@ impl Tile {
         std::mem::take(&mut self.rows_covered)
     }
 
+    /// How many rows it has, whatever the conditions.
+    pub fn rows(&self) -> usize {
+        self.reader.head().rows
+    }
+
     /// About how much has been done with it since the last call, counted in decoded integers.
     /// A scan paces itself by this, since a tile may take microseconds or milliseconds.
     pub fn take_work(&mut self) -> usize {

@@ -3,17 +3,16 @@
 //! Integers keep all their digits and doubles round-trip. Decimals are strings, as are NaN and the
 //! infinities, for which JSON has no numbers. Timestamps are RFC 3339. All else is its text.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{borrow::Cow, collections::{BTreeMap, btree_map::Entry}};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch},
+    array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray},
     compute::cast,
     datatypes::{DataType, Float64Type, Int64Type, UInt64Type},
     error::ArrowError,
     util::display::{ArrayFormatter, FormatOptions},
 };
-use serde::Serializer;
-use serde_json::Value;
+use serde_json::{Value, to_writer};
 use tallyfold_model::{ClusterKey, Code, ColumnType, Error, Result};
 use tallyfold_query::EncodedRows;
 
@@ -21,14 +20,69 @@ const TEXT: FormatOptions = FormatOptions::new()
     .with_display_error(false)
     .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
 
+/// A column that is ready to be written. The commonest types need no [`Value`] for each row.
+pub enum Column {
+    Texts(StringArray),
+    Integers(Int64Array),
+    Others(Vec<Value>),
+}
+
+impl Column {
+    pub fn all_of(batch: &RecordBatch) -> Result<Vec<Self>> {
+        let column = |column: &ArrayRef| match column.data_type() {
+            DataType::Utf8 => Ok(Self::Texts(column.as_string().clone())),
+            DataType::Int32 | DataType::Int64 => {
+                Ok(Self::Integers(cast(column, &DataType::Int64)?.as_primitive().clone()))
+            }
+            _ => values(column).map(Self::Others),
+        };
+        batch.columns().iter().map(column).collect::<Result<_, _>>().map_err(unwritable)
+    }
+
+    fn write_json(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
+        let written = match self {
+            Self::Texts(texts) => to_writer(out, &texts.is_valid(row).then(|| texts.value(row))),
+            Self::Integers(all) => to_writer(out, &all.is_valid(row).then(|| all.value(row))),
+            Self::Others(values) => to_writer(out, &values[row]),
+        };
+        written.map_err(unwritable)
+    }
+
+    /// Writes a value as JSON has it, but with CSV's quotes, and nothing for NULL.
+    pub fn write_csv(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
+        let text = match self {
+            Self::Texts(texts) if texts.is_valid(row) => texts.value(row),
+            Self::Integers(integers) if integers.is_valid(row) => return self.write_json(row, out),
+            Self::Texts(_) | Self::Integers(_) => return Ok(()),
+            Self::Others(values) => match &values[row] {
+                Value::Null => return Ok(()),
+                Value::Bool(_) | Value::Number(_) => return self.write_json(row, out),
+                Value::String(text) => text,
+                nested => &nested.to_string(),
+            },
+        };
+        out.extend_from_slice(csv_field(text).as_bytes());
+        Ok(())
+    }
+}
+
+/// Empty text is quoted, which is all that tells it from NULL.
+pub fn csv_field(text: &str) -> Cow<'_, str> {
+    let needs_quotes = text.is_empty() || text.contains([',', '"', '\n', '\r']);
+    if needs_quotes { format!("\"{}\"", text.replace('"', "\"\"")).into() } else { text.into() }
+}
+
 /// Each row as a comma and an array.
 pub fn rows(batch: &RecordBatch) -> Result<EncodedRows> {
-    let columns = batch.columns().iter().map(values);
-    let columns = columns.collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
+    let columns = Column::all_of(batch)?;
     EncodedRows::write(batch.num_rows(), |row, out| {
-        out.push(b',');
-        let values = columns.iter().map(|column| &column[row]);
-        serde_json::Serializer::new(out).collect_seq(values).map_err(unwritable)
+        out.extend_from_slice(b",[");
+        for (at, column) in columns.iter().enumerate() {
+            out.extend((at > 0).then_some(b','));
+            column.write_json(row, out)?;
+        }
+        out.push(b']');
+        Ok(())
     })
 }
 

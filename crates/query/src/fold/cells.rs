@@ -5,7 +5,7 @@ use arrow::{
     compute::take_arrays,
     datatypes::DataType,
 };
-use tallyfold_codec::{Reader, Writer};
+use tallyfold_codec::{Evaluated, Reader, Writer};
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
@@ -160,13 +160,20 @@ impl Cells {
 
     /// The group of each row's key. Groups that are new have seen no rows.
     pub fn number(&mut self, keys: &[ArrayRef]) -> Result<Vec<usize>> {
-        let groups = self.keys.number(keys)?;
+        self.keys.number(keys).inspect(|_| self.grow())
+    }
+
+    /// The same for keys in dictionary form.
+    pub fn number_coded(&mut self, keys: Vec<Evaluated>) -> Result<Vec<usize>> {
+        self.keys.number_coded(keys).inspect(|_| self.grow())
+    }
+
+    fn grow(&mut self) {
         self.states.iter_mut().for_each(|column| match column {
             StateColumn::Summaries(states) => states.resize(self.keys.len()),
             StateColumn::Members(members) => members.grow(self.keys.len()),
         });
         self.tail.iter_mut().for_each(|tail| tail.grow(self.keys.len()));
-        Ok(groups)
     }
 
     /// Folds rows in: one column for each key, and then one for each state. `sources` are

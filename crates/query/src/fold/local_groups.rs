@@ -1,17 +1,17 @@
 //! Groups the entries of one slice by the codes of their keys, and decodes each distinct key once.
 
-use std::{slice, sync::Arc};
+use std::sync::Arc;
 
-use arrow::array::Array;
-use hashbrown::HashMap;
 use tallyfold_codec::{Codes, Evaluated, Totals};
 use tallyfold_model::Result;
 
-use super::{Cells, Keys};
+use super::Cells;
 
 /// Codes index an array if there are no more of them than this many for each entry, or if they are few.
 const CODES_PER_ENTRY: usize = 2;
 const FEW_CODES: usize = 256;
+/// Keys without dictionaries take their groups' numbers for codes, if a group has this many entries.
+const ENTRIES_PER_GROUP: usize = 2;
 /// So many counters take turns for each of a few codes, so that no increment waits for the last.
 const COUNTERS_PER_CODE: usize = 4;
 
@@ -30,37 +30,62 @@ pub struct LocalGroups {
 
 impl LocalGroups {
     /// `keys` has each key's value for each entry. New groups are added to `cells`.
-    pub fn new(cells: &mut Cells, mut keys: Vec<Evaluated>) -> Result<Self> {
+    pub fn new(cells: &mut Cells, keys: Vec<Evaluated>) -> Result<Self> {
         let count = keys[0].count;
-        let varying = keys.iter().filter(|key| !matches!(key.codes, Codes::Same)).count();
-        if varying == 1 && keys.iter().any(|key| matches!(key.codes, Codes::Own)) {
-            let columns = keys.into_iter().map(Evaluated::into_array);
-            let groups = cells.number(&columns.collect::<Result<Vec<_>>>()?)?;
-            let codes = Vec::from_iter(0..count as u32);
-            return Ok(Self {
-                used: codes.clone(),
-                codes,
-                sizes: vec![1; count],
-                groups,
-                is_identity: true,
-            });
+        let most_codes = FEW_CODES.max(CODES_PER_ENTRY * count);
+        if joint_codes(&keys).is_some_and(|bound| bound <= most_codes) {
+            return Self::by_joint_code(cells, keys);
         }
-        keys.iter_mut().try_for_each(give_dictionary)?;
-        let mut joint = Joint { codes: None, bound: 1, steps: Vec::new() };
-        keys.iter_mut().for_each(|key| joint.extend(key));
-        let codes = joint.codes.take().unwrap_or_else(|| vec![0; count]);
-        let sizes = count_each(&codes, joint.bound);
-        let used = Vec::from_iter((0..joint.bound as u32).filter(|&code| sizes[code as usize] > 0));
-        let columns = keys.into_iter().zip(joint.split(used.clone())).map(|(key, codes)| {
-            Evaluated { values: key.values, codes: Codes::Each(codes), count: used.len() }
-                .into_array()
-        });
-        let groups = cells.number(&columns.collect::<Result<Vec<_>>>()?)?;
-        Ok(Self { codes, sizes, used, groups, is_identity: false })
+        let groups = cells.number_coded(keys)?;
+        let bound = cells.keys().len();
+        if bound * ENTRIES_PER_GROUP <= count {
+            let codes = Vec::from_iter(groups.into_iter().map(|group| group as u32));
+            let (sizes, used) = count_each(&codes, bound);
+            let groups = used.iter().map(|&code| code as usize).collect();
+            return Ok(Self { codes, sizes, used, groups, is_identity: false });
+        }
+        let codes = Vec::from_iter(0..count as u32);
+        Ok(Self { used: codes.clone(), codes, sizes: vec![1; count], groups, is_identity: true })
+    }
+
+    /// An entry's code has a digit for each key, which is its code in that key's dictionary.
+    fn by_joint_code(cells: &mut Cells, mut keys: Vec<Evaluated>) -> Result<Self> {
+        let mut joint: Option<Vec<u32>> = None;
+        let mut bound = 1;
+        let mut radixes = Vec::new();
+        for key in &mut keys {
+            let radix = radix(key).expect("each key has a dictionary") as u32;
+            match (&mut joint, std::mem::replace(&mut key.codes, Codes::Same)) {
+                (None, Codes::Each(own)) => joint = Some(own),
+                (Some(codes), Codes::Each(own)) => {
+                    codes.iter_mut().zip(own).for_each(|(code, own)| *code = *code * radix + own);
+                }
+                _ => {}
+            }
+            bound *= radix;
+            radixes.push(radix);
+        }
+        let codes = joint.unwrap_or_else(|| vec![0; keys[0].count]);
+        let (sizes, used) = count_each(&codes, bound as usize);
+        let mut worth = bound;
+        for (key, radix) in keys.iter_mut().zip(radixes) {
+            worth /= radix.max(1);
+            key.codes = Codes::Each(used.iter().map(|code| code / worth % radix).collect());
+            key.count = used.len();
+        }
+        Ok(Self { groups: cells.number_coded(keys)?, codes, sizes, used, is_identity: false })
+    }
+
+    /// Whether each entry has a code of its own, so that nothing is gained by going through them.
+    pub fn is_identity(&self) -> bool {
+        self.is_identity
     }
 
     /// For each entry, its group in the table.
     pub fn of_each(&self) -> Vec<usize> {
+        if self.is_identity {
+            return self.groups.clone();
+        }
         let of_code = self.of_code();
         self.codes.iter().map(|&code| of_code[code as usize]).collect()
     }
@@ -93,83 +118,29 @@ impl LocalGroups {
     }
 }
 
-fn give_dictionary(key: &mut Evaluated) -> Result<()> {
-    if matches!(key.codes, Codes::Own) {
-        let mut distinct = Keys::new(slice::from_ref(key.values.data_type()))?;
-        let numbers = distinct.number(slice::from_ref(&key.values))?;
-        key.values = distinct.columns(&Vec::from_iter(0..distinct.len()))?.remove(0);
-        key.codes = Codes::Each(numbers.into_iter().map(|number| number as u32).collect());
-    }
-    Ok(())
-}
-
-/// One code for each entry, which stands for the codes of some keys.
-struct Joint {
-    /// `None` while they are all 0.
-    codes: Option<Vec<u32>>,
-    /// All codes are below this.
-    bound: usize,
-    steps: Vec<Step>,
-}
-
-/// How a key's code went into the joint one.
-enum Step {
-    /// As its last digit in this radix.
-    Digit(u32),
-    /// By the position of the pair in this list.
-    Pair(Vec<(u32, u32)>),
-}
-
-impl Joint {
-    /// Takes a key's codes out of it.
-    fn extend(&mut self, key: &mut Evaluated) {
-        let Codes::Each(own) = std::mem::replace(&mut key.codes, Codes::Same) else {
-            return self.steps.push(Step::Digit(1));
-        };
-        let radix = key.values.len() as u32;
-        if self.bound * radix as usize <= FEW_CODES.max(CODES_PER_ENTRY * own.len()) {
-            match &mut self.codes {
-                Some(codes) => {
-                    codes.iter_mut().zip(own).for_each(|(code, own)| *code = *code * radix + own)
-                }
-                None => self.codes = Some(own),
-            }
-            self.bound *= radix as usize;
-            return self.steps.push(Step::Digit(radix));
-        }
-        let mut numbers = HashMap::new();
-        let mut pairs = Vec::new();
-        for (code, own) in self.codes.get_or_insert_with(|| vec![0; key.count]).iter_mut().zip(own)
-        {
-            *code = *numbers.entry((*code, own)).or_insert_with_key(|&pair| {
-                pairs.push(pair);
-                pairs.len() as u32 - 1
-            });
-        }
-        self.bound = pairs.len();
-        self.steps.push(Step::Pair(pairs));
-    }
-
-    /// For each key, its own code in each of some joint codes.
-    fn split(&self, mut codes: Vec<u32>) -> Vec<Vec<u32>> {
-        let mut undo = |step: &Step| {
-            let parts = codes.iter().map(|&code| match step {
-                Step::Digit(radix) => (code / radix, code % radix),
-                Step::Pair(pairs) => pairs[code as usize],
-            });
-            let own;
-            (codes, own) = parts.unzip();
-            own
-        };
-        let mut of_key: Vec<_> = self.steps.iter().rev().map(&mut undo).collect();
-        of_key.reverse();
-        of_key
+/// How many codes a key has, if it has a dictionary.
+fn radix(key: &Evaluated) -> Option<usize> {
+    match key.codes {
+        Codes::Same => Some(1),
+        Codes::Each(_) => Some(key.values.len()),
+        Codes::Own => None,
     }
 }
 
-/// How often each code below `bound` occurs.
-fn count_each(codes: &[u32], bound: usize) -> Vec<u32> {
-    if bound * COUNTERS_PER_CODE > codes.len() {
+/// How many codes some keys have between them, if each has a dictionary.
+fn joint_codes(keys: &[Evaluated]) -> Option<usize> {
+    keys.iter().try_fold(1usize, |bound, key| bound.checked_mul(radix(key)?))
+}
+
+/// How often each code below `bound` occurs, and the codes that do.
+fn count_each(codes: &[u32], bound: usize) -> (Vec<u32>, Vec<u32>) {
+    let sizes = sizes(codes, bound);
+    let used = (0..bound as u32).filter(|&code| sizes[code as usize] > 0).collect();
+    (sizes, used)
+}
+
+fn sizes(codes: &[u32], bound: usize) -> Vec<u32> {
+    if bound > FEW_CODES || bound * COUNTERS_PER_CODE > codes.len() {
         let mut sizes = vec![0; bound];
         codes.iter().for_each(|&code| sizes[code as usize] += 1);
         return sizes;

@@ -4,7 +4,6 @@ mod cells;
 mod condition;
 mod first_rows;
 mod grouping;
-mod integer_keys;
 mod keys;
 mod local_groups;
 mod members;

@@ -23,7 +23,7 @@ use super::{Cells, StateColumn, local_groups::LocalGroups};
 /// each. Budgets are looked at between slices.
 const VALUES_A_SLICE: usize = 1 << 16;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
-const ROWS_WORTH_SORTING: usize = 8;
+const ROWS_WORTH_SORTING: usize = 4;
 
 /// Turns values into the numbers under which a state keeps them.
 pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
@@ -133,7 +133,7 @@ impl TileFold<'_> {
             {
                 continue;
             } else {
-                state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?;
+                state.add(&group_of_row, &argument.values(slice)?)?;
             }
         }
         if cells.count_in_tail(&local.groups, &rows.counts) {
@@ -153,13 +153,14 @@ impl TileFold<'_> {
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
             let totals = match argument.counts_every_row(slice)? {
                 true => Some(rows.clone()),
+                false if local.is_identity() => None,
                 false => argument.totals_by_code(slice, &local)?.map(|it| local.keep_used(it)),
             };
             if let Some(totals) = totals {
                 add_totals(state, &local.groups, &totals);
                 continue;
             }
-            let values = argument.array(slice.evaluate(argument.value)?)?;
+            let values = argument.values(slice)?;
             match state {
                 StateColumn::Summaries(states) if has_long_groups => {
                     states.add_by_code(&local.of_code(), (&local.codes, &local.sizes), &values)?;
@@ -260,7 +261,15 @@ impl Argument<'_> {
         Ok(Totals::of_sets(integers, nulls, (&local.codes, &local.sizes), wanted))
     }
 
-    /// The values as the state takes them.
+    /// Each row's value as the state takes it.
+    fn values(&self, slice: &Slice) -> Result<ArrayRef> {
+        match self.numbering {
+            Some(_) => self.array(slice.evaluate(self.value)?),
+            None => slice.values(self.value),
+        }
+    }
+
+    /// Some values as the state takes them.
     fn array(&self, values: Evaluated) -> Result<ArrayRef> {
         let Some(numbering) = self.numbering else { return values.into_array() };
         // Only a value that some row has is sure to have a number.

@@ -10,6 +10,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use tallyfold_codec::{Reader, Writer};
+use tallyfold_host::job::spread;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
@@ -17,6 +18,9 @@ use crate::{
     fold::{Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
+
+/// The columns of so many groups are worth encoding on several cores.
+const SPREAD_FROM_GROUPS: usize = 8192;
 
 /// How many private values each partition has in one group. A partition's new count replaces its
 /// old one, since a value that was private may have become a stray.
@@ -42,14 +46,24 @@ impl Outgoing {
         if groups.is_empty() {
             return Ok(());
         }
-        self.keys.iter().try_for_each(|column| out.column(column))?;
-        for (states, tallies) in self.states.iter().zip(&self.tallies) {
-            states.encode(&groups, out);
-            out.u8(u8::from(!tallies.is_empty()));
-            let counts = || tallies.iter().flatten();
-            out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
-            out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
-            out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
+        let write = |column: usize| {
+            let mut out = Writer::new();
+            match column.checked_sub(self.keys.len()) {
+                None => out.column(&self.keys[column])?,
+                Some(state) => {
+                    self.states[state].encode(&groups, &mut out);
+                    write_tallies(&self.tallies[state], &mut out);
+                }
+            }
+            Ok(out)
+        };
+        let columns = 0..self.keys.len() + self.states.len();
+        let written: Vec<Result<Writer>> = match groups.len() < SPREAD_FROM_GROUPS {
+            true => columns.map(write).collect(),
+            false => spread(columns, write),
+        };
+        for column in written {
+            out.raw(&column?.into_bytes());
         }
         Ok(())
     }
@@ -161,15 +175,20 @@ impl OpenGroups {
 
     /// Every group, finished.
     pub fn take_all(&mut self) -> Result<RecordBatch> {
-        self.changed = (0..self.len()).collect();
-        self.take_changes()
+        self.changed.clear();
+        self.finish(Vec::from_iter(0..self.len()))
     }
 
-    /// The groups that have changed since the last call, finished.
+    /// The groups that have changed since the last call, finished, in the order of their keys.
     pub fn take_changes(&mut self) -> Result<RecordBatch> {
         let mut groups = std::mem::take(&mut self.changed);
-        groups.sort_unstable();
+        groups.sort();
         groups.dedup();
+        self.cells.keys().sort(&mut groups);
+        self.finish(groups)
+    }
+
+    fn finish(&self, groups: Vec<usize>) -> Result<RecordBatch> {
         let mut columns = self.cells.keys().columns(&groups)?;
         for (statistic, state) in &self.plan.grouping.statistics {
             let mut column = self.cells.states()[*state].summaries().finish(statistic, &groups)?;
@@ -189,6 +208,14 @@ impl OpenGroups {
         }
         batch_of(&self.plan.finished, columns, groups.len())
     }
+}
+
+fn write_tallies(tallies: &[Tally], out: &mut Writer) {
+    out.u8(u8::from(!tallies.is_empty()));
+    let counts = || tallies.iter().flatten();
+    out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
+    out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
+    out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
 }
 
 fn read_tallies(groups: usize, input: &mut Reader) -> Result<Vec<Tally>> {

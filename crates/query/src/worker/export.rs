@@ -23,6 +23,7 @@ use crate::{
     fold::{CellTypes, Cells, Members, StateColumn},
     memory::Allowance,
     partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
+    tuning::worker::TRIAL_ROWS,
 };
 
 /// What a worker has been told of the other partitions.
@@ -105,6 +106,11 @@ impl Export {
         self.write(cells, cells.keys().len(), None, Some(revise))
     }
 
+    /// Fails if so many groups are too many to be sent at once.
+    pub fn check_groups(&self, groups: usize) -> Result<()> {
+        self.allowance.check_groups(groups, self.folder.plan.finished.fields().len())
+    }
+
     /// The groups that another partition may hold too.
     pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
         Ok(self.private_and_open(cells)?.1)
@@ -113,6 +119,9 @@ impl Export {
     /// The groups that no other partition can hold, and the others.
     fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
         let groups: Vec<usize> = (0..cells.keys().len()).collect();
+        if self.known.keys.is_empty() {
+            return Ok(groups.into_iter().partition(|_| self.known.is_alone));
+        }
         let is_private = self.known.are_private(&cells.keys().columns(&groups)?);
         Ok(groups.into_iter().partition(|&group| is_private[group]))
     }
@@ -226,17 +235,18 @@ impl Export {
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
         let open_in_whole = in_whole(&open)?;
-        self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
+        self.check_groups(open.len() + done.len())?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
             Some(_) => 0,
         };
         let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
         let mut bytes = self.encode((news, whole), open, done, most_rows, revise)?;
-        // The trial was only a sample.
-        let is_passed = |&group: &usize| news.is_small(group, most_rows);
-        if self.folder.passing == Passing::Measured
-            && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
+        // The trial was only a sample, and did not show what it costs to send the keys in two lists.
+        let groups = open.0.iter().chain(done.into_iter().flatten());
+        let passed = groups.clone().filter(|&&group| news.is_small(group, most_rows)).count();
+        let is_certain = passed > TRIAL_ROWS as usize && passed == groups.count();
+        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain
         {
             bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }

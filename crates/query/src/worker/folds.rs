@@ -23,12 +23,17 @@ use crate::{
 pub struct GroupsFold {
     pub export: Arc<Export>,
     pub cells: Cells,
-    /// A fork has none.
+    /// A fork has none, unless it spills.
     pub room: Option<Arc<Room>>,
+    /// If so, it gives up as soon as its groups are too many to be sent.
+    pub sends_every_group: bool,
 }
 
 impl GroupsFold {
     fn fit(&mut self) -> Result<()> {
+        if self.room.is_some() && self.sends_every_group {
+            self.export.check_groups(self.cells.keys().len())?;
+        }
         self.export.review(&mut self.cells)?;
         self.room.as_ref().map_or(Ok(()), |room| room.fit(&mut self.cells, &self.export.folder))
     }
@@ -40,12 +45,16 @@ impl Fold for GroupsFold {
         self.fit().map(|()| Appetite::More)
     }
 
-    /// Groups that spill are known to be many.
-    fn fork(&self) -> Result<Option<Self>> {
-        let Some(Room::InMemory(_)) = self.room.as_deref() else { return Ok(None) };
+    fn fork(&self, full_bytes: usize) -> Result<Option<Self>> {
+        let room = match self.room.as_deref() {
+            Some(Room::InMemory { .. }) => None,
+            // Groups that spill are many, and a fork pays only if it can write runs of its own.
+            Some(Room::OnDisk { run_bytes, .. }) if *run_bytes <= full_bytes => self.room.clone(),
+            _ => return Ok(None),
+        };
         let mut cells = self.export.folder.empty()?;
         cells.limit_tail(self.cells.tail().map_or(0, Tail::most_rows))?;
-        Ok(Some(Self { export: self.export.clone(), cells, room: None }))
+        Ok(Some(Self { export: self.export.clone(), cells, room, ..*self }))
     }
 
     fn absorb(&mut self, fork: Self) -> Result<()> {
@@ -82,7 +91,7 @@ impl Fold for RowsFold {
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(self.first.fork().map(|first| Self { plan: self.plan.clone(), first, grant: None }))
     }
 

@@ -88,7 +88,7 @@ impl Fold for Margin {
         Ok(Appetite::More)
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(None)
     }
 

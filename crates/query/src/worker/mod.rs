@@ -46,6 +46,7 @@ pub use self::{passing::Passing, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
     log::Log,
+    merger::write_rows,
     messages::{
         Census, Fold, Folded, Health, Merge, MergeSlice, Merged, Origin, Park, Piece, Probe, Pulse,
         Recall, Task, Values, Wording,
@@ -270,7 +271,7 @@ impl Worker {
 
     async fn merge_slice(self: Arc<Self>, request: MergeSlice) -> Result<Merged> {
         let _running = self.admit()?;
-        self.tree.merge_slice(self.plan(&request.task).await?, &request).await
+        self.tree.merge_slice(self.plan(&request.task).await?, &request, write_rows).await
     }
 
     async fn merge(self: Arc<Self>, Merge(task, pieces): Merge) -> Result<Folded> {

@@ -222,7 +222,11 @@ impl Folding<'_> {
         Gap { span, times, is_long }: Gap,
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let fold = GroupsFold { export: export.clone(), cells, room: Some(self.room.clone()) };
+        let plan = &export.folder.plan;
+        let is_first = self.piece.span.after == Snapshot::EMPTY;
+        let sends_every_group = is_first && plan.sieve.is_none() && plan.rounds.is_none();
+        let room = Some(self.room.clone());
+        let fold = GroupsFold { export: export.clone(), cells, room, sends_every_group };
         let rows = rows_for(&self.plan, &self.reader, span, times);
         let scheduled_as = if is_long { Span::through(span.through) } else { span };
         let (finished, rows) =

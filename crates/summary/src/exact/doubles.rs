@@ -1,19 +1,20 @@
-//! A total of doubles that loses nothing: a superaccumulator.
+//! A total of doubles that loses nothing.
 //!
-//! A double is an integer times a power of two, so a sum of doubles is one very long fixed-point
-//! number. It is kept in bins that stand 32 bits apart. Each is 128 bits wide, so a value goes into
-//! a single bin with no carry, and a bin only passes its excess up after billions of values. Only
-//! the bins between the smallest and largest magnitude seen exist: one or two for ordinary data,
-//! where the whole range of squares would take over 130.
+//! A double is an integer times a power of two, so a sum of doubles is a long fixed-point number.
+//! The values of one group are nearly always of like magnitude. So a total holds 191 bits of that
+//! number in place, around the first value that it was given, and a row touches one cache line.
+//! Whatever falls outside them goes to a [superaccumulator](Bins) on the heap.
 
-use std::iter;
+use dashu_int::IBig;
 
-use num_bigint::BigInt;
-
-use super::{Dyadic, Specials, Total};
+use super::{Dyadic, Specials, Total, bins::Bins};
 use crate::value::double_of_key;
 
-const BIN_BITS: i32 = 32;
+const MANTISSA_BITS: i32 = f64::MANTISSA_DIGITS as i32;
+/// The bits that are held in place reach this far below the last bit of the first value.
+const MARGIN_BITS: i32 = 40;
+/// The base of a total that has had no value. Every exponent is far above it.
+const NO_BASE: i32 = -1 << 20;
 /// No bit of a total lies outside: squares run from 2^-2148 to 2^2048, and there may be 2^63.
 const LOWEST_BIT: i64 = -2148;
 const HIGHEST_BIT: i64 = 2048 + 63;
@@ -23,56 +24,64 @@ const MOST_WINDOW_VALUES: usize = 1 << 24;
 const WINDOW_BITS: i32 = 48;
 const WINDOW_FROM_VALUES: usize = 8;
 
-/// Σ `bins[i]` · 2^(32 · (`first` + i)).
-#[derive(Clone, Default)]
+/// (`near[0]` + `near[1]` · 2^64) · 2^`base` + `far`.
+#[derive(Clone)]
 pub struct Doubles {
-    bins: Box<[i128]>,
-    first: i32,
+    near: [i128; 2],
+    base: i32,
+    far: Option<Box<Bins>>,
+}
+
+impl Default for Doubles {
+    fn default() -> Self {
+        Self { near: [0; 2], base: NO_BASE, far: None }
+    }
 }
 
 impl Doubles {
     /// Adds `sum` · 2^`exponent`.
     #[inline]
     pub fn add_fixed_point(&mut self, sum: i128, exponent: i32) {
-        self.add_scaled(sum < 0, sum.unsigned_abs() as u64, exponent);
-        self.add_scaled(sum < 0, (sum.unsigned_abs() >> 64) as u64, exponent + 64);
+        if sum != 0 {
+            let zeros = sum.trailing_zeros();
+            let magnitude = sum.unsigned_abs() >> zeros;
+            let exponent = exponent + zeros as i32;
+            self.add_scaled(sum < 0, magnitude as u64, exponent);
+            self.add_scaled(sum < 0, (magnitude >> 64) as u64, exponent + 64);
+        }
     }
 
     /// Adds ±`magnitude` · 2^`exponent`.
     #[inline(always)]
     fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
-        if magnitude != 0 {
-            let amount = i128::from(magnitude) << exponent.rem_euclid(BIN_BITS);
-            self.add_to_bin(exponent.div_euclid(BIN_BITS), if negative { -amount } else { amount });
+        let offset = (exponent - self.base) as usize;
+        let amount = i128::from(magnitude) << (offset % 64);
+        let amount = if negative { -amount } else { amount };
+        match self.near.get_mut(offset / 64).and_then(|near| Some((near.checked_add(amount)?, near))) {
+            Some((sum, near)) => *near = sum,
+            None if magnitude == 0 => {}
+            None => self.make_room_and_add(negative, magnitude, exponent),
         }
     }
 
-    #[inline(always)]
-    fn add_to_bin(&mut self, bin: i32, amount: i128) {
-        let slot = self.bins.get_mut((bin - self.first) as usize);
-        match slot.and_then(|slot| Some((slot.checked_add(amount)?, slot))) {
-            Some((sum, slot)) => *slot = sum,
-            None => self.make_room_and_add(bin, amount),
-        }
-    }
-
-    /// The bin is missing, or full.
+    /// The total has no base yet, or the value lies outside the bits in place, or those are full.
     #[cold]
-    fn make_room_and_add(&mut self, bin: i32, amount: i128) {
-        if let Some(full) = self.bins.get_mut((bin - self.first) as usize) {
-            let low = |number: i128| i128::from(number as u32);
-            let carry = (*full >> BIN_BITS) + (amount >> BIN_BITS);
-            *full = low(*full) + low(amount);
-            return self.add_to_bin(bin + 1, carry);
+    fn make_room_and_add(&mut self, negative: bool, magnitude: u64, exponent: i32) {
+        if self.base == NO_BASE {
+            let top = exponent + magnitude.ilog2() as i32 + 1;
+            self.base = exponent.min(top - MANTISSA_BITS) - MARGIN_BITS;
+            return self.add_scaled(negative, magnitude, exponent);
         }
-        if self.bins.is_empty() {
-            self.first = bin;
+        if !(0..128).contains(&(exponent - self.base)) {
+            return self.far.get_or_insert_default().add_scaled(negative, magnitude, exponent);
         }
-        let zeros = |count: i32| iter::repeat_n(0, count.max(0) as usize);
-        let above = zeros(bin + 1 - self.first - self.bins.len() as i32);
-        self.bins = zeros(self.first - bin).chain(self.bins.iter().copied()).chain(above).collect();
-        self.first = self.first.min(bin);
-        self.bins[(bin - self.first) as usize] = amount;
+        // An amount is at most 2^127 − 2^63 in magnitude, so it fits beside what is left in a word that has carried.
+        let word = (exponent - self.base) as usize / 64;
+        let left = self.near[word] as i64;
+        let carry = (self.near[word] >> 64) - i128::from(left >> 63);
+        self.near[word] = left.into();
+        self.add_scaled(carry < 0, carry.unsigned_abs() as u64, self.base + 64 * (word as i32 + 1));
+        self.add_scaled(negative, magnitude, exponent);
     }
 }
 
@@ -86,7 +95,7 @@ impl Total for Doubles {
     type Value = i64;
     const HAS_SPECIALS: bool = true;
 
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, keys: &[i64]) -> Specials {
         let mut specials = Specials::default();
         // Nearly all values fall within one window of exponents, and are summed there in a register.
@@ -116,37 +125,51 @@ impl Total for Doubles {
     fn add_squares(&mut self, keys: &[i64]) {
         for double in keys.iter().map(|&key| double_of_key(key)).filter(|d| d.is_finite()) {
             let (magnitude, exponent) = split(double);
-            let (low, high) = magnitude.carrying_mul(magnitude, 0);
-            self.add_scaled(false, low, 2 * exponent);
-            self.add_scaled(false, high, 2 * exponent + 64);
+            if self.base == NO_BASE && magnitude != 0 {
+                self.base = 2 * exponent - MARGIN_BITS;
+            }
+            let square = u128::from(magnitude) * u128::from(magnitude);
+            self.add_scaled(false, square as u64 % (1 << MANTISSA_BITS), 2 * exponent);
+            self.add_scaled(false, (square >> MANTISSA_BITS) as u64, 2 * exponent + MANTISSA_BITS);
         }
     }
 
+    #[inline]
     fn merge(&mut self, other: &Self) {
-        for (bin, &amount) in (other.first..).zip(&other.bins).filter(|(_, amount)| **amount != 0) {
-            self.add_to_bin(bin, amount);
+        if self.base == NO_BASE {
+            return self.clone_from(other);
+        }
+        self.add_fixed_point(other.near[0], other.base);
+        self.add_fixed_point(other.near[1], other.base + 64);
+        if let Some(far) = &other.far {
+            self.far.get_or_insert_default().merge(far);
         }
     }
 
+    #[inline]
     fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.bins)
+        self.far.as_ref().map_or(0, |far| far.boxed_bytes())
     }
 
     fn to_dyadic(&self) -> Dyadic {
-        let mantissa = self.bins.iter().rfold(BigInt::ZERO, |above, bin| (above << BIN_BITS) + bin);
-        Dyadic::new(mantissa, (self.first * BIN_BITS).into()).shortest()
+        let mantissa = (IBig::from(self.near[1]) << 64) + self.near[0];
+        let near = Dyadic::new(mantissa, self.base.into()).shortest();
+        match &self.far {
+            Some(far) => (near + far.to_dyadic()).shortest(),
+            None => near,
+        }
     }
 
     fn from_dyadic(value: &Dyadic) -> Option<Self> {
         let value = value.clone().shortest();
         if value.exponent < LOWEST_BIT
-            || value.exponent + value.mantissa.bits() as i64 > HIGHEST_BIT
+            || value.exponent + value.bits() > HIGHEST_BIT
         {
             return None;
         }
         let mut total = Self::default();
         let exponents = (value.exponent as i32..).step_by(64);
-        for (digit, exponent) in value.mantissa.iter_u64_digits().zip(exponents) {
+        for (&digit, exponent) in value.digits().iter().zip(exponents) {
             total.add_scaled(value.is_negative(), digit, exponent);
         }
         Some(total)
@@ -155,6 +178,8 @@ impl Total for Doubles {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     #[test]
@@ -168,6 +193,26 @@ mod tests {
             }
             let many = total.to_dyadic();
             assert_eq!((many.mantissa, many.exponent), (one.mantissa, one.exponent + 200));
+        }
+    }
+
+    #[test]
+    fn the_largest_amounts_of_either_sign_are_summed_exactly_at_every_offset() {
+        let mut random = SmallRng::seed_from_u64(1);
+        for spread in [1, 64, 130, 300] {
+            for negative_share in [0.0, 0.5, 1.0] {
+                let mut total = Doubles::default();
+                let mut expected = Dyadic::default();
+                for _ in 0..3000 {
+                    let negative = random.random_bool(negative_share);
+                    let magnitude = [u64::MAX, 1 << 63, random.random()][random.random_range(0..3)];
+                    let exponent = random.random_range(0..spread);
+                    total.add_scaled(negative, magnitude, exponent);
+                    let amount = Dyadic::new(magnitude, exponent.into());
+                    expected = if negative { expected - amount } else { expected + amount };
+                }
+                assert!((total.to_dyadic() - expected).mantissa.is_zero());
+            }
         }
     }
 }

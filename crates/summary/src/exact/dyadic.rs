@@ -1,9 +1,11 @@
 //! An integer of any size times a power of two: its algebra, its one rounding, and its wire form.
+//!
+//! Every group passes through this form to be sent or finished. Its integers take no allocation up to
+//! 128 bits, which nearly all totals fit.
 
 use std::ops::{Add, Sub};
 
-use num_bigint::{BigInt, BigUint, Sign};
-use num_traits::ToPrimitive;
+use dashu_int::{IBig, Sign, UBig, ops::{BitTest, DivRem, UnsignedAbs}};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
@@ -18,13 +20,13 @@ const MOST_BITS: u64 = 8192;
 /// `mantissa` · 2^`exponent`.
 #[derive(Clone, Default)]
 pub struct Dyadic {
-    pub mantissa: BigInt,
+    pub mantissa: IBig,
     pub exponent: i64,
 }
 
 impl Dyadic {
     /// `mantissa` · 2^`exponent`.
-    pub fn new(mantissa: impl Into<BigInt>, exponent: i64) -> Self {
+    pub fn new(mantissa: impl Into<IBig>, exponent: i64) -> Self {
         Self { mantissa: mantissa.into(), exponent }
     }
 
@@ -37,13 +39,24 @@ impl Dyadic {
     }
 
     /// Its mantissa under an exponent that is no greater than its own.
-    fn mantissa_at(self, exponent: i64) -> BigInt {
-        self.mantissa << (self.exponent - exponent)
+    fn mantissa_at(self, exponent: i64) -> IBig {
+        self.mantissa << (self.exponent - exponent) as usize
     }
 
     /// Whether it is below zero.
     pub fn is_negative(&self) -> bool {
-        self.mantissa.sign() == Sign::Minus
+        self.mantissa.sign() == Sign::Negative
+    }
+
+    /// The magnitude of its mantissa, with the lowest 64 bits first.
+    pub fn digits(&self) -> &[u64] {
+        self.mantissa.as_sign_words().1
+    }
+
+    /// How many bits that magnitude has.
+    pub fn bits(&self) -> i64 {
+        let digits = self.digits();
+        digits.last().map_or(0, |top| 64 * digits.len() as i64 - i64::from(top.leading_zeros()))
     }
 
     /// Its square.
@@ -52,18 +65,17 @@ impl Dyadic {
     }
 
     /// The double nearest to the true quotient, with ties to even.
-    pub fn rounded_over(&self, divisor: &BigUint) -> Result<f64> {
-        let dividend = self.mantissa.magnitude();
-        if dividend.bits() == 0 {
+    pub fn rounded_over(&self, divisor: &UBig) -> Result<f64> {
+        if self.mantissa.is_zero() {
             return Ok(0.0);
         }
         // Scaled so that the whole quotient has 62 or 63 bits.
-        let scale = 62 + divisor.bits() as i64 - dividend.bits() as i64;
-        let (dividend, divisor) = (dividend << scale.max(0), divisor << (-scale).max(0));
-        let quotient = &dividend / &divisor;
-        let inexact = &quotient * divisor != dividend;
+        let scale = 62 + divisor.bit_len() as i64 - self.bits();
+        let dividend = (&self.mantissa).unsigned_abs() << scale.max(0) as usize;
+        let (quotient, remainder) = dividend.div_rem(divisor << (-scale).max(0) as usize);
         // A remainder only matters as the breaker of a tie, which the lowest bit can do as well.
-        let quotient = quotient.to_u64().expect("it has 63 bits at most") | u64::from(inexact);
+        let quotient = u64::try_from(quotient).expect("it has 63 bits at most");
+        let quotient = quotient | u64::from(!remainder.is_zero());
         let magnitude = nearest_double(quotient, self.exponent - scale)
             .ok_or_else(|| Error::new(Code::Overflow, "too large for DOUBLE PRECISION"))?;
         Ok(if self.is_negative() { -magnitude } else { magnitude })
@@ -75,9 +87,9 @@ impl Dyadic {
         let (mut lengths, mut short, mut long) = (Vec::new(), Vec::new(), Vec::new());
         for number in numbers {
             let before = long.len();
-            match number.mantissa.to_i64() {
-                Some(mantissa) => short.push(mantissa),
-                None => long.extend(number.mantissa.to_signed_bytes_le()),
+            match i64::try_from(&number.mantissa) {
+                Ok(mantissa) => short.push(mantissa),
+                Err(_) => long.extend_from_slice(&number.mantissa.to_le_bytes()),
             }
             lengths.push((long.len() - before) as i64);
         }
@@ -105,7 +117,7 @@ impl Dyadic {
             }
             Ok(match reader.raw(length as usize)? {
                 [] => Self::new(short.next().expect("one was read for each"), exponent),
-                long => Self::new(BigInt::from_signed_bytes_le(long), exponent),
+                long => Self::new(IBig::from_le_bytes(long), exponent),
             })
         };
         exponents.into_iter().zip(lengths).map(number).collect()
@@ -117,8 +129,10 @@ impl Dyadic {
 fn nearest_double(integer: u64, exponent: i64) -> Option<f64> {
     let bits = i64::from(integer.ilog2()) + 1;
     let last_place = (exponent + bits - PRECISION).max(LEAST_EXPONENT);
-    let unit = 1u128 << (last_place - exponent).min(bits + 1);
-    let (kept, lost) = (u128::from(integer) / unit, u128::from(integer) % unit);
+    let lost_bits = (last_place - exponent).min(bits + 1);
+    let unit = 1u128 << lost_bits;
+    let kept = u128::from(integer) >> lost_bits;
+    let lost = u128::from(integer) & (unit - 1);
     let rounded = kept + u128::from(2 * lost + kept % 2 > unit);
     // The mantissa's leading 1, and a carry out of it, run over into the exponent as they should.
     let double = (((last_place - LEAST_EXPONENT) as u128) << (PRECISION - 1)) + rounded;

@@ -3,7 +3,7 @@
 //! The square of an `i64` is at most 2^126, so 2^63 of them fit in 192 bits with a sign. For an
 //! `i128` the same takes 320. Nothing needs checking on the way, and only a result can overflow.
 
-use num_bigint::BigInt;
+use dashu_int::IBig;
 
 use super::{Dyadic, Specials, Total};
 use crate::value::{Raw, Value};
@@ -77,19 +77,16 @@ where
     }
 
     fn to_dyadic(&self) -> Dyadic {
-        let low = self.0[0] as i64;
-        if self.0[1..].iter().all(|&limb| limb == (low >> 63) as u64) {
-            return Dyadic::new(low, 0);
-        }
-        Dyadic::new(BigInt::from_signed_bytes_le(self.0.map(u64::to_le_bytes).as_flattened()), 0)
+        let wide = || IBig::from_le_bytes(self.0.map(u64::to_le_bytes).as_flattened());
+        Dyadic::new(self.to_i128().map_or_else(wide, IBig::from), 0)
     }
 
     fn from_dyadic(value: &Dyadic) -> Option<Self> {
         let mut total = Self::default();
-        if value.exponent != 0 || value.mantissa.bits() >= 64 * LIMBS as u64 {
+        if value.exponent != 0 || value.bits() >= 64 * LIMBS as i64 {
             return None;
         }
-        total.0.iter_mut().zip(value.mantissa.iter_u64_digits()).for_each(|(limb, d)| *limb = d);
+        total.0.iter_mut().zip(value.digits()).for_each(|(limb, &digit)| *limb = digit);
         if value.is_negative() {
             total.0 = total.0.map(|limb| !limb);
             total.add_signed(1);

@@ -4,6 +4,7 @@
 //! change with the tree. Here a [`Total`] takes every value, or its square, without loss. It is
 //! read out as a [`Dyadic`], on which the statistics are plain algebra, rounded once at the end.
 
+mod bins;
 mod doubles;
 mod dyadic;
 mod fixed_point;
@@ -13,8 +14,6 @@ pub use doubles::Doubles;
 pub use dyadic::Dyadic;
 pub use fixed_point::FixedPointSums;
 pub use integers::{NarrowIntegers, WideIntegers};
-
-use num_traits::ToPrimitive;
 
 use crate::value::{Raw, Value};
 
@@ -47,7 +46,7 @@ pub trait Total: Default + Clone + Send + Sync + 'static {
 
     /// Its value, if it is an integer that fits.
     fn to_i128(&self) -> Option<i128> {
-        self.to_dyadic().mantissa.to_i128()
+        self.to_dyadic().mantissa.try_into().ok()
     }
 
     /// Its value.

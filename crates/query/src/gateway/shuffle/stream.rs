@@ -22,7 +22,7 @@ use tokio::{
 use super::Shuffle;
 use crate::{
     Edge,
-    merger::read_rows,
+    merger::{read_rows, write_rows},
     messages::{MergeSlice, Merged, Piece, Probe},
     slice::Slice,
     tree::Tree,
@@ -40,12 +40,21 @@ struct Outflow {
     under_way: VecDeque<oneshot::Receiver<Result<Finished>>>,
     /// Of the slices so far.
     pulled_bytes: usize,
-    row_bytes: usize,
+    rows: usize,
+    /// Of those that came encoded. They show what a row costs on the wire.
+    encoded_bytes: usize,
+    encoded_rows: usize,
 }
 
 struct Finished {
-    rows: Bytes,
+    rows: SliceRows,
     pulled_bytes: usize,
+}
+
+enum SliceRows {
+    Encoded(Bytes),
+    /// The gateway chose to merge the slice itself, so its rows never travel.
+    Plain(RecordBatch),
 }
 
 pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> Rows {
@@ -55,7 +64,9 @@ pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> R
         waiting: slices.into_iter().enumerate(),
         under_way: VecDeque::new(),
         pulled_bytes: 0,
-        row_bytes: 0,
+        rows: 0,
+        encoded_bytes: 0,
+        encoded_rows: 0,
     };
     let in_batches = |rows: RecordBatch| {
         let starts = (0..rows.num_rows()).step_by(ROWS_PER_BATCH);
@@ -68,10 +79,12 @@ pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> R
 
 impl Outflow {
     async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
-        let (ahead, is_spread) = match self.row_bytes {
+        let tree = self.shuffle.gateway.tree.clone();
+        let row_bytes = self.rows as f64 * self.encoded_bytes as f64 / self.encoded_rows.max(1) as f64;
+        let (ahead, is_spread) = match self.encoded_bytes {
             0 => (1, true),
-            rows if self.pulled_bytes > 2 * rows => (AHEAD_SPREAD, true),
-            _ => (AHEAD_HERE, false),
+            _ if self.pulled_bytes as f64 > 2.0 * row_bytes => (AHEAD_SPREAD, true),
+            _ => (AHEAD_HERE.min(tree.memory.merging.count()), false),
         };
         while self.under_way.len() < ahead
             && let Some((nth, slice)) = self.waiting.next()
@@ -82,11 +95,20 @@ impl Outflow {
         let stopping = |_| Error::unavailable("this node is stopping");
         let Finished { rows, pulled_bytes } = first.await.map_err(stopping)??;
         self.pulled_bytes += pulled_bytes;
-        self.row_bytes += rows.len();
-        let (plan, tree) = (self.shuffle.plan.clone(), &self.shuffle.gateway.tree);
-        let limit_bytes = tree.config.groups_budget_bytes;
-        let read = move || read_rows(&plan, Reader::with_limit(&rows, limit_bytes));
-        Ok(Some((tree.host.compute(read).await?, self)))
+        let rows = match rows {
+            SliceRows::Plain(rows) => rows,
+            SliceRows::Encoded(bytes) => {
+                self.encoded_bytes += bytes.len();
+                let plan = self.shuffle.plan.clone();
+                let limit_bytes = tree.config.groups_budget_bytes;
+                let read = move || read_rows(&plan, Reader::with_limit(&bytes, limit_bytes));
+                let rows = tree.host.compute(read).await?;
+                self.encoded_rows += rows.num_rows();
+                rows
+            }
+        };
+        self.rows += rows.num_rows();
+        Ok(Some((rows, self)))
     }
 
     /// In a task of its own, so that a client that is slow to read holds up no turn on any node.
@@ -118,6 +140,11 @@ impl Shuffle {
         let mut request = MergeSlice { ticket, task, sources, slice, is_patient: false };
         // Any other node can merge the slice, and at worst this one does.
         let hasty = Tree { hedger: tree.hedger.hasty(), ..tree.clone() };
+        // Many slices are under way when they are meant for mergers, and only encoded are they small.
+        let pack: fn(_) -> _ = match nth {
+            Some(_) => |rows| write_rows(rows).map(SliceRows::Encoded),
+            None => |rows| Ok(SliceRows::Plain(rows)),
+        };
         loop {
             let holders = self.lease.holders.lock().clone();
             let source = |it: &Piece| (it.partition, it.span.through, holders[&it.partition]);
@@ -126,11 +153,14 @@ impl Shuffle {
             let merger = nth.filter(|_| tree.silent_sources(&request).is_empty());
             let merger = merger.and_then(|nth| self.merger(nth));
             let merged = match merger {
-                None => tree.merge_slice(self.plan.clone(), &request).await?,
+                None => tree.merge_slice(self.plan.clone(), &request, pack).await?,
                 Some(merger) => match hasty.call(&[merger], &request, Probe(None)).await {
                     Ok((merged, edge)) => {
                         self.stats.costs().edges.push(edge);
-                        merged
+                        match merged {
+                            Merged::Rows { rows, pulled_bytes } => Merged::Rows { rows: SliceRows::Encoded(rows), pulled_bytes },
+                            Merged::Lost(lost) => Merged::Lost(lost),
+                        }
                     }
                     Err(error) if error.code.is_retryable() => {
                         self.mergers.lock().retain(|&other| other != merger);

@@ -102,7 +102,7 @@ impl Fold for KeyScan {
         self.check_limit().map(|()| Appetite::More)
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         let dictionary = self.dictionary.clone();
         Ok(Some(Self { dictionary, slot: self.slot.clone(), seen: Seen::default(), ..*self }))
     }

@@ -13,7 +13,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 use tokio::time::{Instant, timeout};
 
-use self::runs::Runs;
+use self::runs::{Run, Runs};
 use super::{Worker, export::Export, folder::Folder};
 use crate::{
     fold::Cells,
@@ -43,7 +43,8 @@ impl Room {
             Self::InMemory(grant) => grant.resize(cells.heap_bytes()),
             Self::OnDisk { run_bytes, .. } if cells.heap_bytes() < *run_bytes => Ok(()),
             Self::OnDisk { runs, host, .. } => {
-                runs.write().write(&std::mem::replace(cells, folder.empty()?), host.random())
+                let run = Run::of(&std::mem::replace(cells, folder.empty()?), host.random())?;
+                runs.write().append(run)
             }
         }
     }
@@ -122,7 +123,7 @@ impl Worker {
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let (bytes, spilled) = (last.heap_bytes(), runs.clone());
-        self.tree.shuffle_step(bytes, move || spilled.write().write(&last, salt)).await?;
+        self.tree.shuffle_step(bytes, move || Run::of(&last, salt).and_then(|run| spilled.write().append(run))).await?;
         let runs = self.condensed(&runs, &export).await?.unwrap_or(runs);
         let parked = Arc::new(Parked { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
@@ -153,7 +154,8 @@ impl Worker {
             let step = move || {
                 let mut cells = from.read().read(&export.folder, &slice, &memory)?;
                 export.trim_tail(&mut cells)?;
-                into.write().write(&cells, salt)
+                let run = Run::of(&cells, salt)?;
+ into.write().append(run)
             };
             match self.tree.shuffle_step(share_bytes, step).await {
                 Err(error) if error.code == Code::TooLarge => return Ok(None),

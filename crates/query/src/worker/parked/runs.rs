@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     fold::{Cells, Selection},
     memory::Memory,
+    plan::GroupPlan,
     slice::{Sample, Slice, sort_keys},
     worker::folder::Folder,
 };
@@ -21,13 +23,14 @@ use crate::{
 /// Nothing in it outlives its process, so it has no format to keep.
 pub const FOLDER: &str = "spill";
 /// A slice reads a page too many from each run, so pages are small.
-const PAGE_GROUPS: usize = 256;
+const PAGE_GROUPS: usize = 512;
 const PAGE_BYTES: usize = 256 << 10;
 
 pub struct Runs {
     file: Arc<dyn File>,
     file_bytes: u64,
-    runs: Vec<Vec<Page>>,
+    /// Where each run begins in the file, and its pages.
+    runs: Vec<(u64, Vec<Page>)>,
     /// One for each run.
     pub samples: Vec<Sample>,
 }
@@ -36,9 +39,63 @@ struct Page {
     /// Sort keys.
     first: Bytes,
     last: Bytes,
+    /// From the start of its run.
     offset: u64,
     bytes: usize,
     checksum: u64,
+}
+
+/// A run that has yet to be written. Several cores can each make one, and then take turns at the file.
+pub struct Run {
+    bytes: Vec<u8>,
+    pages: Vec<Page>,
+    sample: Sample,
+}
+
+impl Run {
+    pub fn of(cells: &Cells, salt: u64) -> Result<Self> {
+        let groups = cells.keys().sorted();
+        let sizes: Vec<usize> = groups.iter().map(|&group| cells.bytes_of(group)).collect();
+        let sample = Sample::draw(&sizes, salt, |places| {
+            cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
+        })?;
+        let mut run = Self { bytes: Vec::new(), pages: Vec::new(), sample };
+
+        // A small group is kept as its rows, so that it can still be sent as those.
+        let is_small = |group: &usize| cells.is_small(*group, u32::MAX);
+        let rows = cells.rows_of(&groups.iter().copied().filter(is_small).collect::<Vec<_>>())?;
+        let mut start = 0;
+        let mut page_bytes = 0;
+        let mut first_row = 0;
+        for end in 1..=groups.len() {
+            page_bytes += sizes[end - 1];
+            if end - start < PAGE_GROUPS && page_bytes < PAGE_BYTES && end < groups.len() {
+                continue;
+            }
+            let (small, hot): (Vec<_>, Vec<_>) =
+                groups[start..end].iter().copied().partition(is_small);
+            let count: u32 = small.iter().filter_map(|&group| cells.tail()?.rows_in(group)).sum();
+            let rows: Vec<_> = rows.iter().map(|it| it.slice(first_row, count as usize)).collect();
+            let mut out = Writer::for_scans();
+            cells.write(&hot, &mut out)?;
+            Selection::write_input(&rows, &mut out)?;
+            run.push(&cells.keys().columns(&[groups[start], groups[end - 1]])?, &out.into_bytes())?;
+            start = end;
+            page_bytes = 0;
+            first_row += count as usize;
+        }
+        Ok(run)
+    }
+
+    /// `ends` has the page's first key and its last.
+    fn push(&mut self, ends: &[ArrayRef], page: &[u8]) -> Result<()> {
+        let ends = sort_keys(ends)?;
+        let [first, last] = [0, 1].map(|at| Bytes::copy_from_slice(ends.row(at).data()));
+        let offset = self.bytes.len() as u64;
+        self.pages.push(Page { first, last, offset, bytes: page.len(), checksum: xxh3_64(page) });
+        self.bytes.extend_from_slice(page);
+        Ok(())
+    }
 }
 
 impl Runs {
@@ -55,56 +112,26 @@ impl Runs {
         Sample::total_bytes(&self.samples) as usize
     }
 
-    pub fn write(&mut self, cells: &Cells, salt: u64) -> Result<()> {
-        let groups = cells.keys().sorted();
-        let sizes: Vec<usize> = groups.iter().map(|&group| cells.bytes_of(group)).collect();
-        self.samples.push(Sample::draw(&sizes, salt, |places| {
-            cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
-        })?);
-
-        // A small group is kept as its rows, so that it can still be sent as those.
-        let is_small = |group: &usize| cells.is_small(*group, u32::MAX);
-        let rows = cells.rows_of(&groups.iter().copied().filter(is_small).collect::<Vec<_>>())?;
-        let (mut pages, mut start, mut page_bytes, mut first_row) = (Vec::new(), 0, 0, 0);
-        for end in 1..=groups.len() {
-            page_bytes += sizes[end - 1];
-            if end - start < PAGE_GROUPS && page_bytes < PAGE_BYTES && end < groups.len() {
-                continue;
-            }
-            let (small, hot): (Vec<_>, Vec<_>) =
-                groups[start..end].iter().copied().partition(is_small);
-            let count: u32 = small.iter().filter_map(|&group| cells.tail()?.rows_in(group)).sum();
-            let rows: Vec<_> = rows.iter().map(|it| it.slice(first_row, count as usize)).collect();
-            let mut out = Writer::for_scans();
-            cells.write(&hot, &mut out)?;
-            Selection::write_input(&rows, &mut out)?;
-            pages.push(self.append(cells, [groups[start], groups[end - 1]], out)?);
-            (start, page_bytes, first_row) = (end, 0, first_row + count as usize);
-        }
-        self.runs.push(pages);
+    pub fn append(&mut self, Run { bytes, pages, sample }: Run) -> Result<()> {
+        self.file.write_at(self.file_bytes, &bytes)?;
+        self.runs.push((self.file_bytes, pages));
+        self.samples.push(sample);
+        self.file_bytes += bytes.len() as u64;
         Ok(())
-    }
-
-    fn append(&mut self, cells: &Cells, ends: [usize; 2], page: Writer) -> Result<Page> {
-        let (page, offset) = (page.into_bytes(), self.file_bytes);
-        self.file.write_at(offset, &page)?;
-        self.file_bytes += page.len() as u64;
-        let ends = sort_keys(&cells.keys().columns(&ends)?)?;
-        let [first, last] = [0, 1].map(|at| Bytes::copy_from_slice(ends.row(at).data()));
-        Ok(Page { first, last, offset, bytes: page.len(), checksum: xxh3_64(&page) })
     }
 
     /// The groups of a slice, from all runs.
     pub fn read(&self, folder: &Folder, slice: &Slice, memory: &Memory) -> Result<Cells> {
         let mut cells = folder.empty()?;
-        for run in &self.runs {
+        for (start, run) in &self.runs {
             let pages = &run[run.partition_point(|page| slice.starts_after(&page.last))..];
             for page in pages.iter().take_while(|page| !slice.ends_before(&page.first)) {
-                let bytes = self.file.read_at(page.offset, page.bytes)?;
+                let bytes = self.file.read_at(start + page.offset, page.bytes)?;
                 if xxh3_64(&bytes) != page.checksum {
                     return Err(Error::corrupt("groups that were spilled have been damaged"));
                 }
-                read_page(&mut cells, folder, slice, Reader::new(&bytes))?;
+                let is_cut = slice.starts_after(&page.first) || slice.ends_before(&page.last);
+                read_page(&mut cells, folder, is_cut.then_some(slice), Reader::new(&bytes))?;
                 memory.check_slice(cells.heap_bytes())?;
             }
         }
@@ -112,15 +139,22 @@ impl Runs {
     }
 }
 
-fn read_page(cells: &mut Cells, folder: &Folder, slice: &Slice, mut page: Reader) -> Result<()> {
-    let (types, selection) = (&folder.plan.types, &folder.plan.selection);
-    cells.read(types, &mut page, |keys| slice.pick(keys))?;
-    let rows = selection.read_input(&mut page)?;
-    if rows.num_rows() > 0 {
+/// Merges in a page's groups: all of them, or only those of a slice.
+fn read_page(cells: &mut Cells, folder: &Folder, slice: Option<&Slice>, mut page: Reader) -> Result<()> {
+    let GroupPlan { types, selection, .. } = &*folder.plan;
+    let pick = |keys: &[ArrayRef]| match slice {
+        Some(slice) if !keys[0].is_empty() => slice.pick(keys),
+        _ => Ok(Vec::from_iter(0..keys[0].len())),
+    };
+    cells.read(types, &mut page, pick)?;
+    let mut rows = selection.read_input(&mut page)?;
+    if rows.num_rows() == 0 {
+        return Ok(());
+    }
+    if let Some(slice) = slice {
         let picked = slice.pick(&selection.apply(&rows)?.columns[..types.keys.len()])?;
         // The rows are in the order of their keys, so those of a slice lie together.
-        folder
-            .add_kept_rows(cells, &rows.slice(picked.first().map_or(0, |&at| at), picked.len()))?;
+        rows = rows.slice(picked.first().map_or(0, |&at| at), picked.len());
     }
-    Ok(())
+    folder.add_kept_rows(cells, &rows)
 }

@@ -254,7 +254,7 @@ impl Fold for DeltaFold {
         self.check_limit().map(|()| Appetite::More)
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(Some(Self { folder: self.folder.clone(), cells: self.folder.empty()?, ..*self }))
     }
 

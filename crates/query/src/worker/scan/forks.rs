@@ -5,8 +5,9 @@
 //! up only its own morsel. A fork stops when it finds no more rows, when it is full, or when other
 //! long scans have come, for they all get equal shares of the cores.
 //!
-//! Absorbing is done on one core, and for a group costs about what folding a row does. So a fork pays
-//! only if it has read several rows for each group. After one that has not, the scan goes on alone.
+//! Each fork builds its own table of the same groups, and absorbing a group costs about what folding a
+//! row does. So a fork pays only if it reads several rows for each group. It is started only if its
+//! share of the rows that are left promises that, and after one that has not paid the scan goes on alone.
 
 use std::{mem, pin::pin, sync::atomic::Ordering::Relaxed};
 
@@ -17,15 +18,15 @@ use tallyfold_store::Morsels;
 use super::{Appetite, Done, Fold, SLICE_ROWS, Scanner, step};
 
 /// Absorbing a larger one would keep a core from other work for too long.
-const LARGEST_FORK_BYTES: usize = 16 << 20;
+const LARGEST_FORK_BYTES: usize = 64 << 20;
 /// A full fork has paid if it took no more memory than this for each unit of its work.
 const BYTES_PER_WORK: usize = 2;
-/// Each fork builds its own table of the same groups. So a fold that is not small is forked only once it
-/// has done this much work for each of its bytes.
+/// A fold that is not small is forked only if each core will have this much work for each of its bytes.
 const SMALL_FOLD_BYTES: usize = 1 << 20;
-const WORK_PER_FORKED_BYTE: usize = 8;
-/// Each row may begin a group, so a fork that may soon be full takes only this many at a time.
-const CAUTIOUS_ROWS: usize = 8192;
+const WORK_PER_FORKED_BYTE: u64 = 2;
+/// Each row may begin a group of about this size, so a fork that is nearly full takes few at a time.
+const GROUP_BYTES: usize = 256;
+const FEWEST_SLICE_ROWS: usize = 8192;
 
 struct Fork<F> {
     fold: F,
@@ -70,16 +71,17 @@ impl<'a, F: Fold> Forks<'a, F> {
 
     /// Starts as many more as there are cores, memory and morsels for.
     pub fn spread(&mut self, first: &F) -> Result<()> {
-        let worth_bytes = SMALL_FOLD_BYTES.max(self.done.work as usize / WORK_PER_FORKED_BYTE);
-        if self.done.work < self.scanner.config.long_work || first.heap_bytes() > worth_bytes {
+        let share = self.work_left() / self.scanner.host.background_width() as u64;
+        if first.heap_bytes() > SMALL_FOLD_BYTES.max((share / WORK_PER_FORKED_BYTE) as usize) {
             return Ok(());
         }
         if !mem::replace(&mut self.has_claim, true) {
             self.scanner.long_scans.fetch_add(1, Relaxed);
         }
-        let free = self.most().saturating_sub(self.running.len() + self.stopped.len());
+        let busy = (self.work_left() / self.scanner.config.step_work) as usize;
+        let free = self.most().min(busy).saturating_sub(self.running.len() + self.stopped.len());
         for _ in 0..free.min(self.morsels.waiting().saturating_sub(1)) {
-            let Some(fold) = first.fork()? else { break };
+            let Some(fold) = first.fork(self.full_bytes())? else { break };
             self.start(Fork { fold, work: 0 });
         }
         Ok(())
@@ -108,10 +110,15 @@ impl<'a, F: Fold> Forks<'a, F> {
     }
 
     fn most(&self) -> usize {
-        let Scanner { host, config, long_scans, .. } = self.scanner;
+        let Scanner { host, long_scans, .. } = self.scanner;
         let cores = host.background_width() / long_scans.load(Relaxed);
-        let earned = (self.done.work / config.long_work) as usize;
-        if self.are_groups_many { 0 } else { earned.min(cores.saturating_sub(1)) }
+        if self.are_groups_many { 0 } else { cores.saturating_sub(1) }
+    }
+
+    /// About the most work that is left, if the other rows take as much as those so far.
+    fn work_left(&self) -> u64 {
+        let rows_left = self.morsels.most_rows().saturating_sub(self.done.rows);
+        (rows_left as f64 * self.done.work as f64 / self.done.rows.max(1) as f64) as u64
     }
 
     fn full_bytes(&self) -> usize {
@@ -136,12 +143,10 @@ impl<'a, F: Fold> Forks<'a, F> {
             (self.morsels.clone(), config.step_work, self.full_bytes());
         let step = move || {
             let (done, appetite) = step(&morsels, step_work, |tile| {
-                let heap_bytes = fork.fold.heap_bytes();
-                let has_room = fork.work > 0 && heap_bytes < full_bytes / 4;
-                if heap_bytes > full_bytes {
+                let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
                     return Ok(Appetite::Enough);
-                }
-                fork.fold.add(tile, if has_room { SLICE_ROWS } else { CAUTIOUS_ROWS })
+                };
+                fork.fold.add(tile, (room_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
             })?;
             Ok((fork, done, appetite))
         };

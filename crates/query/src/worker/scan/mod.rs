@@ -32,7 +32,7 @@ pub struct ScanConfig {
     /// A few milliseconds of work.
     pub step_work: u64,
     /// A scan of less is over too soon to hurt others, and on a busy machine would wait long for a
-    /// core. One of more may take another core each time that it has done so much. At least 1.
+    /// core. One of more may take other cores too. At least 1.
     pub long_work: u64,
     /// The memory for what all scans fold on those other cores.
     pub forks_budget_bytes: usize,
@@ -63,8 +63,9 @@ pub enum Appetite {
 pub trait Fold: Sized + Send + 'static {
     /// Takes some or all of a tile's rows. It must grow by no more than `most_rows` rows could make it.
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite>;
-    /// One like it that has seen no rows, unless it may have enough before the end.
-    fn fork(&self) -> Result<Option<Self>>;
+    /// One like it that has seen no rows, unless it may have enough before the end. It will be stopped
+    /// once it takes more than `full_bytes`.
+    fn fork(&self, full_bytes: usize) -> Result<Option<Self>>;
     /// Takes in all that a fork has seen.
     fn absorb(&mut self, fork: Self) -> Result<()>;
     fn heap_bytes(&self) -> usize;

@@ -31,7 +31,7 @@ impl Fold for Numbers {
         Ok(Appetite::More)
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(Some(Self { each_bytes: self.each_bytes, ..Self::default() }))
     }
 

@@ -1,0 +1,83 @@
+//! The distinct values of one column of a key, numbered in order of arrival. NULL is one of them.
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use tallyfold_codec::is_uniform;
+use tallyfold_model::Result;
+
+use super::{integers::Integers, others::Others, texts::Texts};
+
+pub enum ColumnValues {
+    Integers(Integers),
+    Texts(Texts),
+    Others(Others),
+}
+
+/// Evaluates an expression on whichever form the values have.
+macro_rules! in_any_form {
+    ($column:expr, $values:ident => $expression:expr) => {
+        match $column {
+            Self::Integers($values) => $expression,
+            Self::Texts($values) => $expression,
+            Self::Others($values) => $expression,
+        }
+    };
+}
+
+impl ColumnValues {
+    pub fn new(data_type: &DataType) -> Result<Self> {
+        use DataType::{Boolean, Date32, Int32, Int64, Timestamp, Utf8};
+        Ok(match data_type {
+            Boolean | Int32 | Int64 | Date32 | Timestamp(..) => Self::Integers(Integers::new(data_type)),
+            Utf8 => Self::Texts(Texts::default()),
+            _ => Self::Others(Others::new(data_type)?),
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        in_any_form!(self, values => values.len())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        in_any_form!(self, values => values.heap_bytes())
+    }
+
+    /// About the memory that one value takes.
+    pub fn bytes_of(&self, number: usize) -> usize {
+        match self {
+            Self::Integers(_) => size_of::<i64>(),
+            Self::Texts(values) => values.bytes_of(number),
+            Self::Others(values) => values.bytes_of(number),
+        }
+    }
+
+    /// The number of each row's value, adding those that are new.
+    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
+        once_if_uniform(column, |column| in_any_form!(self, values => values.number(column)))
+    }
+
+    /// The number of each row's value, or else [`super::ABSENT`].
+    pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
+        once_if_uniform(column, |column| in_any_form!(self, values => values.search(column)))
+    }
+
+    /// The values with these numbers.
+    pub fn array(&self, numbers: &[usize]) -> Result<ArrayRef> {
+        in_any_form!(self, values => values.array(numbers))
+    }
+
+    /// Puts numbers in the order of their values, with NULL first.
+    pub fn sort(&self, numbers: &mut [usize]) {
+        in_any_form!(self, values => values.sort(numbers))
+    }
+}
+
+/// A batch tends to have one district and one hour, and then only its first row is looked up.
+fn once_if_uniform(
+    column: &ArrayRef,
+    look_up: impl FnOnce(&ArrayRef) -> Result<Vec<u32>>,
+) -> Result<Vec<u32>> {
+    if column.len() > 1 && is_uniform(column) {
+        return Ok(look_up(&column.slice(0, 1))?.repeat(column.len()));
+    }
+    look_up(column)
+}

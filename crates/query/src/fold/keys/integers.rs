@@ -1,0 +1,221 @@
+//! Values that are integers of up to 64 bits, as ids, dates and times are.
+//!
+//! Values that fill a good part of their range index an array. Others are hashed. Those tend to come
+//! again in the order in which they were numbered, with a few left out. Reading on from the last one
+//! then finds the next, and spares the two cache misses of a large hash table.
+
+use std::iter;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, Int64Array},
+    compute::cast,
+    datatypes::{DataType, Int64Type},
+};
+use tallyfold_model::Result;
+
+use super::index::{ABSENT, Index, mix};
+use crate::error::OrModelError;
+
+/// An array is made once the values fill one in so many places of their range.
+const PLACES_PER_VALUE: u64 = 2;
+/// A smaller hash table stays in the cache.
+const TRAIL_FROM_VALUES: usize = 4096;
+/// How many values are read before the hash table is asked. With 48, sparse keys were slower for it.
+const NEAR: usize = 3;
+/// A value that does not lie near costs as much as this many that do have saved.
+const MISS: usize = 3;
+
+pub struct Integers {
+    data_type: DataType,
+    /// By number. NULL's place holds a 0.
+    values: Vec<i64>,
+    /// The number of NULL, or else [`ABSENT`].
+    null: u32,
+    least: i64,
+    greatest: i64,
+    lookup: Lookup,
+}
+
+enum Lookup {
+    /// The numbers of `base`, `base` + 1 and so on.
+    Dense { base: i64, numbers: Vec<u32> },
+    Hashed(Index),
+}
+
+impl Integers {
+    pub fn new(data_type: &DataType) -> Self {
+        Self {
+            data_type: data_type.clone(),
+            values: Vec::new(),
+            null: ABSENT,
+            least: i64::MAX,
+            greatest: i64::MIN,
+            lookup: Lookup::Hashed(Index::default()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.values.capacity() * size_of::<i64>()
+            + match &self.lookup {
+                Lookup::Dense { numbers, .. } => size_of_val(&numbers[..]),
+                Lookup::Hashed(index) => index.heap_bytes(),
+            }
+    }
+
+    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
+        let column = widened(column)?;
+        let mut numbers = self.find_each(&column);
+        for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
+            let value = column.is_valid(row).then(|| column.value(row));
+            *number = match value.map_or(self.null, |value| self.find(value)) {
+                ABSENT => self.push(value),
+                added_by_an_earlier_row => added_by_an_earlier_row,
+            };
+        }
+        if matches!(self.lookup, Lookup::Hashed(_)) && self.fill_one_in(PLACES_PER_VALUE) {
+            self.lookup = self.dense();
+        }
+        Ok(numbers)
+    }
+
+    pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
+        Ok(self.find_each(&widened(column)?))
+    }
+
+    fn find_each(&self, column: &Int64Array) -> Vec<u32> {
+        let values = column.values();
+        let mut numbers = match &self.lookup {
+            Lookup::Dense { base, numbers } => {
+                values.iter().map(|&value| number_in(numbers, *base, value)).collect()
+            }
+            Lookup::Hashed(index) => {
+                let mut numbers = self.follow(values);
+                let rest = &values[numbers.len()..];
+                let hashes = Vec::from_iter(rest.iter().map(|&value| mix(value as u64)));
+                numbers.extend(index.find_each(&hashes, |row, number| self.is(number, rest[row])));
+                numbers
+            }
+        };
+        if let Some(nulls) = column.nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| numbers[row] = self.null);
+        }
+        numbers
+    }
+
+    /// The numbers of the first values, for as long as each mostly lies just beyond the one before.
+    fn follow(&self, values: &[i64]) -> Vec<u32> {
+        let mut numbers = Vec::with_capacity(values.len());
+        let mut trust = if self.len() < TRAIL_FROM_VALUES { 0 } else { 8 * MISS };
+        let mut last = 0;
+        while let Some(&value) = values.get(numbers.len()).filter(|_| trust > 0) {
+            let near = (last..self.len()).take(1 + NEAR).find(|&number| self.is(number, value));
+            trust = if near.is_some() { trust + 1 } else { trust.saturating_sub(MISS) };
+            let number = near.map_or_else(|| self.find(value), |number| number as u32);
+            numbers.push(number);
+            if number != ABSENT {
+                // The series of a block come in the same order in each of its tiles.
+                let after = number as usize + 1;
+                let end = if self.null > number { self.len().min(self.null as usize) } else { self.len() };
+                let pairs = iter::zip(&values[numbers.len()..], &self.values[after..end]);
+                let stretch = pairs.take_while(|(value, known)| value == known).count();
+                numbers.extend(after as u32..(after + stretch) as u32);
+                trust += stretch;
+                last = number as usize + stretch;
+            }
+        }
+        numbers
+    }
+
+    #[inline(always)]
+    fn is(&self, number: usize, value: i64) -> bool {
+        self.values[number] == value && number != self.null as usize
+    }
+
+    #[inline(always)]
+    fn find(&self, value: i64) -> u32 {
+        match &self.lookup {
+            Lookup::Dense { base, numbers } => number_in(numbers, *base, value),
+            Lookup::Hashed(index) => index.find(mix(value as u64), |number| self.is(number, value)),
+        }
+    }
+
+    fn push(&mut self, value: Option<i64>) -> u32 {
+        let number = self.len() as u32;
+        self.values.push(value.unwrap_or(0));
+        match value {
+            Some(value) => {
+                self.least = self.least.min(value);
+                self.greatest = self.greatest.max(value);
+            }
+            None => self.null = number,
+        }
+        let hash_of = |known: usize| mix(self.values[known] as u64);
+        match (&mut self.lookup, value) {
+            (Lookup::Hashed(index), _) => _ = index.push(hash_of(number as usize), hash_of),
+            (Lookup::Dense { .. }, None) => {}
+            (Lookup::Dense { base, numbers }, Some(value)) => {
+                if let Some(place) = numbers.get_mut(value.wrapping_sub(*base) as usize) {
+                    *place = number;
+                } else if self.fill_one_in(2 * PLACES_PER_VALUE) {
+                    // The bar is lower than for making an array, so that the forms do not take turns.
+                    self.lookup = self.dense();
+                } else {
+                    self.lookup = Lookup::Hashed(Index::of(self.len(), self.len(), &hash_of));
+                }
+            }
+        }
+        number
+    }
+
+    /// Whether the values fill one in so many places of their range.
+    fn fill_one_in(&self, places: u64) -> bool {
+        self.greatest.abs_diff(self.least) < places * self.len() as u64
+    }
+
+    /// An array with some room at either end. It may wrap around from the greatest integer to the least.
+    fn dense(&self) -> Lookup {
+        let range = self.greatest.abs_diff(self.least) as usize + 1;
+        let room = range / 8;
+        let base = self.least.wrapping_sub(room as i64);
+        let mut numbers = vec![ABSENT; range + 2 * room];
+        for (number, value) in (0..).zip(&self.values).filter(|(number, _)| *number != self.null) {
+            numbers[value.wrapping_sub(base) as usize] = number;
+        }
+        Lookup::Dense { base, numbers }
+    }
+
+    fn value(&self, number: usize) -> Option<i64> {
+        (number != self.null as usize).then(|| self.values[number])
+    }
+
+    pub fn array(&self, numbers: &[usize]) -> Result<ArrayRef> {
+        let values: Int64Array = match self.null {
+            ABSENT => Int64Array::from_iter_values(numbers.iter().map(|&number| self.values[number])),
+            _ => numbers.iter().map(|&number| self.value(number)).collect(),
+        };
+        cast(&values, &self.data_type).or_model()
+    }
+
+    pub fn sort(&self, numbers: &mut [usize]) {
+        let word = |&number: &usize| {
+            let order = self.value(number).map_or(0, |it| u128::from(it.abs_diff(i64::MIN)) + 1);
+            order << u32::BITS | number as u128
+        };
+        let mut words = Vec::from_iter(numbers.iter().map(word));
+        words.sort_unstable();
+        numbers.iter_mut().zip(words).for_each(|(number, word)| *number = word as u32 as usize);
+    }
+}
+
+#[inline(always)]
+fn number_in(numbers: &[u32], base: i64, value: i64) -> u32 {
+    numbers.get(value.wrapping_sub(base) as usize).map_or(ABSENT, |&number| number)
+}
+
+fn widened(column: &ArrayRef) -> Result<Int64Array> {
+    Ok(cast(column, &DataType::Int64).or_model()?.as_primitive::<Int64Type>().clone())
+}

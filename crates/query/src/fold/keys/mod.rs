@@ -1,0 +1,142 @@
+//! The hash table of a `GROUP BY`: it gives each distinct key a small number.
+//!
+//! Each column of the key numbers its own values, in a form that suits its type. A key of several
+//! columns is then a [tuple](tuples) of those numbers. So a column that comes with a dictionary, as
+//! a tile's text does, is looked up once for each word and not for each row, and keys are sorted as
+//! integers whatever their types.
+
+mod column;
+mod index;
+mod integers;
+mod others;
+#[cfg(test)]
+mod tests;
+mod texts;
+mod tuples;
+
+use arrow::{array::ArrayRef, datatypes::DataType};
+use tallyfold_codec::{Codes, Evaluated};
+use tallyfold_model::{Code, Error, Result};
+
+use self::{column::ColumnValues, index::ABSENT, tuples::Tuples};
+
+/// The keys seen so far, numbered in order of arrival. A key has one or more columns.
+pub struct Keys {
+    columns: Vec<ColumnValues>,
+    /// A key of one column has the number of its value, and needs none.
+    tuples: Option<Tuples>,
+}
+
+impl Keys {
+    pub fn new(types: &[DataType]) -> Result<Self> {
+        let columns = types.iter().map(ColumnValues::new).collect::<Result<_>>()?;
+        Ok(Self { columns, tuples: (types.len() != 1).then(|| Tuples::new(types.len())) })
+    }
+
+    pub fn len(&self) -> usize {
+        self.tuples.as_ref().map_or_else(|| self.columns[0].len(), Tuples::len)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let values: usize = self.columns.iter().map(ColumnValues::heap_bytes).sum();
+        values + self.tuples.as_ref().map_or(0, Tuples::heap_bytes)
+    }
+
+    /// About the memory that one key takes, with its place in the table, if it shares no value.
+    pub fn bytes_of(&self, number: usize) -> usize {
+        const PLACE_BYTES: usize = 8;
+        let value_bytes = |(at, column): (usize, &ColumnValues)| column.bytes_of(self.value(number, at));
+        PLACE_BYTES + self.columns.iter().enumerate().map(value_bytes).sum::<usize>()
+    }
+
+    /// The number of a key's value in one of its columns.
+    fn value(&self, number: usize, column: usize) -> usize {
+        self.tuples.as_ref().map_or(number, |tuples| tuples.get(number)[column] as usize)
+    }
+
+    /// The number of each row's key, adding those that are new.
+    pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        let values = self.columns.iter_mut().zip(columns).map(|(ours, theirs)| ours.number(theirs));
+        let values = values.collect::<Result<_>>()?;
+        Ok(self.number_tuples(values))
+    }
+
+    /// The same for columns in dictionary form. Values that no row has are not added.
+    pub fn number_coded(&mut self, columns: Vec<Evaluated>) -> Result<Vec<usize>> {
+        let number = |(ours, theirs): (&mut ColumnValues, Evaluated)| {
+            let Evaluated { values, codes, count } = theirs.without_unused()?;
+            let numbers = ours.number(&values)?;
+            Ok(match codes {
+                Codes::Own => numbers,
+                Codes::Same => vec![numbers[0]; count],
+                Codes::Each(codes) => codes.into_iter().map(|code| numbers[code as usize]).collect(),
+            })
+        };
+        let values = self.columns.iter_mut().zip(columns).map(number).collect::<Result<_>>()?;
+        Ok(self.number_tuples(values))
+    }
+
+    fn number_tuples(&mut self, mut values: Vec<Vec<u32>>) -> Vec<usize> {
+        let numbers = match &mut self.tuples {
+            Some(tuples) => tuples.number(&values),
+            None => values.remove(0),
+        };
+        numbers.into_iter().map(|number| number as usize).collect()
+    }
+
+    /// The number of each row's key, all of which must be known.
+    pub fn find(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        let numbers = self.find_while_known(columns)?;
+        if numbers.len() < columns[0].len() {
+            let message = "a key is missing from a table that must have it";
+            return Err(Error::new(Code::Internal, message));
+        }
+        Ok(numbers)
+    }
+
+    /// The number of each row's key, up to the first that is not known.
+    pub fn find_while_known(&self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        let numbers = self.look_up(columns)?;
+        let known = numbers.iter().position(|&number| number == ABSENT).unwrap_or(numbers.len());
+        Ok(numbers[..known].iter().map(|&number| number as usize).collect())
+    }
+
+    /// The number of each row's key, where it is known.
+    pub fn search(&self, columns: &[ArrayRef]) -> Result<Vec<Option<usize>>> {
+        let numbers = self.look_up(columns)?.into_iter();
+        Ok(numbers.map(|number| (number != ABSENT).then_some(number as usize)).collect())
+    }
+
+    fn look_up(&self, columns: &[ArrayRef]) -> Result<Vec<u32>> {
+        let values = self.columns.iter().zip(columns).map(|(ours, theirs)| ours.search(theirs));
+        let mut values = values.collect::<Result<Vec<_>>>()?;
+        Ok(match &self.tuples {
+            Some(tuples) => tuples.search(&values),
+            None => values.remove(0),
+        })
+    }
+
+    /// The keys with these numbers, as columns.
+    pub fn columns(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
+        let column = |(at, column): (usize, &ColumnValues)| {
+            column.array(&Vec::from_iter(numbers.iter().map(|&number| self.value(number, at))))
+        };
+        self.columns.iter().enumerate().map(column).collect()
+    }
+
+    /// Puts numbers in the order of their keys, with NULL first. Sorted keys compress well.
+    pub fn sort(&self, numbers: &mut [usize]) {
+        match &self.tuples {
+            _ if numbers.len() < 2 => {}
+            Some(tuples) => tuples.sort(numbers, &self.columns),
+            None => self.columns[0].sort(numbers),
+        }
+    }
+
+    /// Every number, in the order of the keys.
+    pub fn sorted(&self) -> Vec<usize> {
+        let mut numbers: Vec<usize> = (0..self.len()).collect();
+        self.sort(&mut numbers);
+        numbers
+    }
+}

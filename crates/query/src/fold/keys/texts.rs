@@ -1,0 +1,195 @@
+//! Text values. One of up to 15 bytes is a single 128-bit word, which is hashed, compared and
+//! sorted with no call and no pointer. A longer one lies in an arena, and its word says where.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, StringArray},
+    buffer::{NullBuffer, OffsetBuffer},
+};
+use tallyfold_model::{Code, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::index::{ABSENT, Index, mix};
+use crate::error::OrModelError;
+
+const WORD_BYTES: usize = size_of::<u128>();
+
+/// A text, or NULL, which is all zeros.
+///
+/// | bytes, from the lowest | short | long |
+/// | --- | --- | --- |
+/// | 0 to 4 | the text, and then zeros | its offset in the arena |
+/// | 5 to 8 | | its length |
+/// | 9 to 14 | | its hash |
+/// | 15 | its length + 1 | 255 |
+#[derive(Clone, Copy, PartialEq)]
+struct Word(u128);
+
+impl Word {
+    const NULL: Self = Self(0);
+    const LONG: u8 = u8::MAX;
+    const OFFSET_BITS: u32 = 40;
+    const HASH_SHIFT: u32 = 72;
+    const TAG_SHIFT: u32 = 120;
+
+    /// The word of the first `length` bytes, with an offset of 0 if they are long.
+    #[inline(always)]
+    fn of(bytes: &[u8], length: usize) -> Self {
+        if length >= WORD_BYTES {
+            let hash = u128::from(xxh3_64(&bytes[..length])) << Self::HASH_SHIFT;
+            return Self(u128::from(Self::LONG) << Self::TAG_SHIFT | hash | (length as u128) << Self::OFFSET_BITS);
+        }
+        let ahead = match bytes.first_chunk() {
+            Some(&chunk) => u128::from_le_bytes(chunk),
+            None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u128::from(byte)),
+        };
+        Self(ahead & ((1 << (8 * length)) - 1) | (length as u128 + 1) << Self::TAG_SHIFT)
+    }
+
+    #[inline(always)]
+    fn is_long(self) -> bool {
+        (self.0 >> Self::TAG_SHIFT) as u8 == Self::LONG
+    }
+
+    fn length(self) -> usize {
+        match self.is_long() {
+            true => (self.0 >> Self::OFFSET_BITS) as u32 as usize,
+            false => ((self.0 >> Self::TAG_SHIFT) as usize).saturating_sub(1),
+        }
+    }
+
+    /// Where a long text begins in the arena.
+    fn offset(self) -> usize {
+        self.0 as usize % (1 << Self::OFFSET_BITS)
+    }
+
+    #[inline(always)]
+    fn hash(self) -> u64 {
+        let low = if self.is_long() { 0 } else { self.0 as u64 };
+        mix(mix(low) ^ (self.0 >> 64) as u64)
+    }
+}
+
+/// The rows of a column, ready to be looked up.
+struct Wanted<'a> {
+    texts: &'a StringArray,
+    words: Vec<Word>,
+    hashes: Vec<u64>,
+}
+
+impl<'a> Wanted<'a> {
+    fn of(column: &'a ArrayRef) -> Result<Self> {
+        let not_text = || Error::new(Code::Internal, format!("a text key is {}", column.data_type()));
+        let texts = column.as_string_opt::<i32>().ok_or_else(not_text)?;
+        let bytes = texts.value_data();
+        let word = |&[start, end]: &[i32; 2]| Word::of(&bytes[start as usize..], (end - start) as usize);
+        let mut words = Vec::from_iter(texts.value_offsets().array_windows().map(word));
+        if let Some(nulls) = texts.nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| words[row] = Word::NULL);
+        }
+        Ok(Self { texts, hashes: words.iter().map(|word| word.hash()).collect(), words })
+    }
+}
+
+#[derive(Default)]
+pub struct Texts {
+    words: Vec<Word>,
+    arena: Vec<u8>,
+    index: Index,
+}
+
+impl Texts {
+    pub fn len(&self) -> usize {
+        self.words.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.words.capacity() * WORD_BYTES + self.arena.capacity() + self.index.heap_bytes()
+    }
+
+    pub fn bytes_of(&self, number: usize) -> usize {
+        let word = self.words[number];
+        WORD_BYTES + if word.is_long() { word.length() } else { 0 }
+    }
+
+    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
+        let wanted = Wanted::of(column)?;
+        let mut numbers = self.find_each(&wanted);
+        for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
+            *number = match self.index.find(wanted.hashes[row], |it| self.is_same(&wanted, row, it)) {
+                ABSENT => self.push(&wanted, row),
+                added_by_an_earlier_row => added_by_an_earlier_row,
+            };
+        }
+        Ok(numbers)
+    }
+
+    pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
+        Ok(self.find_each(&Wanted::of(column)?))
+    }
+
+    fn find_each(&self, wanted: &Wanted) -> Vec<u32> {
+        self.index.find_each(&wanted.hashes, |row, number| self.is_same(wanted, row, number))
+    }
+
+    #[inline(always)]
+    fn is_same(&self, wanted: &Wanted, row: usize, number: usize) -> bool {
+        let theirs = wanted.words[row];
+        let ours = self.words[number];
+        if !theirs.is_long() {
+            return ours == theirs;
+        }
+        (ours.0 ^ theirs.0) >> Word::OFFSET_BITS == 0
+            && self.long_text(ours) == wanted.texts.value(row).as_bytes()
+    }
+
+    fn push(&mut self, wanted: &Wanted, row: usize) -> u32 {
+        let mut word = wanted.words[row];
+        if word.is_long() {
+            word.0 |= self.arena.len() as u128;
+            self.arena.extend_from_slice(wanted.texts.value(row).as_bytes());
+        }
+        self.words.push(word);
+        self.index.push(wanted.hashes[row], |known| self.words[known].hash())
+    }
+
+    fn long_text(&self, word: Word) -> &[u8] {
+        &self.arena[word.offset()..][..word.length()]
+    }
+
+    pub fn array(&self, numbers: &[usize]) -> Result<ArrayRef> {
+        let words = Vec::from_iter(numbers.iter().map(|&number| self.words[number]));
+        let total_bytes: usize = words.iter().map(|word| word.length()).sum();
+        if i32::try_from(total_bytes).is_err() {
+            return Err(Error::new(Code::TooLarge, "a column of keys has over 2 GiB of text"));
+        }
+        let mut bytes = Vec::with_capacity(total_bytes + WORD_BYTES);
+        for &word in &words {
+            if word.is_long() {
+                bytes.extend_from_slice(self.long_text(word));
+            } else {
+                bytes.extend_from_slice(&word.0.to_le_bytes());
+                bytes.truncate(bytes.len() - WORD_BYTES + word.length());
+            }
+        }
+        let offsets = OffsetBuffer::from_lengths(words.iter().map(|word| word.length()));
+        let are_valid = words.iter().map(|&word| word != Word::NULL);
+        let nulls = words.contains(&Word::NULL).then(|| NullBuffer::from_iter(are_valid));
+        Ok(Arc::new(StringArray::try_new(offsets, bytes.into(), nulls).or_model()?))
+    }
+
+    pub fn sort(&self, numbers: &mut [usize]) {
+        // With its bytes reversed a word sorts as its text does. Long texts tie if they begin alike.
+        let prefix = |word: Word| match word.is_long() {
+            true => Word::of(self.long_text(word), WORD_BYTES - 1).0.swap_bytes() | u128::from(Word::LONG),
+            false => word.0.swap_bytes(),
+        };
+        let mut sorted = Vec::from_iter(numbers.iter().map(|&it| (prefix(self.words[it]), it)));
+        sorted.sort_unstable_by_key(|&(prefix, _)| prefix);
+        for tied in sorted.chunk_by_mut(|a, b| a.0 == b.0 && a.0 as u8 == Word::LONG) {
+            tied.sort_unstable_by_key(|&(_, number)| self.long_text(self.words[number]));
+        }
+        numbers.iter_mut().zip(sorted).for_each(|(place, (_, number))| *place = number);
+    }
+}
