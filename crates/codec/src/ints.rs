@@ -263,7 +263,8 @@ fn is_near_entropy(values: &[i64], plain_bytes: usize) -> bool {
         return false;
     }
     let pieces = values.chunks_exact(values.len() / GLANCES).take(GLANCES);
-    let sample = Vec::from_iter(pieces.flat_map(|piece| &piece[..SAMPLE_VALUES / GLANCES]).copied());
+    let sample =
+        Vec::from_iter(pieces.flat_map(|piece| &piece[..SAMPLE_VALUES / GLANCES]).copied());
     let config = ChunkConfig::default().with_compression_level(PCO_LEVEL_FOR_SCANS);
     simple_compress(&sample, &config).is_ok_and(|modelled| {
         modelled.len() * values.len() / SAMPLE_VALUES >= plain_bytes - plain_bytes / LEAST_SAVING

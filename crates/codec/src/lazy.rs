@@ -123,7 +123,8 @@ impl Ints {
 pub(crate) fn are_consecutive(rows: &[u32]) -> bool {
     let follows = |all: bool, &[row, next]: &[u32; 2]| all & (next == row.wrapping_add(1));
     rows.last().zip(rows.first()).is_some_and(|(last, first)| {
-        last.wrapping_sub(*first) as usize == rows.len() - 1 && rows.array_windows().fold(true, follows)
+        last.wrapping_sub(*first) as usize == rows.len() - 1
+            && rows.array_windows().fold(true, follows)
     })
 }
 

@@ -63,7 +63,8 @@ pub fn spread<T: Send, R: Send>(
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
     let items = Vec::from_iter(items);
-    let borrow = || CURRENT.with_borrow(|job| job.as_ref()?.spare_cores.clone().try_acquire_owned().ok());
+    let borrow =
+        || CURRENT.with_borrow(|job| job.as_ref()?.spare_cores.clone().try_acquire_owned().ok());
     let cores = Vec::from_iter(iter::from_fn(borrow).take(items.len().saturating_sub(1)));
     if cores.is_empty() {
         return items.into_iter().map(work).collect();

@@ -130,8 +130,12 @@ impl Machine for LocalMachine {
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
         let abandoned = CancellationToken::new();
-        let running =
-            Running { abandoned: abandoned.clone(), permit: None, waiting: self.waiting.clone(), spare_cores: self.background_cores.clone() };
+        let running = Running {
+            abandoned: abandoned.clone(),
+            permit: None,
+            waiting: self.waiting.clone(),
+            spare_cores: self.background_cores.clone(),
+        };
         let brief_turn = (lane == Lane::Brief).then(|| self.brief_turn.clone());
         Box::pin(async move {
             if let Some(turn) = brief_turn
@@ -338,7 +342,8 @@ mod tests {
         assert_eq!(host.compute(|| crate::job::spread(0..6, doubled)).await, [0, 2, 4, 6, 8, 10]);
 
         let _none_idle = cores.try_acquire_many(2).unwrap();
-        let threads = host.compute(|| crate::job::spread(0..6, |_| std::thread::current().id())).await;
+        let threads =
+            host.compute(|| crate::job::spread(0..6, |_| std::thread::current().id())).await;
         assert!(threads.iter().all(|thread| *thread == threads[0]));
     }
 

@@ -39,8 +39,8 @@ impl Memory {
         let (pool_bytes, granted_bytes) = (config.groups_budget_bytes / 2, AtomicUsize::new(0));
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
-        let [spilling, serving, merging] =
-            [2, 2 * plenty, 4 * plenty].map(|turns| Turns { free: Semaphore::new(turns), count: turns });
+        let [spilling, serving, merging] = [2, 2 * plenty, 4 * plenty]
+            .map(|turns| Turns { free: Semaphore::new(turns), count: turns });
         Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })
     }
 

@@ -45,7 +45,12 @@ impl Tree {
     }
 
     /// Pulls a slice from every source, and finishes its groups. Their rows are given to `pack`.
-    pub async fn merge_slice<Rows: Send + 'static>(&self, plan: Arc<Plan>, request: &MergeSlice, pack: fn(RecordBatch) -> Result<Rows>) -> Result<Merged<Rows>> {
+    pub async fn merge_slice<Rows: Send + 'static>(
+        &self,
+        plan: Arc<Plan>,
+        request: &MergeSlice,
+        pack: fn(RecordBatch) -> Result<Rows>,
+    ) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
         let _turn = self.memory.merging.take().await;
         // The sources were named before the wait for a turn. If each slice in the queue waited out

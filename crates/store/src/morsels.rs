@@ -75,7 +75,11 @@ impl Morsels {
             Morsel::Tile(tile) => tile.rows() as u64,
             Morsel::Unit(..) | Morsel::Failure(_) => 0,
         });
-        Self { most_rows: rows.fold(0, u64::saturating_add), request, queue: Arc::new(Mutex::new(queue)) }
+        Self {
+            most_rows: rows.fold(0, u64::saturating_add),
+            request,
+            queue: Arc::new(Mutex::new(queue)),
+        }
     }
 
     /// At most how many rows the scan had to read when it began. Wide rows count more than once.

@@ -14,7 +14,7 @@ use tallyfold_model::{Error, Result};
 use crate::{
     Statistic,
     count::add_counts,
-    percentile,
+    mode, percentile,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -63,7 +63,15 @@ impl<V: Value> Histogram<V> {
         }
         entries.shrink_to_fit();
         let value_bytes = entries.iter().map(|entry| V::heap_bytes(entry.0.raw())).sum();
-        Self { rows, window, base, settled: entries.len(), outside: entries, value_bytes, deferred_until: 0 }
+        Self {
+            rows,
+            window,
+            base,
+            settled: entries.len(),
+            outside: entries,
+            value_bytes,
+            deferred_until: 0,
+        }
     }
 
     /// The same for entries in any order, of which several may have one value.
@@ -349,6 +357,9 @@ impl<V: Value> Summary for Histogram<V> {
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
-        percentile::finish(states, statistic, input)
+        match *statistic {
+            Statistic::Mode { descending } => mode::finish(states, descending, input),
+            _ => percentile::finish(states, statistic, input),
+        }
     }
 }

@@ -3,10 +3,15 @@
 //! Integers keep all their digits and doubles round-trip. Decimals are strings, as are NaN and the
 //! infinities, for which JSON has no numbers. Timestamps are RFC 3339. All else is its text.
 
-use std::{borrow::Cow, collections::{BTreeMap, btree_map::Entry}};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, btree_map::Entry},
+};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray},
+    array::{
+        Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray,
+    },
     compute::cast,
     datatypes::{DataType, Float64Type, Int64Type, UInt64Type},
     error::ArrowError,

@@ -246,8 +246,7 @@ impl Export {
         let groups = open.0.iter().chain(done.into_iter().flatten());
         let passed = groups.clone().filter(|&&group| news.is_small(group, most_rows)).count();
         let is_certain = passed > TRIAL_ROWS as usize && passed == groups.count();
-        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain
-        {
+        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain {
             bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }
         self.allowance.check_encoded(bytes.len()).map(|()| bytes)

@@ -40,7 +40,8 @@ impl Bins {
     }
 
     pub fn to_dyadic(&self) -> Dyadic {
-        let mantissa = self.bins.iter().rfold(IBig::ZERO, |above, bin| (above << BIN_BITS as usize) + bin);
+        let mantissa =
+            self.bins.iter().rfold(IBig::ZERO, |above, bin| (above << BIN_BITS as usize) + bin);
         Dyadic::new(mantissa, (self.first * BIN_BITS).into())
     }
 
@@ -72,4 +73,3 @@ impl Bins {
         self.bins[(bin - self.first) as usize] = amount;
     }
 }
-

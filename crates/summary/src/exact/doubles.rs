@@ -53,11 +53,15 @@ impl Doubles {
 
     /// Adds ±`magnitude` · 2^`exponent`.
     #[inline(always)]
-    fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
+    pub(super) fn add_scaled(&mut self, negative: bool, magnitude: u64, exponent: i32) {
         let offset = (exponent - self.base) as usize;
         let amount = i128::from(magnitude) << (offset % 64);
         let amount = if negative { -amount } else { amount };
-        match self.near.get_mut(offset / 64).and_then(|near| Some((near.checked_add(amount)?, near))) {
+        match self
+            .near
+            .get_mut(offset / 64)
+            .and_then(|near| Some((near.checked_add(amount)?, near)))
+        {
             Some((sum, near)) => *near = sum,
             None if magnitude == 0 => {}
             None => self.make_room_and_add(negative, magnitude, exponent),
@@ -86,7 +90,7 @@ impl Doubles {
 }
 
 /// The integer and the power of two whose product is the magnitude of a finite double.
-fn split(double: f64) -> (u64, i32) {
+pub(super) fn split(double: f64) -> (u64, i32) {
     let (biased, fraction) = (double.abs().to_bits() >> 52, double.to_bits() & ((1 << 52) - 1));
     (fraction | u64::from(biased > 0) << 52, biased.max(1) as i32 - 1075)
 }
@@ -162,9 +166,7 @@ impl Total for Doubles {
 
     fn from_dyadic(value: &Dyadic) -> Option<Self> {
         let value = value.clone().shortest();
-        if value.exponent < LOWEST_BIT
-            || value.exponent + value.bits() > HIGHEST_BIT
-        {
+        if value.exponent < LOWEST_BIT || value.exponent + value.bits() > HIGHEST_BIT {
             return None;
         }
         let mut total = Self::default();

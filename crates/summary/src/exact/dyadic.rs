@@ -3,9 +3,12 @@
 //! Every group passes through this form to be sent or finished. Its integers take no allocation up to
 //! 128 bits, which nearly all totals fit.
 
-use std::ops::{Add, Sub};
+use std::ops::{Add, Mul, Sub};
 
-use dashu_int::{IBig, Sign, UBig, ops::{BitTest, DivRem, UnsignedAbs}};
+use dashu_int::{
+    IBig, Sign, UBig,
+    ops::{BitTest, DivRem, SquareRoot, UnsignedAbs},
+};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
@@ -48,6 +51,10 @@ impl Dyadic {
         self.mantissa.sign() == Sign::Negative
     }
 
+    fn magnitude(&self) -> UBig {
+        (&self.mantissa).unsigned_abs()
+    }
+
     /// The magnitude of its mantissa, with the lowest 64 bits first.
     pub fn digits(&self) -> &[u64] {
         self.mantissa.as_sign_words().1
@@ -59,9 +66,38 @@ impl Dyadic {
         digits.last().map_or(0, |top| 64 * digits.len() as i64 - i64::from(top.leading_zeros()))
     }
 
+    /// Whether it is zero.
+    pub fn is_zero(&self) -> bool {
+        self.mantissa.is_zero()
+    }
+
+    /// The double nearest to the true quotient by a positive number.
+    pub fn divided_by(&self, divisor: &Self) -> Result<f64> {
+        let dividend = Self::new(self.mantissa.clone(), self.exponent - divisor.exponent);
+        dividend.rounded_over(&divisor.magnitude())
+    }
+
+    /// The double nearest to the true quotient by the square root of a positive number.
+    pub fn divided_by_root_of(&self, radicand: &Self) -> Result<f64> {
+        let square = self.square();
+        let dividend = square.magnitude();
+        let divisor = &radicand.magnitude();
+        // The shift gives the root of the quotient at least 64 bits, and makes the exponent even.
+        let shift = (130 + radicand.bits() - square.bits()).max(0);
+        let shift = shift + (square.exponent - radicand.exponent - shift).rem_euclid(2);
+        let dividend = dividend << shift as usize;
+        let root = (&dividend / divisor).sqrt();
+        // As in `rounded_over`, one more bit stands for any remainder.
+        let is_inexact = &root * &root * divisor != dividend;
+        let magnitude = (root << 1) + u8::from(is_inexact);
+        let exponent = (square.exponent - radicand.exponent - shift) / 2 - 1;
+        Self::new(IBig::from_parts(self.mantissa.sign(), magnitude), exponent)
+            .rounded_over(&UBig::ONE)
+    }
+
     /// Its square.
     pub fn square(&self) -> Self {
-        Self::new(&self.mantissa * &self.mantissa, 2 * self.exponent)
+        self * self
     }
 
     /// The double nearest to the true quotient, with ties to even.
@@ -71,7 +107,7 @@ impl Dyadic {
         }
         // Scaled so that the whole quotient has 62 or 63 bits.
         let scale = 62 + divisor.bit_len() as i64 - self.bits();
-        let dividend = (&self.mantissa).unsigned_abs() << scale.max(0) as usize;
+        let dividend = self.magnitude() << scale.max(0) as usize;
         let (quotient, remainder) = dividend.div_rem(divisor << (-scale).max(0) as usize);
         // A remainder only matters as the breaker of a tie, which the lowest bit can do as well.
         let quotient = u64::try_from(quotient).expect("it has 63 bits at most");
@@ -153,5 +189,13 @@ impl Sub for Dyadic {
 
     fn sub(self, other: Self) -> Self {
         self.add(Self::new(-other.mantissa, other.exponent))
+    }
+}
+
+impl Mul for &Dyadic {
+    type Output = Dyadic;
+
+    fn mul(self, other: Self) -> Dyadic {
+        Dyadic::new(&self.mantissa * &other.mantissa, self.exponent + other.exponent)
     }
 }

@@ -9,14 +9,15 @@ mod failure;
 mod forms;
 mod losses;
 mod metrics;
+mod offsets;
 mod query;
 mod server;
 
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use axum::{
-    Router,
-    extract::{MatchedPath, Request, State},
+    RequestExt, Router,
+    extract::{MatchedPath, RawPathParams, Request, State},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post, put},
@@ -73,6 +74,8 @@ pub fn router(
             "/v1/tables/{table}/batches/{producer}/{seq}",
             put(batches::save).get(batches::fetch),
         )
+        .route("/v1/tables/{table}/offsets", get(offsets::list))
+        .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/cluster", get(cluster::status))
@@ -90,7 +93,10 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let handling = async {
-        match access::admit(&app, &method, route, request.headers()).await {
+        let parameters = request.extract_parts::<RawPathParams>().await.ok();
+        let table = parameters.iter().flatten().find(|&(name, _)| name == "table");
+        let table = table.map(|(_, table)| table);
+        match access::admit(&app, &method, route, table, request.headers()).await {
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };

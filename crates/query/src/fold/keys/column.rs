@@ -27,7 +27,9 @@ impl ColumnValues {
     pub fn new(data_type: &DataType) -> Result<Self> {
         use DataType::{Boolean, Date32, Int32, Int64, Timestamp, Utf8};
         Ok(match data_type {
-            Boolean | Int32 | Int64 | Date32 | Timestamp(..) => Self::Integers(Integers::new(data_type)),
+            Boolean | Int32 | Int64 | Date32 | Timestamp(..) => {
+                Self::Integers(Integers::new(data_type))
+            }
             Utf8 => Self::Texts(Texts::default()),
             _ => Self::Others(Others::new(data_type)?),
         })

@@ -38,7 +38,10 @@ pub struct Integers {
 
 enum Lookup {
     /// The numbers of `base`, `base` + 1 and so on.
-    Dense { base: i64, numbers: Vec<u32> },
+    Dense {
+        base: i64,
+        numbers: Vec<u32>,
+    },
     Hashed(Index),
 }
 
@@ -119,7 +122,11 @@ impl Integers {
             if number != ABSENT {
                 // The series of a block come in the same order in each of its tiles.
                 let after = number as usize + 1;
-                let end = if self.null > number { self.len().min(self.null as usize) } else { self.len() };
+                let end = if self.null > number {
+                    self.len().min(self.null as usize)
+                } else {
+                    self.len()
+                };
                 let pairs = iter::zip(&values[numbers.len()..], &self.values[after..end]);
                 let stretch = pairs.take_while(|(value, known)| value == known).count();
                 numbers.extend(after as u32..(after + stretch) as u32);
@@ -194,7 +201,9 @@ impl Integers {
 
     pub fn array(&self, numbers: &[usize]) -> Result<ArrayRef> {
         let values: Int64Array = match self.null {
-            ABSENT => Int64Array::from_iter_values(numbers.iter().map(|&number| self.values[number])),
+            ABSENT => {
+                Int64Array::from_iter_values(numbers.iter().map(|&number| self.values[number]))
+            }
             _ => numbers.iter().map(|&number| self.value(number)).collect(),
         };
         cast(&values, &self.data_type).or_model()

@@ -45,7 +45,8 @@ impl Keys {
     /// About the memory that one key takes, with its place in the table, if it shares no value.
     pub fn bytes_of(&self, number: usize) -> usize {
         const PLACE_BYTES: usize = 8;
-        let value_bytes = |(at, column): (usize, &ColumnValues)| column.bytes_of(self.value(number, at));
+        let value_bytes =
+            |(at, column): (usize, &ColumnValues)| column.bytes_of(self.value(number, at));
         PLACE_BYTES + self.columns.iter().enumerate().map(value_bytes).sum::<usize>()
     }
 
@@ -69,7 +70,9 @@ impl Keys {
             Ok(match codes {
                 Codes::Own => numbers,
                 Codes::Same => vec![numbers[0]; count],
-                Codes::Each(codes) => codes.into_iter().map(|code| numbers[code as usize]).collect(),
+                Codes::Each(codes) => {
+                    codes.into_iter().map(|code| numbers[code as usize]).collect()
+                }
             })
         };
         let values = self.columns.iter_mut().zip(columns).map(number).collect::<Result<_>>()?;

@@ -22,7 +22,10 @@ fn check(batches: impl IntoIterator<Item = Vec<ArrayRef>>) {
         let found = Vec::from_iter(rows.iter().map(|row| known.get(row).copied()));
         assert_eq!(keys.search(&batch).unwrap(), found);
         assert_eq!(keys.find(&batch).is_ok(), !found.contains(&None));
-        assert_eq!(keys.find_while_known(&batch).unwrap(), Vec::from_iter(found.into_iter().map_while(|it| it)));
+        assert_eq!(
+            keys.find_while_known(&batch).unwrap(),
+            Vec::from_iter(found.into_iter().map_while(|it| it))
+        );
 
         let expected = Vec::from_iter(rows.into_iter().map(|row| {
             let next = known.len();
@@ -76,18 +79,31 @@ fn texts_are_told_apart_and_sorted_at_every_length() {
         "a".repeat(value as usize / 7) + ending
     };
     let batch = |(seed, bound)| StringArray::from_iter(drawn(seed, bound).map(|it| it.map(text)));
-    check((0..).zip([1, 100, 300, 3000]).map(|it| vec![Arc::new(batch(it).slice(3, 1400)) as ArrayRef]));
+    check(
+        (0..)
+            .zip([1, 100, 300, 3000])
+            .map(|it| vec![Arc::new(batch(it).slice(3, 1400)) as ArrayRef]),
+    );
 }
 
 #[test]
 fn keys_of_several_columns_sort_by_each_in_turn() {
     use DataType::*;
-    let types = [Boolean, Utf8, Date32, Float64, Decimal128(9, 2), Timestamp(TimeUnit::Microsecond, None), Int32];
+    let types = [
+        Boolean,
+        Utf8,
+        Date32,
+        Float64,
+        Decimal128(9, 2),
+        Timestamp(TimeUnit::Microsecond, None),
+        Int32,
+    ];
     // The ranks of twenty columns do not fit one word. The first ones go together, so they leave ties.
     for (columns, bound) in [(2, 40), (7, 2), (20, 500)] {
         check((0..3).map(|batch| {
             let column = |(at, data_type): (u64, &DataType)| {
-                let values = drawn(batch + 10 * at.saturating_sub(if columns > 7 { 15 } else { 0 }), bound);
+                let values =
+                    drawn(batch + 10 * at.saturating_sub(if columns > 7 { 15 } else { 0 }), bound);
                 cast(&integers(values), data_type).unwrap()
             };
             (0..columns).zip(types.iter().cycle()).map(column).collect()

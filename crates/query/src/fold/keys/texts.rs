@@ -38,7 +38,11 @@ impl Word {
     fn of(bytes: &[u8], length: usize) -> Self {
         if length >= WORD_BYTES {
             let hash = u128::from(xxh3_64(&bytes[..length])) << Self::HASH_SHIFT;
-            return Self(u128::from(Self::LONG) << Self::TAG_SHIFT | hash | (length as u128) << Self::OFFSET_BITS);
+            return Self(
+                u128::from(Self::LONG) << Self::TAG_SHIFT
+                    | hash
+                    | (length as u128) << Self::OFFSET_BITS,
+            );
         }
         let ahead = match bytes.first_chunk() {
             Some(&chunk) => u128::from_le_bytes(chunk),
@@ -80,10 +84,12 @@ struct Wanted<'a> {
 
 impl<'a> Wanted<'a> {
     fn of(column: &'a ArrayRef) -> Result<Self> {
-        let not_text = || Error::new(Code::Internal, format!("a text key is {}", column.data_type()));
+        let not_text =
+            || Error::new(Code::Internal, format!("a text key is {}", column.data_type()));
         let texts = column.as_string_opt::<i32>().ok_or_else(not_text)?;
         let bytes = texts.value_data();
-        let word = |&[start, end]: &[i32; 2]| Word::of(&bytes[start as usize..], (end - start) as usize);
+        let word =
+            |&[start, end]: &[i32; 2]| Word::of(&bytes[start as usize..], (end - start) as usize);
         let mut words = Vec::from_iter(texts.value_offsets().array_windows().map(word));
         if let Some(nulls) = texts.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| words[row] = Word::NULL);
@@ -117,7 +123,8 @@ impl Texts {
         let wanted = Wanted::of(column)?;
         let mut numbers = self.find_each(&wanted);
         for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
-            *number = match self.index.find(wanted.hashes[row], |it| self.is_same(&wanted, row, it)) {
+            *number = match self.index.find(wanted.hashes[row], |it| self.is_same(&wanted, row, it))
+            {
                 ABSENT => self.push(&wanted, row),
                 added_by_an_earlier_row => added_by_an_earlier_row,
             };
@@ -182,7 +189,10 @@ impl Texts {
     pub fn sort(&self, numbers: &mut [usize]) {
         // With its bytes reversed a word sorts as its text does. Long texts tie if they begin alike.
         let prefix = |word: Word| match word.is_long() {
-            true => Word::of(self.long_text(word), WORD_BYTES - 1).0.swap_bytes() | u128::from(Word::LONG),
+            true => {
+                Word::of(self.long_text(word), WORD_BYTES - 1).0.swap_bytes()
+                    | u128::from(Word::LONG)
+            }
             false => word.0.swap_bytes(),
         };
         let mut sorted = Vec::from_iter(numbers.iter().map(|&it| (prefix(self.words[it]), it)));

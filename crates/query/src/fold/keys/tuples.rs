@@ -102,7 +102,8 @@ fn extend_hash(hash: u64, value: &u32) -> u64 {
 /// By their numbers, the ranks of some values among themselves; and the bits that a rank takes.
 fn ranks(column: &ColumnValues, values: impl Iterator<Item = usize>) -> (Vec<u32>, u32) {
     let mut ranks = vec![0; column.len()];
-    let mut distinct = Vec::from_iter(values.filter(|&it| std::mem::replace(&mut ranks[it], 1) == 0));
+    let mut distinct =
+        Vec::from_iter(values.filter(|&it| std::mem::replace(&mut ranks[it], 1) == 0));
     column.sort(&mut distinct);
     distinct.iter().zip(0..).for_each(|(&value, rank)| ranks[value] = rank);
     (ranks, distinct.len().next_power_of_two().ilog2())

@@ -80,7 +80,8 @@ pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> R
 impl Outflow {
     async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
         let tree = self.shuffle.gateway.tree.clone();
-        let row_bytes = self.rows as f64 * self.encoded_bytes as f64 / self.encoded_rows.max(1) as f64;
+        let row_bytes =
+            self.rows as f64 * self.encoded_bytes as f64 / self.encoded_rows.max(1) as f64;
         let (ahead, is_spread) = match self.encoded_bytes {
             0 => (1, true),
             _ if self.pulled_bytes as f64 > 2.0 * row_bytes => (AHEAD_SPREAD, true),
@@ -158,7 +159,9 @@ impl Shuffle {
                     Ok((merged, edge)) => {
                         self.stats.costs().edges.push(edge);
                         match merged {
-                            Merged::Rows { rows, pulled_bytes } => Merged::Rows { rows: SliceRows::Encoded(rows), pulled_bytes },
+                            Merged::Rows { rows, pulled_bytes } => {
+                                Merged::Rows { rows: SliceRows::Encoded(rows), pulled_bytes }
+                            }
                             Merged::Lost(lost) => Merged::Lost(lost),
                         }
                     }

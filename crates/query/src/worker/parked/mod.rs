@@ -123,7 +123,11 @@ impl Worker {
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let (bytes, spilled) = (last.heap_bytes(), runs.clone());
-        self.tree.shuffle_step(bytes, move || Run::of(&last, salt).and_then(|run| spilled.write().append(run))).await?;
+        self.tree
+            .shuffle_step(bytes, move || {
+                Run::of(&last, salt).and_then(|run| spilled.write().append(run))
+            })
+            .await?;
         let runs = self.condensed(&runs, &export).await?.unwrap_or(runs);
         let parked = Arc::new(Parked { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
@@ -155,7 +159,7 @@ impl Worker {
                 let mut cells = from.read().read(&export.folder, &slice, &memory)?;
                 export.trim_tail(&mut cells)?;
                 let run = Run::of(&cells, salt)?;
- into.write().append(run)
+                into.write().append(run)
             };
             match self.tree.shuffle_step(share_bytes, step).await {
                 Err(error) if error.code == Code::TooLarge => return Ok(None),

@@ -140,7 +140,12 @@ impl Runs {
 }
 
 /// Merges in a page's groups: all of them, or only those of a slice.
-fn read_page(cells: &mut Cells, folder: &Folder, slice: Option<&Slice>, mut page: Reader) -> Result<()> {
+fn read_page(
+    cells: &mut Cells,
+    folder: &Folder,
+    slice: Option<&Slice>,
+    mut page: Reader,
+) -> Result<()> {
     let GroupPlan { types, selection, .. } = &*folder.plan;
     let pick = |keys: &[ArrayRef]| match slice {
         Some(slice) if !keys[0].is_empty() => slice.pick(keys),
