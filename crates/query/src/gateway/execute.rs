@@ -6,7 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
 use tallyfold_sql::Fragment;
 use tokio::time::Instant;
@@ -18,10 +19,9 @@ use super::{
     planner::{self, FragmentPlan, Reason, Statistics, Step},
     rounds,
     run::Run,
-    shuffle::Rows,
     validity::{Footprint, ReadPoint},
 };
-use crate::{plan::Plan, tree::cut_off};
+use crate::{plan::Plan, stream::Rows, tree::cut_off};
 
 /// Why a step has no rows to give.
 #[derive(Clone, Debug)]
@@ -78,6 +78,18 @@ struct Execution<'a, 'r, 'b> {
     actuals: Option<Vec<Actual<'a>>>,
 }
 
+/// The rows, or else `otherwise` if it turns out that there are none.
+fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
+    let next = async |(mut rows, mut otherwise): (Rows, Option<RecordBatch>)| {
+        let Some(batch) = rows.try_next().await? else {
+            return Ok(otherwise.map(|batch| (batch, (stream::empty().boxed(), None))));
+        };
+        otherwise.take_if(|_| batch.num_rows() > 0);
+        Ok(Some((batch, (rows, otherwise))))
+    };
+    stream::try_unfold((rows, Some(otherwise)), next).boxed()
+}
+
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
@@ -116,7 +128,10 @@ impl Run<'_> {
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
             self.note_covered(&planned.plan, &statistics.shards);
-            return Ok(rows);
+            return Ok(match planned.plan.grand_totals_of_nothing()? {
+                Some(totals) => or_if_empty(rows, totals),
+                None => rows,
+            });
         }
     }
 
@@ -124,10 +139,17 @@ impl Run<'_> {
     pub fn statistics(&self, fragment: &Fragment) -> Result<Statistics> {
         let gateway = self.gateway;
         let table = self.catalog.tables[&fragment.table].clone();
-        if self.snapshot < table.created {
+        if !table.was_visible_at(self.snapshot) && !Transaction::is_pending(table.id) {
             let name = &table.spec.name;
             let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
             return Err(Error::new(Code::UnknownTable, message));
+        }
+        if self.transaction.as_ref().is_some_and(|it| it.has_written(table.id)) {
+            let message = format!(
+                "a transaction cannot read {:?} after writing to it; commit first",
+                table.spec.name
+            );
+            return Err(Error::new(Code::Unsupported, message));
         }
         let may_cache = self.may_cache && gateway.cache.is_enabled();
         let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));
@@ -250,6 +272,9 @@ impl<'a> Execution<'a, '_, '_> {
             }
             Step::CountByValue => self.run.count_by_value(plan).await?,
             Step::Shuffle => return Ok(Output::Streamed(self.run.shuffled(plan).await?)),
+            Step::Stream(stream) => {
+                return Ok(Output::Streamed(super::stream::open(self.run, plan, stream).await?));
+            }
             Step::Fallback(first, others) => {
                 let mut outcome = self.step(first).await;
                 for (reason, step) in others {

@@ -17,6 +17,7 @@ mod run;
 mod session;
 mod shuffle;
 mod statement;
+mod stream;
 mod validity;
 
 use std::sync::{Arc, atomic::AtomicU32};
@@ -28,6 +29,7 @@ use tallyfold_net::Net;
 use tallyfold_sql::Planner;
 use tokio::sync::{Semaphore, watch};
 
+pub use self::access::authorize_step;
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{cache::Cache, clock::SharedClock, directory::Directories, results::ResultCache};

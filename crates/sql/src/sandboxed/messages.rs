@@ -71,7 +71,12 @@ pub(super) enum Request {
         stage: usize,
         inputs: Vec<Piece>,
     },
-    /// Goes on with that, with the piece that it last asked for, if it did.
+    /// Begins to run an encoded window pass over rows of this schema.
+    Window {
+        pass: Bytes,
+        input: Bytes,
+    },
+    /// Goes on with either, with the piece that it last asked for, if it did.
     Resume(Option<Piece>),
     Evaluate {
         exprs: Bytes,
@@ -219,11 +224,11 @@ pub(super) fn read_rows(bytes: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     Ok((decoder.schema().ok_or_else(|| malformed("it has no schema"))?, batches))
 }
 
-pub(super) fn write_batch(batch: &RecordBatch) -> Result<Vec<u8>> {
+pub(crate) fn write_batch(batch: &RecordBatch) -> Result<Vec<u8>> {
     write_rows(batch.schema_ref(), std::slice::from_ref(batch))
 }
 
-pub(super) fn read_batch(bytes: Bytes) -> Result<RecordBatch> {
+pub(crate) fn read_batch(bytes: Bytes) -> Result<RecordBatch> {
     read_rows(bytes)?.1.pop().ok_or_else(|| malformed("it has no rows"))
 }
 
