@@ -175,6 +175,11 @@ impl<'a> Reader<'a> {
         self.raw(length)
     }
 
+    /// A reader of the next [`Self::bytes`], with the same limit.
+    pub fn part(&mut self) -> Result<Self> {
+        Ok(Self::with_limit(self.bytes()?, self.limit_bytes))
+    }
+
     /// The inverse of [`Writer::raw`].
     pub fn raw(&mut self, length: usize) -> Result<&'a [u8]> {
         self.rest.split_off(..length).ok_or_else(|| Error::corrupt("the bytes end too soon"))

@@ -24,8 +24,9 @@ pub struct Origin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub origin: Origin,
-    /// Only for the logs.
     pub serial: Serial,
+    /// Whether a worker may use what it has kept from other queries.
+    pub may_cache: bool,
     pub table: TableId,
     pub fragment: Wording,
     pub privacy: Privacy,

@@ -88,6 +88,8 @@ pub mod rounds {
     pub const MERGE_BYTES_A_ROW: u64 = 8;
     /// Rounds as cheap as this never give way to a merge, which would hold all groups in the gateway.
     pub const FREE_BYTES: u64 = 32 << 10;
+    /// Narrowing pays for groups with more rows than this, so a worker does not keep their rows to send.
+    pub const ROWS_WORTH_NARROWING: u32 = 64;
     /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
     pub const FLOORS_PER_MARK: f64 = 0.85;
     /// What all the threshold rounds usually come to, in shortlists.

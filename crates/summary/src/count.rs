@@ -16,6 +16,7 @@ use crate::{Statistic, summary::Summary, wire};
 pub struct Count(pub u64);
 
 /// Two counts together. No real count nears the limit, but one that was decoded may claim to.
+#[inline]
 pub fn add_counts(a: u64, b: u64) -> u64 {
     a.saturating_add(b).min(i64::MAX as u64)
 }
@@ -38,6 +39,7 @@ impl Summary for Count {
         self.0 += u64::from(count);
     }
 
+    #[inline]
     fn merge(&mut self, other: &Self) {
         self.0 = add_counts(self.0, other.0);
     }

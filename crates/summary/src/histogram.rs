@@ -284,8 +284,10 @@ fn select<V: Value>(entries: &mut [&Entry<V>], rank: u64) -> Option<V> {
 /// Sorts entries of which the first `settled` rise already, and folds equal values into one.
 fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>> {
     entries[settled..].sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    // The stable sort finds the two runs, and only merges them.
-    entries.sort_by(|a, b| a.0.cmp(&b.0));
+    if settled > 0 {
+        // The stable sort finds the two runs, and only merges them.
+        entries.sort_by(|a, b| a.0.cmp(&b.0));
+    }
     entries.dedup_by(|next, kept| {
         let same = next.0 == kept.0;
         kept.1 = add_counts(kept.1, if same { next.1 } else { 0 });

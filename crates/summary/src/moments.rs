@@ -71,6 +71,7 @@ impl<T: Total> Summary for Moments<T> {
         self.squares.add_integer(squares as i128);
     }
 
+    #[inline]
     fn merge(&mut self, other: &Self) {
         self.sum.merge(&other.sum);
         self.squares.merge(&other.squares);

@@ -84,9 +84,8 @@ pub fn thin<V: Value>(
 ) -> Vec<Entry<V>> {
     // Draws come from the data: a run can be replayed, yet no two thinnings err in step.
     let mix = |seed, number: u64| xxh3_64_with_seed(&number.to_le_bytes(), seed);
-    let seed = entries.iter().fold(mix(salt, rows), |seed, (value, count)| {
-        mix(seed.wrapping_add(*count), V::id(value.raw()) as u64)
-    });
+    let hashes = entries.iter().map(|(value, count)| mix(*count, V::id(value.raw()) as u64));
+    let seed = mix(mix(salt, rows), hashes.fold(0, u64::wrapping_add));
     let (mut start, mut end, mut drawn) = (0, 1, 0);
     let mut rows_passed = 0u64;
     let mut thinned = Vec::new();

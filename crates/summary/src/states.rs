@@ -456,7 +456,7 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn bytes_of(&self, group: usize) -> usize {
-        size_of::<S>() + self.states[group].heap_bytes()
+        size_of::<S>() + if self.owned_bytes == 0 { 0 } else { self.states[group].heap_bytes() }
     }
 
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {
@@ -531,7 +531,8 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]) {
-        let piece_pairs = other.piece_groups();
+        // To share the pairs out costs about as much as to merge states of a fixed size.
+        let piece_pairs = if kind.holds_values() { other.piece_groups() } else { usize::MAX };
         match (other as &dyn Any).downcast_ref::<Self>() {
             Some(alike) => self.merge_from(pairs, piece_pairs, |group| &alike.states[group]),
             None => self.merge_from(pairs, piece_pairs, |group| {
@@ -554,6 +555,7 @@ impl<S: Summary> AnyColumn for Column<S> {
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn> {
         let lighten = |at: usize| {
             let (group, rows) = groups[at];
+            self.prefetch(groups.get(at + PREFETCH_ROWS).map(|(ahead, _)| ahead));
             self.states[group].lightened(rows, salt.wrapping_add(group as u64))
         };
         Box::new(Self::of((self as &dyn AnyColumn).map(groups.len(), lighten)))

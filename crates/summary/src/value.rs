@@ -161,11 +161,13 @@ fn narrow_decimals(column: &dyn Array) -> Result<Vec<i64>> {
 
 /// An integer that sorts as PostgreSQL sorts doubles: all NaNs are one, and the greatest. The tie
 /// between -0 and 0 goes to -0, so that no result depends on which came first.
+#[inline]
 fn key_of_double(double: f64) -> i64 {
     flip_negatives(if double.is_nan() { f64::NAN.abs() } else { double }.to_bits() as i64)
 }
 
 /// The double that an `i64` read from a column of doubles stands for.
+#[inline]
 pub fn double_of_key(key: i64) -> f64 {
     f64::from_bits(flip_negatives(key) as u64)
 }

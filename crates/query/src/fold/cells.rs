@@ -6,11 +6,15 @@ use arrow::{
     datatypes::DataType,
 };
 use tallyfold_codec::{Evaluated, Reader, Writer};
+use tallyfold_host::job::spread;
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
 use super::{Keys, Members, Tail, tail::pick_from};
 use crate::error::OrModelError;
+
+/// So many groups are worth merging with a core for each column of states.
+const SPREAD_FROM_GROUPS: usize = 1 << 15;
 
 /// The types of a table of groups. Both ends of the wire derive it from the question.
 #[derive(Clone, Debug)]
@@ -216,14 +220,18 @@ impl Cells {
         let our_groups = self.number(keys)?;
         self.tail.iter_mut().for_each(|tail| tail.make_hot(&our_groups));
         let pairs: Vec<_> = their_groups.iter().copied().zip(our_groups.iter().copied()).collect();
-        for columns in self.states.iter_mut().zip(theirs) {
-            match columns {
-                (StateColumn::Members(ours), StateColumn::Members(theirs)) => {
-                    pairs.iter().for_each(|&(from, into)| ours.include(into, theirs.of(from)));
-                }
-                (StateColumn::Summaries(ours), theirs) => ours.merge(theirs.summaries(), &pairs)?,
-                _ => unreachable!("members are merged only with members"),
+        let merge = |columns: (&mut StateColumn, &StateColumn)| match columns {
+            (StateColumn::Members(ours), StateColumn::Members(theirs)) => {
+                pairs.iter().for_each(|&(from, into)| ours.include(into, theirs.of(from)));
+                Ok(())
             }
+            (StateColumn::Summaries(ours), theirs) => ours.merge(theirs.summaries(), &pairs),
+            _ => unreachable!("members are merged only with members"),
+        };
+        let mut columns = self.states.iter_mut().zip(theirs);
+        match pairs.len() < SPREAD_FROM_GROUPS {
+            true => columns.try_for_each(merge)?,
+            false => spread(columns, merge).into_iter().collect::<Result<()>>()?,
         }
         Ok(our_groups)
     }

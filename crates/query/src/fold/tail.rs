@@ -83,10 +83,12 @@ impl Tail {
 
     /// Counts so many more rows for each of some groups, and says whether any of them is still small.
     pub fn count(&mut self, groups: &[usize], rows: &[u32]) -> bool {
+        let mut least = HOT;
         for (&group, &rows) in groups.iter().zip(rows) {
             self.counts[group] = self.counts[group].saturating_add(rows);
+            least = least.min(self.counts[group]);
         }
-        groups.iter().any(|&group| self.counts[group] <= self.most_rows)
+        least <= self.most_rows && groups.iter().any(|&group| self.counts[group] <= self.most_rows)
     }
 
     /// Keeps those of some counted rows whose groups are small. Row i belongs to `groups[i]`.
@@ -108,7 +110,7 @@ impl Tail {
         }
         for (columns, theirs) in other.kept {
             let kept =
-                self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_from(&columns))?;
+                self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_again(columns))?;
             self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         }
         Ok(())
@@ -119,7 +121,7 @@ impl Tail {
         (self.most_rows, self.kept_bytes) = (most_rows.min(self.most_rows), 0);
         let mut rows = 0;
         for (columns, groups) in std::mem::take(&mut self.kept) {
-            rows += self.keep(groups.iter().map(|&group| group as usize), pick_from(&columns))?;
+            rows += self.keep(groups.iter().map(|&group| group as usize), pick_again(columns))?;
         }
         self.rows_until_review = rows.max(FIRST_REVIEW_ROWS);
         Ok(())
@@ -164,6 +166,14 @@ impl Tail {
         };
         let columns = self.kept.first().filter(|_| rows > 0).map_or(0, |(it, _)| it.len());
         (0..columns).map(column).collect()
+    }
+}
+
+/// Picks rows from columns that a tail has kept, which need no copy if all the rows stay.
+fn pick_again(columns: Vec<ArrayRef>) -> impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>> {
+    |rows| match columns.first().is_some_and(|column| column.len() == rows.len()) {
+        true => Ok(columns),
+        false => pick_from(&columns)(rows),
     }
 }
 

@@ -63,7 +63,9 @@ impl TileFold<'_> {
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
         let rows_within =
             |values_each: usize| most_rows.min(VALUES_A_SLICE.div_ceil(values_each.max(1)));
+        // A large table may double, as its vectors do anyway. Each slice walks all its pages anew.
         let most_groups = rows_within(self.keys.len() + self.arguments.len());
+        let most_groups = most_groups.max(most_rows.min(cells.keys().len()));
         let key = |key| tile.only_value(key).map_or(Key::Varying(key), Key::Fixed);
         let keys: Vec<Key> = self.keys.iter().map(key).collect();
         let level = keys.iter().fold(Level::Constant, |level, key| match key {
@@ -80,7 +82,8 @@ impl TileFold<'_> {
         if matches!(level, Level::Tick | Level::Row) {
             let is_bounded = most_joint_values(tile, &keys).is_some_and(|it| it <= most_groups);
             let holding = self.arguments.iter().filter(|it| it.kind.holds_values()).count();
-            let most_rows = if is_bounded { rows_within(holding) } else { most_groups };
+            let most_rows =
+                rows_within(holding).min(if is_bounded { usize::MAX } else { most_groups });
             return self.add_rows(cells, &keys, &tile.next_slice(most_rows)?);
         }
         let has_whole_runs = tile.has_only_coarse_conditions();

@@ -196,6 +196,7 @@ impl Run<'_> {
             gateway: self.gateway,
             snapshot: self.snapshot,
             left_out: &self.left_out,
+            may_cache: self.may_cache,
             stats: &self.stats,
             cutoff: CancellationToken::new(),
         }

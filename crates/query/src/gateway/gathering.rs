@@ -40,6 +40,7 @@ pub struct Fanout<'a> {
     pub snapshot: Snapshot,
     /// The partitions that are not asked.
     pub left_out: &'a BTreeSet<PartitionId>,
+    pub may_cache: bool,
     pub stats: &'a Stats,
     /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
     pub cutoff: CancellationToken,
@@ -325,6 +326,7 @@ impl Gathering {
         let task = Task {
             origin: gateway.origin,
             serial: stats.query().serial,
+            may_cache: fanout.may_cache,
             table: self.plan.table.id,
             fragment,
             privacy: self.privacy.clone(),

@@ -3,7 +3,7 @@
 //! Their distinct counts come in two parts where a directory allows. Values that only one partition
 //! holds are counted there, and the counts add. Only the strays go into a set or a sketch.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -15,12 +15,16 @@ use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
 use crate::{
-    fold::{Cells, Selection, StateColumn, batch_of},
+    fold::{CellTypes, Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
 
-/// The columns of so many groups are worth encoding on several cores.
-const SPREAD_FROM_GROUPS: usize = 8192;
+/// So many groups or more are written in pieces, which both ends can code on several cores.
+const PIECES_FROM_GROUPS: usize = 4096;
+/// The states of a piece take about this much memory, unless that would make too many. Each piece
+/// costs some hundred bytes, since its columns are modelled anew.
+const PIECE_BYTES: usize = 2 << 20;
+const MOST_PIECES: usize = 8;
 
 /// How many private values each partition has in one group. A partition's new count replaces its
 /// old one, since a value that was private may have become a stray.
@@ -38,34 +42,78 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn write(&self, out: &mut Writer) -> Result<()> {
-        let groups: Vec<usize> = (0..self.keys[0].len()).collect();
-        out.varint(groups.len() as u64 * 2 + u64::from(!self.rows.is_empty()));
+        let count = self.keys[0].len();
+        out.varint(count as u64 * 2 + u64::from(!self.rows.is_empty()));
         if !self.rows.is_empty() {
             Selection::write_input(&self.rows, out)?;
         }
-        if groups.is_empty() {
-            return Ok(());
+        if count < PIECES_FROM_GROUPS {
+            return if count == 0 { Ok(()) } else { self.write_piece(0..count, out) };
         }
-        let write = |column: usize| {
-            let mut out = Writer::new();
-            match column.checked_sub(self.keys.len()) {
-                None => out.column(&self.keys[column])?,
-                Some(state) => {
-                    self.states[state].encode(&groups, &mut out);
-                    write_tallies(&self.tallies[state], &mut out);
-                }
-            }
-            Ok(out)
+        let states_bytes: usize = self.states.iter().map(States::heap_bytes).sum();
+        let keys_bytes: usize = self.keys.iter().map(|it| it.get_buffer_memory_size()).sum();
+        let piece_count = ((states_bytes + keys_bytes) / PIECE_BYTES).clamp(1, MOST_PIECES);
+        out.varint(piece_count as u64);
+        let write = |groups| {
+            let mut piece = Writer::new();
+            self.write_piece(groups, &mut piece).map(|()| piece.into_bytes())
         };
-        let columns = 0..self.keys.len() + self.states.len();
-        let written: Vec<Result<Writer>> = match groups.len() < SPREAD_FROM_GROUPS {
-            true => columns.map(write).collect(),
-            false => spread(columns, write),
-        };
-        for column in written {
-            out.raw(&column?.into_bytes());
+        for piece in spread(pieces(count, piece_count), write) {
+            out.bytes(&piece?);
         }
         Ok(())
+    }
+
+    fn write_piece(&self, groups: Range<usize>, out: &mut Writer) -> Result<()> {
+        for column in &self.keys {
+            out.column(&column.slice(groups.start, groups.len()))?;
+        }
+        let listed = Vec::from_iter(groups.clone());
+        for (states, tallies) in self.states.iter().zip(&self.tallies) {
+            states.encode(&listed, out);
+            write_tallies(tallies.get(groups.clone()).unwrap_or_default(), out);
+        }
+        Ok(())
+    }
+}
+
+/// Cuts so many groups into even ranges.
+fn pieces(groups: usize, count: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..count).map(move |nth| nth * groups / count..(nth + 1) * groups / count)
+}
+
+/// What [`Outgoing::write_piece`] wrote.
+struct Incoming {
+    keys: Vec<ArrayRef>,
+    states: Vec<StateColumn>,
+    tallies: Vec<Vec<Tally>>,
+}
+
+impl Incoming {
+    fn read(types: &CellTypes, count: usize, input: &mut Reader) -> Result<Self> {
+        let keys = types.keys.iter().map(|key| input.column(key, count)).collect::<Result<_>>()?;
+        let mut piece = Self { keys, states: Vec::new(), tallies: Vec::new() };
+        for (kind, of) in &types.states {
+            piece.states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
+            piece.tallies.push(read_tallies(count, input)?);
+        }
+        Ok(piece)
+    }
+
+    fn read_all(types: &CellTypes, count: usize, input: &mut Reader) -> Result<Vec<Self>> {
+        if count < PIECES_FROM_GROUPS {
+            return (count > 0).then(|| Self::read(types, count, input)).into_iter().collect();
+        }
+        let piece_count = input.count()?;
+        if !(1..=MOST_PIECES).contains(&piece_count) {
+            return Err(Error::corrupt("groups come in an impossible number of pieces"));
+        }
+        let parts = (0..piece_count).map(|_| input.part()).collect::<Result<Vec<_>>>()?;
+        let read = |(groups, mut part): (Range<usize>, Reader)| {
+            let piece = Self::read(types, groups.len(), &mut part)?;
+            part.finish().map(|()| piece)
+        };
+        spread(pieces(count, piece_count).zip(parts), read).into_iter().collect()
     }
 }
 
@@ -106,19 +154,13 @@ impl OpenGroups {
             let groups = self.cells.add(&rows.columns, &[])?;
             self.note(groups, vec![Vec::new(); self.tallies.len()]);
         }
-        let count = head / 2;
-        if count == 0 {
-            return Ok(());
+        for Incoming { keys, states, tallies } in
+            Incoming::read_all(&self.plan.types, head / 2, input)?
+        {
+            let groups =
+                self.cells.merge_under(&keys, &states, &Vec::from_iter(0..keys[0].len()))?;
+            self.note(groups, tallies);
         }
-        let keys = self.plan.types.keys.iter().map(|key| input.column(key, count));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        let (mut states, mut tallies) = (Vec::new(), Vec::new());
-        for (kind, of) in &self.plan.types.states {
-            states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
-            tallies.push(read_tallies(count, input)?);
-        }
-        let groups = self.cells.merge_under(&keys, &states, &(0..count).collect::<Vec<_>>())?;
-        self.note(groups, tallies);
         Ok(())
     }
 

@@ -221,7 +221,7 @@ impl Fold for SortFold {
     }
 
     /// A sort is as large as its rows, so it would never be worth a fork.
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(None)
     }
 

@@ -17,10 +17,10 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
-use super::{Passing, folder::Folder, strays::StraySet};
+use super::{Passing, folder::Folder, passing::Trials, strays::StraySet};
 use crate::{
     fingerprint,
-    fold::{CellTypes, Cells, Members, StateColumn},
+    fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
     partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
     tuning::worker::TRIAL_ROWS,
@@ -43,16 +43,18 @@ impl Known {
     }
 
     /// For each key, whether no other partition can hold its group.
-    fn are_private(&self, keys: &[ArrayRef]) -> Vec<bool> {
-        let mut is_private = vec![self.is_alone; keys[0].len()];
-        for (key, strays) in &self.keys {
-            let key = &keys[*key];
-            // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-            for (row, fingerprint) in fingerprint::of_column(key).enumerate() {
-                is_private[row] |= !strays.fingerprints.contains(fingerprint) && key.is_valid(row);
-            }
+    fn are_private(&self, keys: &Keys) -> Result<Vec<bool>> {
+        let mut are_private = vec![self.is_alone; keys.len()];
+        for (column, strays) in &self.keys {
+            let are_own = keys.test_column(*column, |values| {
+                fingerprint::of_column(values).map(|it| !strays.fingerprints.contains(it)).collect()
+            })?;
+            are_private
+                .iter_mut()
+                .zip(are_own)
+                .for_each(|(is_private, is_own)| *is_private |= is_own);
         }
-        is_private
+        Ok(are_private)
     }
 }
 
@@ -95,6 +97,7 @@ pub struct Export {
     pub partition: PartitionId,
     pub salt: u64,
     pub allowance: Allowance,
+    pub trials: Trials,
 }
 
 impl Export {
@@ -120,12 +123,8 @@ impl Export {
 
     /// The groups that no other partition can hold, and the others.
     fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
-        let groups: Vec<usize> = (0..cells.keys().len()).collect();
-        if self.known.keys.is_empty() {
-            return Ok(groups.into_iter().partition(|_| self.known.is_alone));
-        }
-        let is_private = self.known.are_private(&cells.keys().columns(&groups)?);
-        Ok(groups.into_iter().partition(|&group| is_private[group]))
+        let are_private = self.known.are_private(cells.keys())?;
+        Ok((0..are_private.len()).partition(|&group| are_private[group]))
     }
 
     /// The sketches that an asker has once it has been sent all of `whole`.
@@ -261,9 +260,11 @@ impl Export {
         groups: &[usize],
         most_rows: u32,
     ) -> Result<usize> {
-        let mut is_private = self.known.are_private(&cells.keys().columns(groups)?).into_iter();
+        let mut keys = Keys::new(&self.folder.plan.types.keys)?;
+        keys.number(&cells.keys().columns(groups)?)?;
+        let mut are_private = self.known.are_private(&keys)?.into_iter();
         let (done, open): (Vec<_>, Vec<_>) =
-            groups.iter().partition(|_| is_private.next() == Some(true));
+            groups.iter().partition(|_| are_private.next() == Some(true));
         let done = Some(&done[..]).filter(|done| !done.is_empty());
         Ok(self.encode((cells, cells), (&open, &open), done, most_rows, None)?.len())
     }

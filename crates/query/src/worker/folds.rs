@@ -57,6 +57,13 @@ impl Fold for GroupsFold {
         Ok(Some(Self { export: self.export.clone(), cells, room, ..*self }))
     }
 
+    fn close(&mut self) -> Result<()> {
+        match &self.room {
+            Some(room) if room.has_spilled() => room.spill(&mut self.cells, &self.export.folder),
+            _ => Ok(()),
+        }
+    }
+
     fn absorb(&mut self, fork: Self) -> Result<()> {
         self.cells.absorb(fork.cells)?;
         self.fit()

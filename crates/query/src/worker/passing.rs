@@ -7,6 +7,8 @@
 //! States grow more slowly than rows do. So the search starts at the largest groups and halves its
 //! way down, and once rows have won they are taken to win for all smaller groups too.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use serde::Deserialize;
 use tallyfold_model::Result;
 
@@ -26,6 +28,21 @@ pub enum Passing {
     Always,
     /// Rows only if there are over 0.8 groups a row, and otherwise states only.
     Ratio,
+}
+
+/// What the trials of one piece have shown. Its forks and its slices then need not try the same again.
+pub struct Trials {
+    /// Groups of no more rows than this are better sent as rows.
+    rows_win_up_to: AtomicU32,
+    /// Groups of more rows than this are not.
+    rows_lose_above: AtomicU32,
+}
+
+impl Trials {
+    /// None yet. Larger groups than this will not be tried.
+    pub fn up_to(most_rows: u32) -> Self {
+        Self { rows_win_up_to: 0.into(), rows_lose_above: most_rows.into() }
+    }
 }
 
 impl Export {
@@ -57,17 +74,27 @@ impl Export {
             }
             _ => return Ok(most_rows),
         }
+        let Trials { rows_win_up_to, rows_lose_above } = &self.trials;
+        most_rows = most_rows.min(rows_lose_above.load(Relaxed));
         while let Some(top) = sized().map(|(_, rows)| rows).filter(|&it| it <= most_rows).max() {
+            if top <= rows_win_up_to.load(Relaxed) {
+                break;
+            }
+            let wanted = TRIAL_ROWS.div_ceil(top) as usize;
             let largest = sized().filter(|&(_, rows)| top / 2 < rows && rows <= top);
-            let mut trial: Vec<usize> =
-                largest.take(TRIAL_ROWS.div_ceil(top) as usize).map(|(group, _)| group).collect();
+            let mut trial: Vec<usize> = largest.take(wanted).map(|(group, _)| group).collect();
             cells.keys().sort(&mut trial);
             let [as_states, as_rows] = [0, top].map(|most| self.trial_bytes(cells, &trial, most));
             // Rows cost more work at both ends, so they must be clearly smaller.
-            if as_rows? * 33 < as_states? * 32 {
+            let rows_win = as_rows? * 33 < as_states? * 32;
+            // A trial of a few odd groups says little about those of another fork or slice.
+            let is_telling = trial.len() == wanted;
+            if rows_win {
+                rows_win_up_to.fetch_max(if is_telling { top } else { 0 }, Relaxed);
                 break;
             }
             most_rows = top / 2;
+            rows_lose_above.fetch_min(if is_telling { most_rows } else { u32::MAX }, Relaxed);
         }
         Ok(most_rows)
     }

@@ -13,6 +13,7 @@ use super::{
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
     parked::Room,
+    passing::Trials,
     rollup::{Gap, Taken},
     strays::StraySet,
     summaries::ShardSummaries,
@@ -23,6 +24,8 @@ use crate::{
     messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
+    rounds::{Focus, Method},
+    tuning::rounds::ROWS_WORTH_NARROWING,
 };
 
 pub struct Folding<'a> {
@@ -87,7 +90,9 @@ impl Folding<'_> {
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
         if let Wording::Focused(_, focus) = &task.fragment {
-            let memo = self.caught_up(self.recall(&folder), &export).await?;
+            let is_first_round = matches!(focus, Focus::Survey { insists: false });
+            let memo = self.recall(&folder).filter(|_| task.may_cache || !is_first_round);
+            let memo = self.caught_up(memo, &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
             let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
             let (reply, memo) = host.compute(reply).await;
@@ -137,7 +142,19 @@ impl Folding<'_> {
         if self.piece.span.after == Snapshot::EMPTY && task.extensions.is_empty() {
             folder.passing = self.worker.tree.config.passing;
         }
-        Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
+        let is_narrowing = matches!(
+            (&task.fragment, &groups.rounds),
+            (Wording::Focused(..), Some(Method::Narrowing(_)))
+        );
+        let trials = Trials::up_to(if is_narrowing { ROWS_WORTH_NARROWING } else { u32::MAX });
+        Ok(Arc::new(Export {
+            folder,
+            known,
+            partition: self.shard.partition,
+            salt,
+            allowance,
+            trials,
+        }))
     }
 
     /// Finds what the strays bear on, and checks that the directories have seen all that is here.

@@ -67,6 +67,7 @@ where
         self.add_signed(total);
     }
 
+    #[inline]
     fn merge(&mut self, other: &Self) {
         self.add_limbs(0, &other.0, 0);
     }

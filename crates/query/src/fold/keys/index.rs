@@ -21,15 +21,19 @@ impl Index {
 
     /// The same for each of some rows. `is_same` is given a row and a number.
     ///
-    /// It first goes by the hashes alone, and then checks what it has found. Neither loop waits for
-    /// its last row, so many cache misses overlap.
+    /// It first goes by the hashes alone, and then checks what it has found. Neither loop branches on
+    /// what it has just loaded from afar, so many cache misses overlap.
     #[inline(always)]
     pub fn find_each(&self, hashes: &[u64], is_same: impl Fn(usize, usize) -> bool) -> Vec<u32> {
         let mut numbers = Vec::from_iter(hashes.iter().map(|&hash| self.find(hash, |_| true)));
-        for (row, number) in numbers.iter_mut().enumerate() {
-            if *number != ABSENT && !is_same(row, *number as usize) {
-                *number = self.find(hashes[row], |number| is_same(row, number));
-            }
+        let mut misled_rows = vec![0; numbers.len()];
+        let mut misled = 0;
+        for (row, &number) in numbers.iter().enumerate().filter(|(_, it)| **it != ABSENT) {
+            misled_rows[misled] = row as u32;
+            misled += usize::from(!is_same(row, number as usize));
+        }
+        for row in misled_rows[..misled].iter().map(|&row| row as usize) {
+            numbers[row] = self.find(hashes[row], |number| is_same(row, number));
         }
         numbers
     }

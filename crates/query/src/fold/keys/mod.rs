@@ -127,6 +127,17 @@ impl Keys {
         self.columns.iter().enumerate().map(column).collect()
     }
 
+    /// For each key, the result of a test on its value in one column. Each value is tested once.
+    pub fn test_column(
+        &self,
+        column: usize,
+        test: impl FnOnce(&ArrayRef) -> Vec<bool>,
+    ) -> Result<Vec<bool>> {
+        let values = &self.columns[column];
+        let results = test(&values.array(&Vec::from_iter(0..values.len()))?);
+        Ok((0..self.len()).map(|number| results[self.value(number, column)]).collect())
+    }
+
     /// Puts numbers in the order of their keys, with NULL first. Sorted keys compress well.
     pub fn sort(&self, numbers: &mut [usize]) {
         match &self.tuples {

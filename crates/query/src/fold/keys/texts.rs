@@ -142,12 +142,16 @@ impl Texts {
 
     #[inline(always)]
     fn is_same(&self, wanted: &Wanted, row: usize, number: usize) -> bool {
-        let theirs = wanted.words[row];
-        let ours = self.words[number];
-        if !theirs.is_long() {
-            return ours == theirs;
+        match wanted.words[row] {
+            theirs if theirs.is_long() => self.is_same_long(wanted, row, number),
+            theirs => theirs == self.words[number],
         }
-        (ours.0 ^ theirs.0) >> Word::OFFSET_BITS == 0
+    }
+
+    #[inline(never)]
+    fn is_same_long(&self, wanted: &Wanted, row: usize, number: usize) -> bool {
+        let ours = self.words[number];
+        (ours.0 ^ wanted.words[row].0) >> Word::OFFSET_BITS == 0
             && self.long_text(ours) == wanted.texts.value(row).as_bytes()
     }
 

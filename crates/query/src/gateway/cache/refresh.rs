@@ -132,6 +132,7 @@ impl Refresher {
             gateway,
             snapshot: flight.snapshot,
             left_out: &entry.definition.key.left_out,
+            may_cache: true,
             stats: &request.stats,
             cutoff: CancellationToken::new(),
         };

@@ -74,6 +74,7 @@ impl Run<'_> {
             task: Task {
                 origin,
                 serial: self.stats.query().serial,
+                may_cache: self.may_cache,
                 table,
                 fragment,
                 privacy,

@@ -76,6 +76,7 @@ async fn open_sources(
         task: Task {
             origin: gateway.origin,
             serial: run.stats.query().serial,
+            may_cache: run.may_cache,
             table: plan.table.id,
             fragment: Wording::Spelled(plan.encoded.clone()),
             privacy,

@@ -43,11 +43,20 @@ impl Room {
         match self {
             Self::InMemory(grant) => grant.resize(cells.heap_bytes()),
             Self::OnDisk { run_bytes, .. } if cells.heap_bytes() < *run_bytes => Ok(()),
-            Self::OnDisk { runs, host, .. } => {
-                let run = Run::of(&std::mem::replace(cells, folder.empty()?), host.random())?;
-                runs.write().append(run)
-            }
+            Self::OnDisk { .. } => self.spill(cells, folder),
         }
+    }
+
+    /// Moves the groups to the disk now, if that is where they go.
+    pub fn spill(&self, cells: &mut Cells, folder: &Folder) -> Result<()> {
+        let Self::OnDisk { runs, host, .. } = self else { return Ok(()) };
+        let run = Run::of(&std::mem::replace(cells, folder.empty()?), host.random())?;
+        runs.write().append(run)
+    }
+
+    /// Whether any groups have gone to the disk.
+    pub fn has_spilled(&self) -> bool {
+        matches!(self, Self::OnDisk { runs, .. } if !runs.read().samples.is_empty())
     }
 }
 
@@ -151,7 +160,7 @@ impl Worker {
         if count < FEWEST_CONDENSED {
             return Ok(None);
         }
-        let slices = Slice::tile(&runs.read().samples, count);
+        let slices = Slice::tile(&runs.read().samples, count * SLICES_PER_RUN);
         let (condensed, share_bytes) = (self.no_runs().await?, all_bytes / slices.len());
         for (done, slice) in (1..).zip(slices) {
             let (from, into, export) = (runs.clone(), condensed.clone(), export.clone());

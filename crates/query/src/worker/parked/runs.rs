@@ -54,7 +54,9 @@ pub struct Run {
 impl Run {
     pub fn of(cells: &Cells, salt: u64) -> Result<Self> {
         let groups = cells.keys().sorted();
-        let sizes: Vec<usize> = groups.iter().map(|&group| cells.bytes_of(group)).collect();
+        // The groups are measured in the order in which they lie in memory.
+        let by_number = Vec::from_iter((0..groups.len()).map(|group| cells.bytes_of(group)));
+        let sizes = Vec::from_iter(groups.iter().map(|&group| by_number[group]));
         let sample = Sample::draw(&sizes, salt, |places| {
             cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
         })?;

@@ -148,6 +148,9 @@ impl<'a, F: Fold> Forks<'a, F> {
                 };
                 fork.fold.add(tile, (room_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
             })?;
+            if appetite == Appetite::Enough {
+                fork.fold.close()?;
+            }
             Ok((fork, done, appetite))
         };
         self.running.push(host.background(step).boxed());

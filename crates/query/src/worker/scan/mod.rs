@@ -66,6 +66,11 @@ pub trait Fold: Sized + Send + 'static {
     /// One like it that has seen no rows, unless it may have enough before the end. It will be stopped
     /// once it takes more than `full_bytes`.
     fn fork(&self, full_bytes: usize) -> Result<Option<Self>>;
+    /// Tells a fork, on its own core, that it has had its last row. What it hands on by itself now
+    /// need not be absorbed.
+    fn close(&mut self) -> Result<()> {
+        Ok(())
+    }
     /// Takes in all that a fork has seen.
     fn absorb(&mut self, fork: Self) -> Result<()>;
     fn heap_bytes(&self) -> usize;
