@@ -20,7 +20,6 @@ use datafusion::{
 use tallyfold_summary::{Fraction, Kind, Regression, Statistic};
 
 use crate::{
-    Measure,
     accumulator::Summarised,
     error::{bad_sql, carry, unsupported},
     names::FUNCTIONS,
@@ -95,14 +94,19 @@ pub(crate) fn named(name: &str, statistic: Statistic) -> Option<Arc<AggregateUDF
     Some(function(known.name, statistic))
 }
 
-/// A measure as an aggregate that DataFusion runs.
-pub(crate) fn call(Measure { statistic, argument }: &Measure) -> Expr {
-    function("measure", statistic.clone()).call(vec![argument.clone()])
-}
-
 /// `min(argument)`, for a plan that is typed already.
 pub(crate) fn min(argument: Expr) -> Expr {
     function("min", Statistic::Min).call(vec![argument])
+}
+
+/// `max(argument)`, likewise.
+pub(crate) fn max(argument: Expr) -> Expr {
+    function("max", Statistic::Max).call(vec![argument])
+}
+
+/// Any statistic of an argument, likewise.
+pub(crate) fn call(statistic: Statistic, argument: Expr) -> Expr {
+    function("statistic", statistic).call(vec![argument])
 }
 
 /// The array of the values of pairs `(value, sort key)`, for a plan that is typed already.

@@ -11,12 +11,12 @@ use datafusion::{
         DFSchema,
         tree_node::{Transformed, TreeNode},
     },
-    logical_expr::{Expr, ExprSchemable},
+    logical_expr::{Expr, ExprSchemable, lit},
 };
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{RowStream, Sieve, error_of, type_name, typing::Typer};
+use crate::{RowStream, Sieve, error_of, lookup::Lookup, type_name, typing::Typer};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -82,6 +82,12 @@ impl Fragment {
     /// The name of a column of the rows that it yields.
     pub(crate) fn column_name(at: usize) -> String {
         format!("c{at}")
+    }
+
+    /// One that counts the rows which pass a filter.
+    pub fn count(table: TableId, filter: Vec<Expr>) -> Self {
+        let measures = vec![Measure { statistic: Statistic::Count, argument: lit(true) }];
+        Self::new(table, filter, Shape::Groups { keys: Vec::new(), measures })
     }
 
     /// The shape of the rows that it yields.
@@ -191,6 +197,7 @@ pub(crate) fn written(expr: &Expr) -> String {
                     value.data_type().is_numeric() || value.data_type() == DataType::Boolean;
                 if is_bare { text } else { format!("'{text}'") }
             }
+            _ if let Some((lookup, arguments)) = Lookup::of(&node) => lookup.written(arguments),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("cast", [value, to]) => format!("{value}::{to}"),
                 ("extract", [value, unit]) => format!("extract({unit} FROM {value})"),

@@ -200,6 +200,9 @@ impl States {
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
         self.check(statistic.kind(), &self.input)?;
         statistic.result_type(&self.input)?;
+        if let Statistic::State(kind) = statistic {
+            return self.each_encoded(*kind, groups);
+        }
         let finish = |groups| self.column.finish(statistic, &self.input, groups);
         if groups.len() <= self.column.piece_groups() {
             return finish(groups);
@@ -213,6 +216,22 @@ impl States {
     /// Makes something of each of `count` positions, which takes about as long as to read a group.
     pub(crate) fn map<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
         self.column.map(count, make)
+    }
+
+    /// The state of each group as one of that kind, encoded by itself.
+    fn each_encoded(&self, kind: Kind, groups: &[usize]) -> Result<ArrayRef> {
+        if kind != self.kind {
+            let mut narrower = Self::new(kind, &self.input)?;
+            narrower.resize(groups.len());
+            narrower.merge(self, &Vec::from_iter(groups.iter().copied().zip(0..)))?;
+            return narrower.each_encoded(kind, &Vec::from_iter(0..groups.len()));
+        }
+        let encoded = groups.iter().map(|&group| {
+            let mut writer = Writer::new();
+            self.encode(&[group], &mut writer);
+            writer.into_bytes()
+        });
+        Ok(std::sync::Arc::new(arrow::array::BinaryArray::from_iter_values(encoded)))
     }
 
     pub(crate) fn input(&self) -> &DataType {

@@ -19,6 +19,7 @@ use super::{
     Worker,
     folder::rows_for,
     scan::{Appetite, Fold},
+    sides::{ShardScan, sides_for},
     strays::StraySet,
 };
 use crate::{
@@ -133,6 +134,10 @@ impl Worker {
             }
             _ => None,
         };
+        let through = piece.span.through;
+        let scan =
+            ShardScan { worker: self, origin: task.origin, plan, shard, reader: &reader, through };
+        let _sides = sides_for(&scan).await?;
         let _admitted = self.admit_scan(false)?;
         let input = stream.input().clone();
         let sorter = Sorter::new(&self.tree, input.clone())?;

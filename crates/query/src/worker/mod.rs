@@ -18,6 +18,7 @@ mod piece;
 mod readiness;
 mod rollup;
 mod scan;
+mod sides;
 mod strays;
 mod summaries;
 
@@ -41,6 +42,7 @@ use self::{
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
+    sides::{ShardScan, SideShares, sides_for},
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
@@ -71,6 +73,7 @@ pub struct Worker {
     memos: Recent<(Shard, Bytes), Memo>,
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
+    side_shares: SideShares,
     lot: Lot,
     cursors: Cursors,
     running: Semaphore,
@@ -103,6 +106,7 @@ impl Worker {
             memos: Recent::new(config.cache_budget_bytes),
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
+            side_shares: SideShares::default(),
             lot: Lot::default(),
             cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
@@ -154,6 +158,7 @@ impl Worker {
             self.memos.forget_idle();
             self.plans.forget_idle();
             self.strays.forget_idle();
+            self.planner.sides().forget_idle();
             self.lot.forget_idle();
             self.cursors.forget_idle();
         }
@@ -265,8 +270,18 @@ impl Worker {
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
+        let through = piece.span.through;
+        let scan = ShardScan {
+            worker: self,
+            origin: task.origin,
+            plan: &plan,
+            shard,
+            reader: &reader,
+            through,
+        };
         Ok(Folding {
             worker: self,
+            sides: sides_for(&scan).await?,
             plan,
             strays,
             shard,

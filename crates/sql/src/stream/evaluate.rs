@@ -74,7 +74,9 @@ fn following_steps(pass: &WindowPass, windowed: SchemaRef) -> Result<LogicalPlan
     let Some(measures) = &pass.measures else {
         return Projection::try_new(outputs, plan).map(LogicalPlan::Projection);
     };
-    let measures = (pass.outputs.len()..).zip(measures.iter().map(aggregate::call)).map(name);
+    let measures = (pass.outputs.len()..)
+        .zip(measures.iter().map(|it| aggregate::call(it.statistic.clone(), it.argument.clone())))
+        .map(name);
     Aggregate::try_new(plan, outputs, measures.collect()).map(LogicalPlan::Aggregate)
 }
 
