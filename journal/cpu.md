@@ -47,7 +47,7 @@ The two clusters above held 102.4 MB of shards before and 102.3 MB after. Older 
 plain loop and 0.35 with the width known.
 
 **Meters that come again are turned away before the bitmap** ([`members.rs`](../crates/query/src/fold/members.rs)), and dense ids are found by reading on from the
-last one ([`integer_keys.rs`](../crates/query/src/fold/integer_keys.rs)).
+last one ([`integers.rs`](../crates/query/src/fold/keys/integers.rs)).
 
 ## A copy
 

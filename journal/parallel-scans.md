@@ -19,6 +19,8 @@ A step takes whichever segment is next, and puts back what it leaves. So a *fork
 - **Memory.** Forks have a sixteenth of `memory_bytes` to themselves, at most 16 MiB each. A full one is absorbed. Were they to draw on the pool, they could send this question or another to a shuffle. A fold that spills does not fork.
 - **Bytes.** A plain merge forgets the rows of small groups, which may be [cheaper to send](adaptive-folding.md) than their states. So a fork's are absorbed too.
 
+The rules for when to fork, and for how large a fork may be, [have since changed](many-groups.md#cores).
+
 ## What it gave
 
 One node with 32 cores, of which scans get 16, and 125M rows of a million meters in 72 segments. Two runs of each build, in turn. The machine was busy with compilers, at a load of 60 to 110, and the nodes had the

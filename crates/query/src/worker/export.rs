@@ -47,7 +47,9 @@ impl Known {
         let mut are_private = vec![self.is_alone; keys.len()];
         for (column, strays) in &self.keys {
             let are_own = keys.test_column(*column, |values| {
-                fingerprint::of_column(values).map(|it| !strays.fingerprints.contains(it)).collect()
+                // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
+                let is_own = |(at, it)| !strays.fingerprints.contains(it) && values.is_valid(at);
+                fingerprint::of_column(values).enumerate().map(is_own).collect()
             })?;
             are_private
                 .iter_mut()
