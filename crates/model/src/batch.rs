@@ -117,7 +117,8 @@ impl TimeSpan {
     /// A `DATE` stands for its midnight.
     pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
-    fn of(column: &dyn Array) -> Option<Self> {
+    /// The times in a `TIMESTAMP` or `DATE` column, unless they are all NULL.
+    pub fn of(column: &dyn Array) -> Option<Self> {
         use arrow::compute::{max, min};
         if let Some(days) = column.as_primitive_opt::<Date32Type>() {
             let midnight = |day: i32| i64::from(day).saturating_mul(Self::MICROS_PER_DAY);

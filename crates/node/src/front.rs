@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_host::Host;
-use tallyfold_ingest::{Intake, Steward};
-use tallyfold_ledger::{Advance, Ledger, Offsets};
+use tallyfold_ingest::{Fetcher, Intake, Steward};
+use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
@@ -22,8 +22,10 @@ const PAGE: usize = 2048;
 /// A gateway's services. They wait for as long as the ledger is out of reach, so callers set timeouts.
 #[derive(Clone)]
 pub struct Front {
-    /// Saves batches, and fetches them again.
+    /// Saves batches.
     pub intake: Intake,
+    /// Fetches them again.
+    pub fetcher: Fetcher,
     /// Answers questions about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
@@ -42,7 +44,7 @@ pub struct Listed {
     pub producer: String,
     /// Its number among that producer's.
     pub seq: u64,
-    /// How many rows it has.
+    /// How many rows it was saved with. A `DELETE` may have taken some since.
     pub rows: u32,
     /// The first snapshot that holds it.
     pub snapshot: Snapshot,
@@ -59,6 +61,7 @@ impl Front {
 
     /// A table's batches in `(after, snapshot]`, in pages, partition by partition; and that
     /// snapshot, which by default is the newest. The list is whole only if no page is an error.
+    /// It leaves out the batches that were retracted or truncated by that snapshot.
     pub async fn list(
         &self,
         table: &str,
@@ -74,16 +77,29 @@ impl Front {
         }
         let (front, shards) = (self.clone(), self.ledger.shards(table, newest)?);
         self.check_retained(table, Span { after, through })?;
-        let pages = stream::iter(shards).flat_map(move |status| {
-            let (front, shard) = (front.clone(), Shard { table, partition: status.partition });
-            let page = move |after| front.clone().page(shard, Span { after, through });
-            stream::try_unfold(after, page).into_stream()
+        let pages = stream::iter(shards).then(move |status| {
+            let front = front.clone();
+            let shard = Shard { table, partition: status.partition };
+            async move {
+                let removals = front.ledger.removals(table);
+                let removed =
+                    Arc::new(removals.batches(shard.partition, Span { after, through }).await?);
+                let page = move |after| {
+                    front.clone().page(shard, Span { after, through }, removed.clone())
+                };
+                Result::<_>::Ok(stream::try_unfold(after, page))
+            }
         });
-        Ok((through, pages))
+        Ok((through, pages.try_flatten()))
     }
 
     /// The first batches of a span, if it has any, and the snapshot that they end with.
-    async fn page(self, shard: Shard, span: Span) -> Result<Option<(Vec<Listed>, Snapshot)>> {
+    async fn page(
+        self,
+        shard: Shard,
+        span: Span,
+        removed: Arc<RemovedBatches>,
+    ) -> Result<Option<(Vec<Listed>, Snapshot)>> {
         if span.is_empty() {
             return Ok(None);
         }
@@ -93,7 +109,7 @@ impl Front {
         }
         self.check_retained(shard.table, span)?;
         let end = entries.last().map(|entry| entry.snapshot);
-        let listed = entries.into_iter().map(|entry| Listed {
+        let listed = entries.into_iter().filter(|entry| !removed.has(entry)).map(|entry| Listed {
             producer: entry.batch.producer,
             seq: entry.batch.seq,
             rows: entry.rows,
@@ -107,8 +123,10 @@ impl Front {
         if self.ledger.lost(table, span)?.is_empty() {
             return Ok(());
         }
-        let message =
-            format!("retention or a loss has removed batches of snapshot {}", span.through);
+        let message = format!(
+            "retention, a loss or an erasure has removed batches of snapshot {}",
+            span.through
+        );
         Err(Error::new(Code::Expired, message))
     }
 

@@ -36,6 +36,7 @@ mod copy;
 mod cost;
 mod cut;
 mod ddl;
+mod delete;
 mod error;
 mod expand;
 mod fragment;
@@ -74,12 +75,14 @@ mod wire;
 pub use accuracy::Accuracy;
 pub use aggregate::statistic_of;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
+pub use delete::Delete;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
-    SideStore, SideUse, SideVersion, SmallSide, is_several_matches, may_match_several, sides_of,
+    ExpressionParts, SideBuilder, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
+    may_match_several, sides_of,
 };
 pub use names::table_of;
 pub use planner::{Planner, Statement};
@@ -98,7 +101,7 @@ pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
-    words,
+    token_places, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

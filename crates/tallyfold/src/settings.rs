@@ -117,6 +117,8 @@ pub struct Settings {
     upload_budget_bytes: Option<usize>,
     /// How long a worker may be silent before its partitions are given to others.
     pub replace_after_ms: u64,
+    /// How long removed rows may stay on the disks.
+    pub erase_within_ms: u64,
     /// How fast a worker takes the data that it lacks from others. With 0 there is no limit.
     pub repair_bytes_per_second: u64,
     /// How long requests gather before they go to the ledger.
@@ -170,6 +172,7 @@ impl Default for Settings {
             undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
             epoch_batches: NonZeroU64::new(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES)
                 .expect("the default is not zero"),
+            erase_within_ms: ingest.erase_within.as_millis() as u64,
             replace_after_ms: ingest.replace_after.as_millis() as u64,
             repair_bytes_per_second: ingest.repair_bytes_per_second,
             fan_in: query.fan_in,

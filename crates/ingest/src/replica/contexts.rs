@@ -42,6 +42,14 @@ impl Contexts {
         Announced { contexts: self, attempt }
     }
 
+    /// Breaks every chain of deltas.
+    pub fn clear(&self) {
+        let mut shelf = self.shelf.lock();
+        for attempt in Vec::from_iter(shelf.iter().map(|(&attempt, _)| attempt)) {
+            shelf.take(&attempt);
+        }
+    }
+
     /// The context that an attempt has left, or is about to.
     pub async fn take(&self, after: Attempt) -> Option<Arc<DeltaContext>> {
         if let Some(context) = self.take_once_decoded(after).await {

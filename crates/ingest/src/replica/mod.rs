@@ -35,7 +35,7 @@ use tokio::{
 };
 
 use self::{contexts::Contexts, throttle::Throttle};
-use crate::{Config, DeltaBases, budget::ByteBudget};
+use crate::{Config, DeltaBases, PredicateCompiler, budget::ByteBudget};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -53,6 +53,7 @@ pub struct Replica {
     /// What the last delta of each producer, from each sender, has left for the next.
     contexts: Contexts,
     bases: DeltaBases,
+    compiler: PredicateCompiler,
     /// The copies that have arrived and are not yet on the disk.
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
@@ -90,6 +91,7 @@ impl Replica {
         store: Store,
         follower: Follower,
         bases: DeltaBases,
+        compiler: PredicateCompiler,
     ) {
         let replica = Arc::new(Self {
             host: host.clone(),
@@ -100,6 +102,7 @@ impl Replica {
             budget: ByteBudget::new(config.budget_bytes),
             contexts: Contexts::new(config.delta_contexts_budget_bytes),
             bases,
+            compiler,
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             replaying: Mutex::default(),

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
 use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
-use tallyfold_store::Wanted;
+use tallyfold_store::{Erasure, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
@@ -109,7 +109,8 @@ impl Sweep<'_> {
         let mut after = None;
         loop {
             let _page = replica.repair_pages.acquire().await;
-            let fetch = Fetch { shard, wanted: self.next_page(after, through) };
+            let erasure = replica.store.erasure(shard);
+            let fetch = Fetch { shard, wanted: self.next_page(after, through), erasure };
             if fetch.wanted.is_empty() {
                 return Ok(());
             }
@@ -119,23 +120,31 @@ impl Sweep<'_> {
             let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
             let copies = Vec::from_iter(copies);
             let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
-            self.prove_and_put(copies).await?;
+            self.prove_and_put(copies, erasure).await?;
             replica.throttle.admit(bytes).await;
         }
     }
 
-    /// Stores those of some copies that hash to the ledger's digests.
-    pub(super) async fn prove_and_put(&self, copies: Vec<(Wanted, Bytes)>) -> Result<()> {
+    /// Stores those of some copies that hash to the ledger's digests, or that erasure has trimmed.
+    pub(super) async fn prove_and_put(
+        &self,
+        copies: Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Result<()> {
         let Self { replica, shard, .. } = *self;
         for page in copies.chunks(PAGE_BATCHES) {
             let table = self.table.clone();
             let mut page = page.to_vec();
             let prove = move || {
-                page.retain(|(batch, copy)| copies::decode(&table, copy, batch.digest).is_ok());
+                page.retain(|(batch, copy)| {
+                    copies::decode_fetched(&table, copy, batch, erasure).is_ok()
+                });
                 page
             };
             let proven = replica.host.bulk(prove).await;
-            let put = |(it, copy): (Wanted, _)| replica.put(shard, it.attempt, it.digest, copy);
+            let put = |(it, copy): (Wanted, _)| {
+                replica.put(shard, it.attempt, erasure.digest_of(&it), copy)
+            };
             join_all(proven.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! matters: a new leader starts by trusting everybody, and each change names the epoch that it was
 //! planned for, so the ledger refuses the plans of a steward that has fallen behind.
 
+pub(crate) mod erasure;
 pub(crate) mod losses;
 mod plan;
 mod status;
@@ -18,7 +19,10 @@ use tallyfold_model::{Layout, NodeId};
 use tallyfold_net::Net;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::status::{ClusterStatus, NodeStatus, PartitionStatus};
+pub use self::{
+    erasure::ErasureStatus,
+    status::{ClusterStatus, NodeStatus, PartitionStatus},
+};
 use self::{
     plan::{Change, Facts, Standing, plan},
     survey::{ProbeLedger, Survey},
@@ -47,9 +51,23 @@ impl Steward {
     pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
         let probed = ledger.clone();
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
+        net.serve_with(ledger.clone(), |ledger, _, erasure::ProbeLogErasure| {
+            std::future::ready(Ok(ledger.log_erased_through()))
+        });
         let steward = Self { net, ledger, last_status: Arc::default() };
         host.spawn(steward.clone().keep_watch(config.replace_after));
+        host.spawn(erasure::keep_erasing(
+            host.clone(),
+            steward.net.clone(),
+            steward.ledger.clone(),
+            config.erase_within,
+        ));
         steward
+    }
+
+    /// How far the erasure has come in each table that has had removals.
+    pub async fn erasures(&self) -> Vec<ErasureStatus> {
+        erasure::statuses(&self.net, &self.ledger).await
     }
 
     /// How the cluster stands, by a survey begun after this call and shared by all who wait.

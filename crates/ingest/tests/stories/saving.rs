@@ -75,7 +75,7 @@ async fn one_synced_copy_is_never_acknowledged() {
     cluster.machine(3).fail_syncs(true);
     cluster.machine(4).set_capacity(Some(0));
     assert_eq!(cluster.save_csv(0, 0, "v\n0").await.unwrap_err().code, Code::Disk);
-    assert_eq!(cluster.intake(0).fetch("t", &batch(0)).await.unwrap_err().code, Code::UnknownBatch);
+    assert_eq!(cluster.fetch(0, 0).await.unwrap_err().code, Code::UnknownBatch);
 
     cluster.machine(3).fail_syncs(false);
     cluster.machine(4).set_capacity(None);

@@ -9,7 +9,7 @@ use openraft::{
     EntryPayload, Instant as _, SnapshotPolicy, StepDownPolicy, async_runtime::WatchReceiver,
 };
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, Layout, NodeId, Result};
+use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -61,6 +61,19 @@ impl Life {
         let _ = self.raft.trigger().snapshot().await;
         if let Some(index) = self.log.last_beyond(kept_bytes) {
             let _ = self.raft.trigger().purge_log(index).await;
+        }
+    }
+
+    /// See [`crate::Ledger::log_erased_through`].
+    pub fn log_erased_through(&self) -> Snapshot {
+        Snapshot(self.log.first_on_disk().saturating_sub(1))
+    }
+
+    /// Takes a step towards a disk that has no entry through an applied snapshot, nor an older checkpoint.
+    pub async fn erase_log(&self, through: Snapshot) {
+        if self.log.first_on_disk() <= through.0 && !self.log.erase(through.0).await {
+            let _ = self.raft.trigger().snapshot().await;
+            let _ = self.raft.trigger().purge_log(through.0).await;
         }
     }
 

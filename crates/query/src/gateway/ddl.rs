@@ -90,6 +90,7 @@ fn step_of(
         },
         Statement::Nothing
         | Statement::Insert(_)
+        | Statement::Delete(_)
         | Statement::Query(_)
         | Statement::Explain { .. } => Ok(None),
     }

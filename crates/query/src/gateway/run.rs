@@ -120,7 +120,7 @@ impl<'a> Run<'a> {
         if query.join_inputs().is_empty() {
             return self.stages(query).await;
         }
-        let statistics = Box::pin(join_statistics(self, query.join_inputs())).await?;
+        let statistics = Box::pin(join_statistics(self, query)).await?;
         match self.stages(&query.with_statistics(statistics.clone()).await?).await {
             Err(error) if is_several_matches(&error) => {
                 let at_gateway = JoinStatistics { site: Some(JoinSite::Gateway), ..statistics };
@@ -250,12 +250,13 @@ impl<'a> Run<'a> {
                     );
                     return Err(Error::new(Code::WouldGoBackwards, message));
                 }
+                let removed = ledger.removals(*table).amount(partition, self.snapshot)?;
                 missing.push(Missing {
                     table: self.catalog.tables[table].clone(),
                     partition,
                     after: Snapshot::EMPTY,
-                    batches: shard.batches,
-                    rows: shard.rows,
+                    batches: shard.batches.saturating_sub(removed.batches),
+                    rows: shard.rows.saturating_sub(removed.rows),
                     extent: shard.extent,
                 });
             }

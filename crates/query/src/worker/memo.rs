@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     fold::Cells,
+    region::Region,
     tuning::worker::{MEMO_BYTES, PLAN_SWELLING},
 };
 
@@ -49,12 +50,17 @@ impl Memo {
 impl Folding<'_> {
     /// Takes out the memo, if it can be brought to the piece's end.
     pub(super) fn recall(&self, folder: &Folder) -> Option<Memo> {
-        self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
-            memo.through <= self.piece.span.through
-                && memo.floor == self.reader.floor()
-                && memo.losses == self.reader.losses()
-                && memo.folder.numbers_like(folder)
-        })
+        let mut memo =
+            self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
+                memo.through <= self.piece.span.through
+                    && memo.floor == self.reader.floor()
+                    && memo.losses == self.reader.losses()
+                    && memo.folder.numbers_like(folder)
+            })?;
+        let removed = self.reader.removed_between(memo.through, self.piece.span.through);
+        let has_lost_rows = |region: &Region| removed.iter().any(|extent| region.meets(extent));
+        memo.margins.retain(|margin| !has_lost_rows(&self.plan.region.during(margin.times)));
+        (!has_lost_rows(&self.plan.region)).then_some(memo)
     }
 
     pub(super) fn remember(&self, memo: Memo) {

@@ -211,7 +211,7 @@ impl Folding<'_> {
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
     pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
         let through = self.piece.span.through;
-        let taken = self.summaries.take(&self.plan, &export.folder, through, self.reader.floor());
+        let taken = self.summaries.take(&self.plan, &export.folder, &self.reader);
         let (mut cells, gaps) = match taken.await? {
             Some(Taken { cells, gaps }) => (cells, gaps),
             None => (

@@ -14,6 +14,7 @@ mod load;
 mod offsets;
 mod operations;
 mod postgres;
+mod removals;
 mod retention;
 mod scopes;
 mod sealing;

@@ -16,28 +16,28 @@ use super::{
 };
 use crate::client::{Failure, OnUnreachable};
 
-struct Client<G> {
-    recorder: Arc<Recorder<G>>,
-    rng: Xoshiro256PlusPlus,
+pub(super) struct Client<G> {
+    pub recorder: Arc<Recorder<G>>,
+    pub rng: Xoshiro256PlusPlus,
     /// Every other client gives up early, so that a gateway which hangs does not gather them all.
     is_hasty: bool,
     /// The gateway that last failed this client.
-    shunned: Option<usize>,
+    pub shunned: Option<usize>,
 }
 
 impl<G: Gateways> Client<G> {
-    fn new(recorder: Arc<Recorder<G>>, number: u32, seed: u64) -> Self {
+    pub fn new(recorder: Arc<Recorder<G>>, number: u32, seed: u64) -> Self {
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self { recorder, rng, is_hasty: number % 2 == 1, shunned: None }
     }
 
     /// Returns whether there is more work after the rest.
-    async fn rest(&mut self) -> bool {
+    pub async fn rest(&mut self) -> bool {
         let time = self.recorder.pace.rest.mul_f64(self.rng.random_range(0.0..2.0));
         self.recorder.stop.run_until_cancelled(tokio::time::sleep(time)).await.is_some()
     }
 
-    fn errand(&mut self) -> Errand {
+    pub fn errand(&mut self) -> Errand {
         let haste = match self.rng.random_bool(0.04) {
             true => Some(Duration::from_millis(self.rng.random_range(1..40))),
             false => self.is_hasty.then_some(self.recorder.pace.timeout / 10),

@@ -6,6 +6,7 @@
 
 mod check;
 mod clients;
+mod correctors;
 mod data;
 pub mod differential;
 mod encode;
@@ -16,6 +17,6 @@ mod run;
 mod sql;
 
 pub use check::{Promise, Verdict, check};
-pub use history::{Expect, History, List, Save};
+pub use history::{Correction, Expect, History, List, Save};
 pub use load::{Gateways, Load, Pace};
 pub use run::{Args, run};

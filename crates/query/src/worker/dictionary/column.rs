@@ -1,8 +1,12 @@
 //! One column's dictionary and presence, and how they follow the shard.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -45,6 +49,8 @@ pub struct State {
     /// Without one, `presence` has fingerprints in the place of numbers.
     pub dictionary: Option<Arc<KeyDictionary>>,
     pub presence: Presence,
+    /// It has the keys of all rows but those that were removed through this snapshot.
+    pub erasing: Snapshot,
     /// What this has added to the worker's count of its dictionaries' memory.
     pub counted_bytes: usize,
     /// The rows that it has read since it was last stored.
@@ -105,16 +111,21 @@ impl ColumnKeys {
         *self.last_used.lock() = Instant::now();
         let is_behind = || {
             let (read, floor) = self.position();
-            read < through || floor != reader.floor()
+            read < through
+                || floor != reader.floor()
+                || self.state.read().erasing != reader.erasing()
         };
         while is_behind() {
             let mut stride = self.stride.lock().await;
             reader.check_floor()?;
             let (after, floor) = self.position();
-            if floor > reader.floor() {
+            let erasing = self.state.read().erasing;
+            if floor > reader.floor() || erasing > reader.erasing() {
                 return Err(self.floors_differ());
             } else if floor < reader.floor() {
                 self.expire(table, reader.floor()).await?;
+            } else if erasing < reader.erasing() {
+                self.erase(table, reader).await?;
             } else if let Some(step) = stride.next(Span { after, through }) {
                 let (seen, rows) = self.scan(table, reader, step, None).await?;
                 stride.adapt(step, rows as f64 / self.context.config.step_rows as f64);
@@ -151,15 +162,48 @@ impl ColumnKeys {
         let step = Step { span: Span::through(through), is_last: true };
         let (straddlers, _) = self.scan(table, &reader, step, times).await?;
 
+        self.state.write().presence.raise(floor, through, straddlers);
+        self.forget_at_one_in(FORGET_AT_ONE_IN).await
+    }
+
+    /// Moves to a later erasure, reading only the slots that have lost rows.
+    async fn erase(self: &Arc<Self>, table: &Table, asker: &ShardReader) -> Result<()> {
+        let reader = self.context.store.local_reader(self.shard)?;
+        if reader.floor() != asker.floor() || reader.erasing() != asker.erasing() {
+            return Err(self.floors_differ());
+        }
+        let (through, erasing, has_untimed_rows) = {
+            let State { presence, erasing, .. } = &*self.state.read();
+            (presence.through, *erasing, presence.has_untimed_rows)
+        };
+        let removed = reader.removed_between(erasing, reader.erasing());
+        let times =
+            removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
+        if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {
+            // All slots are filled again if some have keys of batches that this reader lacks.
+            let retention =
+                table.spec.retention.filter(|_| !has_untimed_rows && through <= reader.through());
+            let (slots, times) = slots_of(times, retention, reader.floor());
+            let through = through.min(reader.through());
+            let step = Step { span: Span::through(through), is_last: true };
+            let (remaining, rows) = self.scan(table, &reader, step, times).await?;
+            self.state.write().presence.refill(slots, through, remaining, rows);
+        }
+        self.forget_at_one_in(u64::MAX).await?;
+        self.state.write().erasing = reader.erasing();
+        Ok(())
+    }
+
+    /// Copies the dictionary without the values that are no longer held, if they are so many.
+    async fn forget_at_one_in(&self, one_in: u64) -> Result<()> {
         let (dictionary, held) = {
             let mut state = self.state.write();
-            state.presence.raise(floor, through, straddlers);
             self.count_memory(&mut state);
             (state.dictionary.clone(), state.presence.held().clone())
         };
         let has_much_expired = |dictionary: &Arc<KeyDictionary>| {
             let all = dictionary.len() as u64;
-            all > held.len() && (all - held.len()) * FORGET_AT_ONE_IN >= all
+            all > held.len() && (all - held.len()).saturating_mul(one_in) >= all
         };
         if let Some(dictionary) = dictionary.filter(has_much_expired) {
             let smaller = self.context.host.compute(move || dictionary.retaining(&held)).await?;
@@ -180,7 +224,8 @@ impl ColumnKeys {
         let timed = table.spec.time_column.zip(table.spec.retention);
         let columns = [self.column].into_iter().chain(timed.map(|(column, _)| column)).collect();
         let scan = Scan { span: step.span, times, keys: KeySet::Any, columns };
-        let rows = reader.scan_where(scan, &table.spec.arrow_schema(), Vec::new());
+        let rows =
+            reader.with_unerased_rows().scan_where(scan, &table.spec.arrow_schema(), Vec::new());
         let fold = KeyScan {
             dictionary: self.dictionary(),
             column: self.column,
@@ -207,8 +252,23 @@ impl ColumnKeys {
     }
 
     fn floors_differ(&self) -> Error {
-        Error::unavailable(format!("the keys of {} are under another floor", self.shard))
+        Error::unavailable(format!("the keys of {} are under another floor or erasure", self.shard))
     }
+}
+
+/// The slots that rows of some times may be in, and the times of all the rows in those slots.
+fn slots_of(
+    times: TimeSpan,
+    retention: Option<Duration>,
+    floor: Floor,
+) -> (RangeInclusive<Floor>, Option<TimeSpan>) {
+    let Some(retention) = retention else { return (Floor::NONE..=Floor(i64::MAX), None) };
+    let slot = |time| Floor::under(time, retention).max(floor);
+    let slots = slot(times.first)..=slot(times.last);
+    // The lowest slot also has the rows below the floor. No slot is longer than a day.
+    let first = if *slots.start() == floor { i64::MIN } else { slots.start().0 };
+    let last = slots.end().0.saturating_add(TimeSpan::MICROS_PER_DAY);
+    (slots, Some(TimeSpan { first, last }))
 }
 
 impl Drop for ColumnKeys {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Error, Floor, Result, Shard, Snapshot, Table, View, ViewId};
+use tallyfold_model::{Catalog, Error, Result, Shard, Table, View, ViewId};
 use tallyfold_store::ShardReader;
 use tokio::sync::OnceCell;
 
@@ -59,15 +59,14 @@ impl ShardSummaries {
         self.checkpoint.is_removed()
     }
 
-    /// The best that a rollup can give towards a query at a snapshot, under a floor.
+    /// The best that a rollup can give towards a query of what a reader has.
     pub async fn take(
         &self,
         plan: &Arc<Plan>,
         folder: &Folder,
-        at: Snapshot,
-        floor: Floor,
+        reader: &ShardReader,
     ) -> Result<Option<Taken>> {
-        rollup::take(&self.context, self.rollups(), (plan, folder), (at, floor)).await
+        rollup::take(&self.context, self.rollups(), (plan, folder), reader).await
     }
 
     pub(super) fn rollups(&self) -> Vec<Arc<Rollup>> {
@@ -139,7 +138,7 @@ impl ShardSummaries {
         }
         // The cells mean nothing under other numbers, so the rollup begins again.
         let fresh = self.install(Layout { id: *id, view: view.clone(), lineages: current });
-        fresh.prune(reader.floor()).await;
+        fresh.prune(reader).await;
         let is_covered = |first: &Task| first.step.span.through <= task.step.span.through;
         match fresh.tasks(reader).into_iter().find(is_covered) {
             Some(first) => fresh.advance(first, folder, reader).await,
@@ -206,6 +205,14 @@ impl ShardSummaries {
         let is_kept = |view: &ViewId| rollups.iter().any(|rollup| rollup.layout.id == *view);
         unsaved.is_changed |= !self.stored_views.lock().iter().all(is_kept);
         unsaved
+    }
+
+    /// Takes the rows that are being erased out of all that the next checkpoint will have.
+    pub(super) async fn erase(&self, table: &Table, reader: &ShardReader) -> Result<()> {
+        if self.rollups().iter().any(|rollup| rollup.as_of() < reader.erasing()) {
+            return Err(Error::unavailable("a rollup has yet to drop its removed rows"));
+        }
+        self.dictionaries.erase(table, reader).await
     }
 
     /// Writes a checkpoint. No rollup may be advanced meanwhile.

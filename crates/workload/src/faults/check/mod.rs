@@ -6,6 +6,7 @@
 
 mod answers;
 mod order;
+mod removals;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,8 @@ pub enum Promise {
     Monotonic,
     /// An answer is partial only by request, and says truly what it lacks.
     Coverage,
+    /// A removal is answered the same when it is repeated, and its rows never count again.
+    Removed,
     /// Requests fail only when, and how, a fault allows it.
     Available,
 }
@@ -103,6 +106,7 @@ pub fn check(history: &History) -> Verdict {
         answers::check(history, &saved, &mut verdict);
         order::check(history, &saved, &mut verdict);
     }
+    removals::check(history, &mut verdict);
     service::check(history, &mut verdict);
     verdict
 }

@@ -3,7 +3,7 @@
 //! A cache can be wrong in two ways. An entry can be *stale*: it misses a batch, an expiry or a drop.
 //! Or its *key* can be too coarse, so that it answers a query which only looks like its own. So a few
 //! clients ask [families](family) of nearly identical queries at once, while [odd batches](batches)
-//! arrive and expire, [tables and views](tables) are dropped and created again, and nodes fail.
+//! arrive, expire and are [removed](removals), [tables and views](tables) are dropped and created again, and nodes fail.
 //!
 //! Each answer is [judged](judge) as it comes, against the fault run's own evaluator, which shares no
 //! code with the engine. Some are also held against the same query with `"cache": false`.
@@ -16,6 +16,7 @@ mod batches;
 mod check;
 mod family;
 mod judge;
+mod removals;
 mod tables;
 
 use std::{
@@ -120,7 +121,12 @@ pub async fn run(plan: Plan<'_>, mut spec: Spec) -> Result<serde_json::Value> {
 fn settings(chance: &mut Chance) -> Vec<String> {
     let choices = [&CRAMPED[..], &["--set=cache_budget_bytes=1000000"], &["--set=fan_in=2"]];
     let chosen = choices.into_iter().filter(|_| chance.random_ratio(1, 4));
-    chosen.flatten().map(ToString::to_string).collect()
+    let mut settings = Vec::from_iter(chosen.flatten().map(ToString::to_string));
+    settings.push(format!(
+        "--set=erase_within_ms={}",
+        pick(chance, &[6_000, 6_000, 20_000, 3_600_000])
+    ));
+    settings
 }
 
 /// Strikes with one fault after another, until the time is up or an answer is wrong.
