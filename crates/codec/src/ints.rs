@@ -43,6 +43,9 @@ const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
 /// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
 const PCO_LEVEL_FOR_SCANS: usize = 4;
+/// pco's time to choose its bins grows as their square, and a long column would get 256. This is 64.
+const PCO_LEVEL_FOR_LONG: usize = 6;
+const LONG_FROM_VALUES: usize = 2048;
 /// A long column is given to pco only if a sample of so many values shrinks by one part in so many.
 const SAMPLE_VALUES: usize = 2048;
 const LEAST_SAVING: usize = 32;
@@ -72,8 +75,11 @@ impl Writer {
         // A column that is down to a few bytes, or to a bit a row, has little left for pco to find.
         let little_bytes = if self.for_scans { values.len() / 8 } else { PCO_FROM_VALUES / 2 };
         if values.len() >= enough && self.len() - start > little_bytes {
-            let level =
-                if self.for_scans { PCO_LEVEL_FOR_SCANS } else { DEFAULT_COMPRESSION_LEVEL };
+            let level = match values.len() {
+                _ if self.for_scans => PCO_LEVEL_FOR_SCANS,
+                ..LONG_FROM_VALUES => DEFAULT_COMPRESSION_LEVEL,
+                _ => PCO_LEVEL_FOR_LONG,
+            };
             let modelled =
                 simple_compress(values, &ChunkConfig::default().with_compression_level(level));
             let modelled = modelled.expect("pco takes any integers at any level");

@@ -36,7 +36,7 @@ pub use block::{
 };
 pub use delta::{DeltaContext, Labels};
 pub use digest::digest;
-pub use prefetch::prefetch;
+pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use uniform::is_uniform;

@@ -1,5 +1,8 @@
 //! A hint to the CPU, for loops that know which memory they will need next.
 
+/// A loop over rows asks for what the row that is this far ahead will need.
+pub const PREFETCH_ROWS: usize = 16;
+
 /// Starts to bring a value into the cache, without waiting for it. The value may straddle two lines.
 #[inline(always)]
 #[allow(unsafe_code, unused_unsafe, unused_variables)]

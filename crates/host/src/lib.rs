@@ -45,7 +45,7 @@ pub enum Lane {
     /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
-    /// Keeps a core busy for long, and nobody waits for it. It has a low priority and no queue.
+    /// Keeps a core busy for long. It has a low priority and no queue.
     Chore,
 }
 
@@ -128,7 +128,7 @@ impl Host {
         self.run_in(Lane::Background, work).await
     }
 
-    /// Runs long work that nobody waits for. The caller bounds how much of it runs at once.
+    /// Runs long work at a low priority. The caller bounds how much of it runs at once.
     pub async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_in(Lane::Chore, work).await
     }

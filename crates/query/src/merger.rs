@@ -82,7 +82,7 @@ impl Tree {
         let whole = sources.iter().map(|&(partition, end, _)| (partition, Span::through(end)));
         let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
         let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
-        let bytes = pulled.iter().map(|it| it.states.len()).sum();
+        let bytes: usize = pulled.iter().map(|it| it.states.len()).sum();
         let finish = move || {
             let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
             for Pulled { coverage, states } in pulled {
@@ -93,7 +93,12 @@ impl Tree {
             drop(partial);
             Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
         };
-        self.shuffle_step(bytes, finish).await
+        // The turns bound how many merge at once. In the background's queue they would have half the
+        // cores, and share those with the slices that this node serves.
+        match bytes < BRIEF_BYTES {
+            true => self.host.compute(finish).await,
+            false => self.host.chore(finish).await,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use arrow::{
     compute::concat,
     datatypes::{DataType, Float64Type},
 };
-use tallyfold_codec::{Reader, Totals, Writer, prefetch};
+use tallyfold_codec::{PREFETCH_ROWS, Reader, Totals, Writer, prefetch};
 use tallyfold_host::job::spread;
 use tallyfold_model::{Code, Error, Result};
 
@@ -33,10 +33,8 @@ use crate::{
     value::{Input, NARROW_DIGITS, Raw, Text, Value, for_value_type},
 };
 
-/// A loop over scattered groups asks for the state of the row that is this far ahead.
-const PREFETCH_ROWS: usize = 16;
 /// Work on many groups is spread over idle cores, in pieces whose states take about this much.
-const PIECE_BYTES: usize = 1 << 20;
+const PIECE_BYTES: usize = 512 << 10;
 
 /// One state for each group, all of one kind and input type. A group is an index; naming one
 /// beyond [`Self::len`] is a bug, and panics.

@@ -3,6 +3,10 @@
 //! For each key it has the smallest few *prefixes* so far: the first 16 bytes of what ranks a row.
 //! A row whose prefix is larger than all of those has enough rows ahead of it, and is dropped. Any
 //! other is a candidate. So this may forget all that it knows at any time, and no answer changes.
+//!
+//! Most candidates are overtaken by later rows. So they are held for a while, and checked again.
+
+use std::mem;
 
 use arrow::{
     array::{BooleanArray, RecordBatch},
@@ -10,8 +14,9 @@ use arrow::{
     compute::filter_record_batch,
     row::RowConverter,
 };
+use tallyfold_codec::{PREFETCH_ROWS, prefetch};
 use tallyfold_model::Result;
-use tallyfold_sql::{RankFunction, SortKey, Top};
+use tallyfold_sql::{RankFunction, SortKey, Top, batch_bytes};
 
 use super::{RowFormat, columns_of, converter_of};
 use crate::{error::OrModelError, fold::Keys, tuning::sort::MOST_CUTOFF_RANKS};
@@ -25,6 +30,15 @@ pub struct Cutoffs {
     converter: RowConverter,
     /// `top.limit` prefixes for each key, in ascending order. Those not yet seen are `u128::MAX`.
     smallest: Vec<u128>,
+    held: Vec<Candidates>,
+    held_bytes: usize,
+}
+
+/// Some rows, with the key's number and the prefix of each.
+struct Candidates {
+    rows: RecordBatch,
+    groups: Vec<usize>,
+    prefixes: Vec<u128>,
 }
 
 impl Cutoffs {
@@ -52,16 +66,24 @@ impl Cutoffs {
             rank_columns: rest[..ranking].to_vec(),
             converter: converter_of(&format.schema, &rest[..ranking])?,
             smallest: Vec::new(),
+            held: Vec::new(),
+            held_bytes: 0,
         }))
     }
 
     pub fn heap_bytes(&self) -> usize {
         self.smallest.capacity() * size_of::<u128>()
             + self.keys.as_ref().map_or(0, Keys::heap_bytes)
+            + self.held_bytes
+    }
+
+    /// The memory of the candidates that it holds.
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
     }
 
     /// Takes note of all the rows first, so that a key whose rows get ever better keeps only its last.
-    pub fn candidates(&mut self, rows: &RecordBatch) -> Result<RecordBatch> {
+    pub fn offer(&mut self, rows: &RecordBatch) -> Result<()> {
         let limit = self.top.limit;
         let groups = match &mut self.keys {
             Some(keys) => keys.number(&columns_of(rows, &self.key_columns))?,
@@ -71,7 +93,10 @@ impl Cutoffs {
         let ranks = self.converter.convert_columns(&columns_of(rows, &self.rank_columns));
         let prefixes = Vec::from_iter(ranks.or_model()?.iter().map(|row| prefix(row.data())));
         let are_ties_one = self.top.ranking == RankFunction::DenseRank;
-        for (&group, &prefix) in groups.iter().zip(&prefixes) {
+        for (row, (&group, &prefix)) in groups.iter().zip(&prefixes).enumerate() {
+            if let Some(ahead) = groups.get(row + PREFETCH_ROWS) {
+                prefetch(&self.smallest[(ahead + 1) * limit - 1]);
+            }
             let smallest = &mut self.smallest[group * limit..][..limit];
             if prefix < smallest[limit - 1] {
                 let place = smallest.partition_point(|&other| other < prefix);
@@ -81,10 +106,36 @@ impl Cutoffs {
                 }
             }
         }
+        self.hold(Candidates { rows: rows.clone(), groups, prefixes })
+    }
+
+    /// Holds those of some rows that are still candidates.
+    fn hold(&mut self, Candidates { rows, groups, prefixes }: Candidates) -> Result<()> {
+        let limit = self.top.limit;
         let is_candidate =
             |row: usize| prefixes[row] <= self.smallest[(groups[row] + 1) * limit - 1];
-        let passing = BooleanArray::from(BooleanBuffer::collect_bool(groups.len(), is_candidate));
-        filter_record_batch(rows, &passing).or_model()
+        let passing = BooleanBuffer::collect_bool(groups.len(), is_candidate);
+        let (groups, prefixes): (Vec<_>, Vec<_>) =
+            passing.set_indices().map(|row| (groups[row], prefixes[row])).unzip();
+        if !groups.is_empty() {
+            let rows = filter_record_batch(&rows, &BooleanArray::from(passing)).or_model()?;
+            self.held_bytes +=
+                batch_bytes(&rows) + size_of_val(&groups[..]) + size_of_val(&prefixes[..]);
+            self.held.push(Candidates { rows, groups, prefixes });
+        }
+        Ok(())
+    }
+
+    /// Drops the rows that have been overtaken since they were offered.
+    pub fn recheck(&mut self) -> Result<()> {
+        self.held_bytes = 0;
+        mem::take(&mut self.held).into_iter().try_for_each(|candidates| self.hold(candidates))
+    }
+
+    /// Hands over the rows that it holds.
+    pub fn take_held(&mut self) -> impl Iterator<Item = RecordBatch> + use<> {
+        self.held_bytes = 0;
+        mem::take(&mut self.held).into_iter().map(|candidates| candidates.rows)
     }
 }
 

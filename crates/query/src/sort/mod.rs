@@ -27,7 +27,10 @@ use arrow::{
 use tallyfold_model::Result;
 use tallyfold_sql::{SortKey, Top};
 
-pub use self::{merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows, sorter::Sorter};
+pub use self::{
+    cutoffs::Cutoffs, merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows,
+    sorter::Sorter,
+};
 use crate::{error::OrModelError, fold::batch_of};
 
 /// Turns rows into bytes that compare in some order, and back.

@@ -57,17 +57,30 @@ impl Sorter {
 
     /// It may block, to sort the buffer and write it.
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        let rows = match &mut self.cutoffs {
-            Some(cutoffs) => &cutoffs.candidates(rows)?,
-            None => rows,
-        };
-        self.buffer.extend(&self.format.convert(rows)?);
+        match &mut self.cutoffs {
+            Some(cutoffs) => cutoffs.offer(rows)?,
+            None => self.buffer.extend(&self.format.convert(rows)?),
+        }
+        if self.cutoffs.as_ref().is_some_and(|it| it.held_bytes() > self.run_bytes / 2) {
+            self.take_candidates()?;
+        }
         let is_granted = self.grant.resize_modestly(self.heap_bytes());
         if !is_granted || self.cutoffs.as_ref().is_some_and(|it| it.heap_bytes() > self.run_bytes) {
+            self.take_candidates()?;
             self.cutoffs = Cutoffs::new(&self.format)?;
         }
         if !is_granted || self.buffer.size_bytes() >= self.run_bytes {
             self.spill()?;
+        }
+        Ok(())
+    }
+
+    /// Moves to the buffer those rows that the cutoffs hold and still want.
+    fn take_candidates(&mut self) -> Result<()> {
+        let Some(cutoffs) = &mut self.cutoffs else { return Ok(()) };
+        cutoffs.recheck()?;
+        for rows in cutoffs.take_held() {
+            self.buffer.extend(&self.format.convert(&rows)?);
         }
         Ok(())
     }
@@ -96,6 +109,7 @@ impl Sorter {
     }
 
     fn end_last_run(&mut self) -> Result<()> {
+        self.take_candidates()?;
         self.cutoffs = None;
         if self.runs.is_empty() && self.grant.resize_modestly(self.buffer.size_bytes()) {
             self.runs

@@ -29,7 +29,7 @@ use crate::{
     fold::batch_of,
     messages::{Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
     plan::Plan,
-    sort::{Ranker, RowFormat, SortedRows, Sorter},
+    sort::{Cutoffs, Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
     tuning::{
         stream::{MOST_PAGES_READ, PAGE_BYTES},
@@ -54,11 +54,18 @@ struct Cursor {
 struct SortFold {
     plan: Arc<Plan>,
     input: Arc<RowFormat>,
-    sorter: Sorter,
+    sink: Sink,
     share: Share,
     /// Columns of the input, each with its strays. A row is private if one of its values is not listed.
     /// `None` if all rows are private.
     strays: Option<Vec<(usize, Arc<StraySet>)>>,
+}
+
+/// Where a [`SortFold`] puts its rows.
+enum Sink {
+    Sorter(Box<Sorter>),
+    /// A fork only finds the candidates among its rows.
+    Cutoffs(Box<Cutoffs>),
 }
 
 impl Cursors {
@@ -144,12 +151,13 @@ impl Worker {
         let _sides = sides_for(&scan).await?;
         let _admitted = self.admit_scan(false)?;
         let input = stream.input().clone();
-        let sorter = Sorter::new(&self.tree, input.clone())?;
-        let fold = SortFold { plan: plan.clone(), input, sorter, share: *share, strays };
+        let sink = Sink::Sorter(Sorter::new(&self.tree, input.clone())?.into());
+        let fold = SortFold { plan: plan.clone(), input, sink, share: *share, strays };
         let morsels = rows_for(plan, &reader, *span, None);
         let scheduled_as = Span::through(span.through);
-        let (sorter, rows_scanned) =
-            self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sorter)).await?;
+        let (sink, rows_scanned) =
+            self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sink)).await?;
+        let Sink::Sorter(sorter) = sink else { unreachable!("the first fold has the sorter") };
         Ok((sorter.finish(|| self.scanner.note_progress()).await?, rows_scanned))
     }
 
@@ -231,19 +239,43 @@ impl Fold for SortFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         let selected = self.plan.selection.take_from(tile, most_rows.min(ROWS_AT_ONCE))?;
         let rows = batch_of(&self.input.schema, selected.columns, selected.rows)?;
-        self.sorter.add(&self.own_share(rows)?).map(|()| Appetite::More)
+        let rows = self.own_share(rows)?;
+        match &mut self.sink {
+            Sink::Sorter(sorter) => sorter.add(&rows)?,
+            Sink::Cutoffs(cutoffs) => cutoffs.offer(&rows)?,
+        }
+        Ok(Appetite::More)
     }
 
-    /// A sort is as large as its rows, so it would never be worth a fork.
+    /// A sort is as large as its rows, so it is worth a fork only if few of them are wanted.
     fn fork(&self, _: usize) -> Result<Option<Self>> {
-        Ok(None)
+        Ok(Cutoffs::new(&self.input)?.map(|cutoffs| Self {
+            plan: self.plan.clone(),
+            input: self.input.clone(),
+            sink: Sink::Cutoffs(cutoffs.into()),
+            share: self.share,
+            strays: self.strays.clone(),
+        }))
     }
 
-    fn absorb(&mut self, _: Self) -> Result<()> {
-        unreachable!("it has no forks")
+    fn close(&mut self) -> Result<()> {
+        match &mut self.sink {
+            Sink::Sorter(_) => Ok(()),
+            Sink::Cutoffs(cutoffs) => cutoffs.recheck(),
+        }
+    }
+
+    fn absorb(&mut self, fork: Self) -> Result<()> {
+        let (Sink::Sorter(sorter), Sink::Cutoffs(mut cutoffs)) = (&mut self.sink, fork.sink) else {
+            unreachable!("only the first fold absorbs, and only forks")
+        };
+        cutoffs.take_held().try_for_each(|rows| sorter.add(&rows))
     }
 
     fn heap_bytes(&self) -> usize {
-        self.sorter.heap_bytes()
+        match &self.sink {
+            Sink::Sorter(sorter) => sorter.heap_bytes(),
+            Sink::Cutoffs(cutoffs) => cutoffs.heap_bytes(),
+        }
     }
 }

@@ -75,8 +75,11 @@ def compare(ours, theirs, queries, options):
         their_seconds = statistics.median(
             timed(lambda: theirs.sql(sql).to_arrow_table()) for _ in range(options.repeats)
         )
-        runs = [ours.meter.during(lambda: ask(ours, sql, FORMATS[options.format])) for _ in range(options.repeats)]
-        usage, seconds = sorted(runs, key=lambda run: run[1])[len(runs) // 2]
+        before = ours.meter.read()
+        seconds = statistics.median(
+            timed(lambda: ask(ours, sql, FORMATS[options.format])) for _ in range(options.repeats)
+        )
+        usage = (ours.meter.read() - before) * (1 / options.repeats)
         ratios.append(seconds / their_seconds)
         figures = [expected.num_rows, their_seconds * 1e3, seconds * 1e3, ratios[-1]]
         report.row(name, *map(report.figure, figures), report.milliseconds(usage), report.kilobytes(usage))
@@ -92,7 +95,7 @@ def timed(work):
 def ask(cluster, sql, media_type):
     """The whole answer: as a table if it comes as Arrow, and otherwise as its text."""
     request = json.dumps({"sql": sql, "cache": False, "timeout_ms": 600_000})
-    body = cluster.gateway().request("POST", "/v1/query", request, {"accept": media_type})
+    body = cluster.gateways[0].request("POST", "/v1/query", request, {"accept": media_type})
     return pyarrow.ipc.open_stream(body).read_all() if media_type == ARROW else body
 
 

@@ -140,7 +140,7 @@ impl<'a, F: Fold> Forks<'a, F> {
     fn start(&mut self, mut fork: Fork<F>) {
         let Scanner { host, config, .. } = self.scanner;
         let (morsels, step_work, full_bytes) =
-            (self.morsels.clone(), config.step_work, self.full_bytes());
+            (self.morsels.clone(), config.long_step_work, self.full_bytes());
         let step = move || {
             let (done, appetite) = step(&morsels, step_work, |tile| {
                 let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {

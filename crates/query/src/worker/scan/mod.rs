@@ -31,6 +31,9 @@ const SLICE_ROWS: usize = 1 << 16;
 pub struct ScanConfig {
     /// A few milliseconds of work.
     pub step_work: u64,
+    /// The same for a scan with forks, whose steps delay only other work in the background. Between two steps
+    /// its core is idle until two threads have woken.
+    pub long_step_work: u64,
     /// A scan of less is over too soon to hurt others, and on a busy machine would wait long for a
     /// core. One of more may take other cores too. At least 1.
     pub long_work: u64,
@@ -40,10 +43,16 @@ pub struct ScanConfig {
 
 impl ScanConfig {
     /// For tests: every scan is long, and pauses wherever it can.
-    pub const EAGER: Self = Self { step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10 };
+    pub const EAGER: Self =
+        Self { step_work: 1, long_step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10 };
 
     pub(crate) fn with_forks_budget(forks_budget_bytes: usize) -> Self {
-        Self { step_work: 2_000_000, long_work: 8_000_000, forks_budget_bytes }
+        Self {
+            step_work: 2_000_000,
+            long_step_work: 8_000_000,
+            long_work: 8_000_000,
+            forks_budget_bytes,
+        }
     }
 
     /// The first step is shorter, since all the workers of a machine take it at once and at full priority.
@@ -117,10 +126,14 @@ impl Scanner {
         let mut forks = Forks::new(self, morsels.clone());
         loop {
             let is_long = is_whole && forks.done.work >= long_work;
-            let work = if forks.done.work == 0 { config.first_work() } else { config.step_work };
             if is_long {
                 forks.spread(&fold)?;
             }
+            let work = match forks.done.work {
+                0 => config.first_work(),
+                _ if forks.is_empty() => config.step_work,
+                _ => config.long_step_work,
+            };
             // Only `spread` adds a fork, so a fold that is alone now stays so until its step has ended.
             let (stopped, is_alone, morsels) =
                 (forks.take_stopped(), forks.is_empty(), morsels.clone());

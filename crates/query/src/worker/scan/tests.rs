@@ -12,8 +12,12 @@ use super::*;
 const WHOLE: Span = Span { after: Snapshot::EMPTY, through: Snapshot(1) };
 const BATCH_ROWS: u64 = 10_000;
 /// A step is one batch.
-const CONFIG: ScanConfig =
-    ScanConfig { step_work: BATCH_ROWS, long_work: 4 * BATCH_ROWS, forks_budget_bytes: 4 << 20 };
+const CONFIG: ScanConfig = ScanConfig {
+    step_work: BATCH_ROWS,
+    long_step_work: BATCH_ROWS,
+    long_work: 4 * BATCH_ROWS,
+    forks_budget_bytes: 4 << 20,
+};
 const STEP: Duration = Duration::from_millis(100);
 
 /// Keeps every number, and claims to take so many bytes for each.
