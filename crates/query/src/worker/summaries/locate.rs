@@ -55,7 +55,7 @@ impl Fold for TimesFold {
         Ok(Appetite::More)
     }
 
-    fn fork(&self) -> Result<Option<Self>> {
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
         Ok(Some(Self { times: None, ..*self }))
     }
 
