@@ -1,6 +1,10 @@
 //! `+`, `-`, `*`, `/` and `%` on numbers, dates, timestamps and intervals.
 
+use std::sync::Arc;
+
 use arrow::{
+    array::{ArrayRef, Decimal128Array},
+    compute::binary,
     datatypes::{
         DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type,
         IntervalMonthDayNanoType as Interval, TimestampMicrosecondType as Timestamp,
@@ -160,7 +164,34 @@ fn doubles(op: Op, left: f64, right: f64) -> Evaluated<f64> {
     Ok(canonical_nan(result))
 }
 
+/// Sums, differences and unrounded products of decimals that fit 64 bits, as nearly all do. None of
+/// those can reach 38 digits, so no row needs a check. It gives `None` for any other case.
+fn narrow_decimals(op: Op, call: &Call, [left, right, scale]: [i32; 3]) -> Option<ArrayRef> {
+    let factor = |shift| i64::try_from(power_of_ten(shift)?).ok();
+    let narrow = |at| {
+        let operand = call.primitive::<Decimal128Type>(at).ok()?;
+        let fits = |all, &value: &i128| all & (i128::from(value as i64) == value);
+        operand.values().iter().fold(true, fits).then_some(operand)
+    };
+    let times = |value: i128, factor: i64| i128::from(value as i64) * i128::from(factor);
+    let results: Evaluated<Decimal128Array> = match op {
+        Op::Multiply if left + right == scale => {
+            binary(&narrow(0)?, &narrow(1)?, |a, b| times(a, b as i64))
+        }
+        Op::Add | Op::Subtract => {
+            let left_factor = factor(scale - left)?;
+            let right_factor = factor(scale - right)? * if op == Op::Add { 1 } else { -1 };
+            binary(&narrow(0)?, &narrow(1)?, |a, b| times(a, left_factor) + times(b, right_factor))
+        }
+        _ => return None,
+    };
+    Some(Arc::new(results.ok()?.with_data_type(call.result.clone())))
+}
+
 fn decimals(op: Op, call: &Call, [left, right, scale]: [i32; 3]) -> Evaluated {
+    if let Some(results) = narrow_decimals(op, call, [left, right, scale]) {
+        return Ok(results);
+    }
     let limit = power_of_ten(MOST_DIGITS.into()).unwrap_or_default().unsigned_abs();
     let aligned = |a, b| Some((rescale(a, scale - left)?, rescale(b, scale - right)?));
     call.zip::<Decimal128Type, Decimal128Type, Decimal128Type>(|a, b| {
