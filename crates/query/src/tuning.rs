@@ -101,6 +101,8 @@ pub mod rounds {
     pub const MERGE_BYTES_A_ROW: u64 = 8;
     /// Rounds as cheap as this never give way to a merge, which would hold all groups in the gateway.
     pub const FREE_BYTES: u64 = 32 << 10;
+    /// Narrowing pays for groups with more rows than this, so a worker does not keep their rows to send.
+    pub const ROWS_WORTH_NARROWING: u32 = 64;
     /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
     pub const FLOORS_PER_MARK: f64 = 0.85;
     /// What all the threshold rounds usually come to, in shortlists.
@@ -188,8 +190,8 @@ pub mod shuffle {
     pub const FEWEST_SLICES: usize = 16;
     /// How many slices are under way at once, if mergers have them.
     pub const AHEAD_SPREAD: usize = 32;
-    /// The same if the gateway merges them, which holds them all in its own memory.
-    pub const AHEAD_HERE: usize = 4;
+    /// The same if the gateway merges them. It holds them all in memory, so a small node takes fewer.
+    pub const AHEAD_HERE: usize = 8;
     /// A slice is handed on in batches of the size that DataFusion works in.
     pub const ROWS_PER_BATCH: usize = 8192;
     /// With more groups than this, sets are not counted by value but left to a plain shuffle.

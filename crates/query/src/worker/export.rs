@@ -17,12 +17,13 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
-use super::{Passing, folder::Folder, strays::StraySet};
+use super::{Passing, folder::Folder, passing::Trials, strays::StraySet};
 use crate::{
     fingerprint,
-    fold::{CellTypes, Cells, Members, StateColumn},
+    fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
     partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
+    tuning::worker::TRIAL_ROWS,
 };
 
 /// What a worker has been told of the other partitions.
@@ -42,16 +43,18 @@ impl Known {
     }
 
     /// For each key, whether no other partition can hold its group.
-    fn are_private(&self, keys: &[ArrayRef]) -> Vec<bool> {
-        let mut is_private = vec![self.is_alone; keys[0].len()];
-        for (key, strays) in &self.keys {
-            let key = &keys[*key];
-            // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-            for (row, fingerprint) in fingerprint::of_column(key).enumerate() {
-                is_private[row] |= !strays.fingerprints.contains(fingerprint) && key.is_valid(row);
-            }
+    fn are_private(&self, keys: &Keys) -> Result<Vec<bool>> {
+        let mut are_private = vec![self.is_alone; keys.len()];
+        for (column, strays) in &self.keys {
+            let are_own = keys.test_column(*column, |values| {
+                fingerprint::of_column(values).map(|it| !strays.fingerprints.contains(it)).collect()
+            })?;
+            are_private
+                .iter_mut()
+                .zip(are_own)
+                .for_each(|(is_private, is_own)| *is_private |= is_own);
         }
-        is_private
+        Ok(are_private)
     }
 }
 
@@ -94,6 +97,7 @@ pub struct Export {
     pub partition: PartitionId,
     pub salt: u64,
     pub allowance: Allowance,
+    pub trials: Trials,
 }
 
 impl Export {
@@ -107,6 +111,11 @@ impl Export {
         self.write(cells, cells.keys().len(), None, Some(revise))
     }
 
+    /// Fails if so many groups are too many to be sent at once.
+    pub fn check_groups(&self, groups: usize) -> Result<()> {
+        self.allowance.check_groups(groups, self.folder.plan.finished.fields().len())
+    }
+
     /// The groups that another partition may hold too.
     pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
         Ok(self.private_and_open(cells)?.1)
@@ -114,9 +123,8 @@ impl Export {
 
     /// The groups that no other partition can hold, and the others.
     fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
-        let groups: Vec<usize> = (0..cells.keys().len()).collect();
-        let is_private = self.known.are_private(&cells.keys().columns(&groups)?);
-        Ok(groups.into_iter().partition(|&group| is_private[group]))
+        let are_private = self.known.are_private(cells.keys())?;
+        Ok((0..are_private.len()).partition(|&group| are_private[group]))
     }
 
     /// The sketches that an asker has once it has been sent all of `whole`.
@@ -228,18 +236,18 @@ impl Export {
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
         let open_in_whole = in_whole(&open)?;
-        self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
+        self.check_groups(open.len() + done.len())?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
             Some(_) => 0,
         };
         let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
         let mut bytes = self.encode((news, whole), open, done, most_rows, revise)?;
-        // The trial was only a sample.
-        let is_passed = |&group: &usize| news.is_small(group, most_rows);
-        if self.folder.passing == Passing::Measured
-            && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
-        {
+        // The trial was only a sample, and did not show what it costs to send the keys in two lists.
+        let groups = open.0.iter().chain(done.into_iter().flatten());
+        let passed = groups.clone().filter(|&&group| news.is_small(group, most_rows)).count();
+        let is_certain = passed > TRIAL_ROWS as usize && passed == groups.count();
+        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain {
             bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }
         self.allowance.check_encoded(bytes.len()).map(|()| bytes)
@@ -252,9 +260,11 @@ impl Export {
         groups: &[usize],
         most_rows: u32,
     ) -> Result<usize> {
-        let mut is_private = self.known.are_private(&cells.keys().columns(groups)?).into_iter();
+        let mut keys = Keys::new(&self.folder.plan.types.keys)?;
+        keys.number(&cells.keys().columns(groups)?)?;
+        let mut are_private = self.known.are_private(&keys)?.into_iter();
         let (done, open): (Vec<_>, Vec<_>) =
-            groups.iter().partition(|_| is_private.next() == Some(true));
+            groups.iter().partition(|_| are_private.next() == Some(true));
         let done = Some(&done[..]).filter(|done| !done.is_empty());
         Ok(self.encode((cells, cells), (&open, &open), done, most_rows, None)?.len())
     }

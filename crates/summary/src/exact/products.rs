@@ -1,7 +1,7 @@
 //! Totals of the products of two columns, which may be of different types.
 //!
 //! Two columns of narrow integers multiply within 128 bits. Any other pair of numbers is read as
-//! integers times powers of two, and summed in the bins that a sum of doubles uses.
+//! integers times powers of two, and summed as doubles are.
 
 use std::borrow::Cow;
 
