@@ -158,6 +158,20 @@ impl States {
         Ok(())
     }
 
+    /// Takes the i-th state for a subset of each of the `unions[i]`, of which there are `count`. A subset
+    /// forgets its exact values if all its unions will, because of other subsets.
+    pub fn coarsen_subsets(&mut self, unions: &[Vec<u32>], count: usize) {
+        let mut are_coarse = vec![false; count];
+        for (_, unions) in unions.iter().enumerate().filter(|(at, _)| self.column.is_coarse(*at)) {
+            unions.iter().for_each(|&union| are_coarse[union as usize] = true);
+        }
+        for (subset, unions) in unions.iter().enumerate() {
+            if unions.iter().all(|&union| are_coarse[union as usize]) {
+                self.column.coarsen(subset);
+            }
+        }
+    }
+
     /// A copy of these groups to send, in which quantiles have spent the rest of their error on
     /// being small. If the receiver will merge them into more that came from here before, `wholes`
     /// has the states that result, one for each group; far less is then needed.
@@ -335,6 +349,8 @@ trait AnyColumn: Any + Send + Sync {
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn rows(&self, group: usize) -> u64;
+    fn is_coarse(&self, group: usize) -> bool;
+    fn coarsen(&mut self, group: usize);
     fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
@@ -565,6 +581,14 @@ impl<S: Summary> AnyColumn for Column<S> {
             let known = known.part(theirs, kind).downcast_ref().expect("the kinds were checked");
             self.change(ours, |state| state.discard_known(known));
         }
+    }
+
+    fn is_coarse(&self, group: usize) -> bool {
+        self.states[group].is_coarse()
+    }
+
+    fn coarsen(&mut self, group: usize) {
+        self.change(group, S::coarsen);
     }
 
     fn rows(&self, group: usize) -> u64 {

@@ -230,6 +230,17 @@ impl Kind {
         matches!(self, Self::Count | Self::Sum | Self::Moments)
     }
 
+    /// Whether it stands for a set, so that a value counts once however often it is added or merged.
+    pub fn is_set(self) -> bool {
+        matches!(self, Self::DistinctValues | Self::DistinctSketch)
+    }
+
+    /// About what a [set](Self::is_set) of so many values takes on the wire, if they are integers that
+    /// lie at random in a range of this span.
+    pub fn expected_set_bits(self, values: u64, span: u64) -> f64 {
+        crate::distinct::expected_bits(values, span, self == Self::DistinctSketch)
+    }
+
     /// Whether it may grow with each value that it is given.
     pub fn holds_values(self) -> bool {
         use Kind::{ArgMax, ArgMin, Comoments, Max, Min};

@@ -35,6 +35,14 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
     /// has taken in all that `known` has.
     fn discard_known(&mut self, _known: &Self) {}
 
+    /// Whether it keeps only hashes of its values, as does any state that it is merged into.
+    fn is_coarse(&self) -> bool {
+        false
+    }
+
+    /// May forget what a merge with a [coarse](Self::is_coarse) state would.
+    fn coarsen(&mut self) {}
+
     /// The memory that it owns. Asked around every change, so it must not walk over values.
     fn heap_bytes(&self) -> usize {
         0

@@ -43,6 +43,7 @@ mod script;
 mod shortcuts;
 mod shuffles;
 mod streams;
+mod subsets;
 mod summaries;
 mod tiles;
 mod windows;
@@ -67,6 +68,7 @@ fn main() {
     }
     for (module, stories) in [
         ("shortcuts", shortcuts::STORIES),
+        ("subsets", subsets::STORIES),
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),

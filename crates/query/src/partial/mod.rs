@@ -5,6 +5,7 @@
 
 pub mod finished;
 mod open;
+mod subsets;
 
 use std::sync::Arc;
 
@@ -14,7 +15,10 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Coverage, Error, Result};
 
 use self::open::OpenGroups;
-pub use self::open::{Outgoing, Tally};
+pub use self::{
+    open::{Outgoing, Tally},
+    subsets::Subsets,
+};
 use crate::{
     fold::{Cells, FirstRows},
     plan::{GroupPlan, Plan, Target},

@@ -14,11 +14,16 @@ use tallyfold_host::job::spread;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
+use super::Subsets;
 use crate::{
     fold::{CellTypes, Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
 
+/// A message begins with its number of groups, whose lowest bits say which other parts it has.
+const FLAG_BITS: u32 = 2;
+const HAS_ROWS: usize = 1;
+const HAS_SUBSETS: usize = 2;
 /// So many groups or more are written in pieces, which both ends can code on several cores.
 const PIECES_FROM_GROUPS: usize = 4096;
 /// The states of a piece take about this much memory, unless that would make too many. Each piece
@@ -34,6 +39,8 @@ pub type Tally = Vec<(PartitionId, u64)>;
 pub struct Outgoing {
     pub keys: Vec<ArrayRef>,
     pub states: Vec<States>,
+    /// Values that belong to the groups' sets besides those in `states`.
+    pub subsets: Vec<Subsets>,
     /// For each state, a tally for each group, or none at all.
     pub tallies: Vec<Vec<Tally>>,
     /// The rows of other groups, in the place of their states; or no columns at all.
@@ -43,10 +50,22 @@ pub struct Outgoing {
 impl Outgoing {
     pub fn write(&self, out: &mut Writer) -> Result<()> {
         let count = self.keys[0].len();
-        out.varint(count as u64 * 2 + u64::from(!self.rows.is_empty()));
-        if !self.rows.is_empty() {
+        let has_rows = !self.rows.is_empty();
+        let has_subsets = !self.subsets.is_empty();
+        let flags = usize::from(has_rows) * HAS_ROWS + usize::from(has_subsets) * HAS_SUBSETS;
+        out.varint((count << FLAG_BITS | flags) as u64);
+        if has_rows {
             Selection::write_input(&self.rows, out)?;
         }
+        self.write_pieces(count, out)?;
+        if has_subsets {
+            out.varint(self.subsets.len() as u64);
+            self.subsets.iter().for_each(|subsets| subsets.write(out));
+        }
+        Ok(())
+    }
+
+    fn write_pieces(&self, count: usize, out: &mut Writer) -> Result<()> {
         if count < PIECES_FROM_GROUPS {
             return if count == 0 { Ok(()) } else { self.write_piece(0..count, out) };
         }
@@ -148,18 +167,29 @@ impl OpenGroups {
 
     /// Merges in what [`Outgoing::write`] wrote.
     pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
-        let (head, selection) = (input.count()?, &self.plan.selection);
-        if head % 2 == 1 {
+        let head = input.count()?;
+        if head & HAS_ROWS != 0 {
+            let selection = &self.plan.selection;
             let rows = selection.apply(&selection.read_input(input)?)?;
             let groups = self.cells.add(&rows.columns, &[])?;
             self.note(groups, vec![Vec::new(); self.tallies.len()]);
         }
+        let mut numbers = Vec::new();
         for Incoming { keys, states, tallies } in
-            Incoming::read_all(&self.plan.types, head / 2, input)?
+            Incoming::read_all(&self.plan.types, head >> FLAG_BITS, input)?
         {
             let groups =
                 self.cells.merge_under(&keys, &states, &Vec::from_iter(0..keys[0].len()))?;
+            numbers.extend_from_slice(&groups);
             self.note(groups, tallies);
+        }
+        let columns = if head & HAS_SUBSETS != 0 { input.count()? } else { 0 };
+        for _ in 0..columns {
+            let subsets = Subsets::read(&self.plan.types, numbers.len(), input)?;
+            let StateColumn::Summaries(states) = &mut self.cells.states_mut()[subsets.state] else {
+                unreachable!("members stay on their worker")
+            };
+            subsets.merge_into(states, &numbers, input)?;
         }
         Ok(())
     }
@@ -210,6 +240,7 @@ impl OpenGroups {
         Ok(Outgoing {
             keys: self.cells.keys().columns(&groups)?,
             states: states.collect(),
+            subsets: Vec::new(),
             tallies: self.tallies_of(&groups),
             rows: Vec::new(),
         })

@@ -6,7 +6,7 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample, and its sets without what the asker has. And a group of either sort is sent as its rows
+//! them. Its quantiles are sent as a sample, and its sets without what the asker has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
 //! if they are smaller: see `passing`.
 
 use std::{cmp::min_by_key, sync::Arc};
@@ -17,12 +17,12 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
-use super::{Passing, folder::Folder, passing::Trials, strays::StraySet};
+use super::{Passing, folder::Folder, passing::Trials, strays::StraySet, venn::take_subsets};
 use crate::{
     fingerprint,
     fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
-    partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
+    partial::{Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
     tuning::worker::TRIAL_ROWS,
 };
 
@@ -143,7 +143,8 @@ impl Export {
         let mut sketches = Sketches { cells: Cells::new(&types, |_| false)?, states };
         if !sketches.states.is_empty() {
             let open = self.open_groups(whole)?;
-            let sent = |&state| Ok(self.open_states(state, (whole, &open), (whole, &open))?.0);
+            let sent =
+                |&state| Ok(self.open_states(state, (whole, &open), (whole, &open), None)?.0);
             let states = sketches.states.iter().map(sent).collect::<Result<_>>()?;
             sketches.learn(&whole.keys().columns(&open)?, states)?;
         }
@@ -285,9 +286,13 @@ impl Export {
         let rows = news.rows_of(&picked(open, &passed))?;
         let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
         let keys = news.keys().columns(&open)?;
-        let mut outgoing = Outgoing { keys, states: Vec::new(), tallies: Vec::new(), rows };
+        let mut outgoing =
+            Outgoing { keys, states: Vec::new(), subsets: Vec::new(), tallies: Vec::new(), rows };
         for state in 0..news.states().len() {
-            let (states, tallies) = self.open_states(state, (news, &open), (whole, &in_whole))?;
+            // A revision works on whole sets.
+            let subsets = revise.is_none().then_some(&mut outgoing.subsets);
+            let (states, tallies) =
+                self.open_states(state, (news, &open), (whole, &in_whole), subsets)?;
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
@@ -297,11 +302,13 @@ impl Export {
         encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 
+    /// If there is a list of `subsets`, some of the groups' values may be added to that instead.
     fn open_states(
         &self,
         state: usize,
         (news, groups): (&Cells, &[usize]),
         (whole, in_whole): (&Cells, &[usize]),
+        subsets: Option<&mut Vec<Subsets>>,
     ) -> Result<(States, Vec<Tally>)> {
         let Some(dictionary) = &self.folder.dictionaries[state] else {
             let wholes = Some((whole.states()[state].summaries(), in_whole));
@@ -314,13 +321,16 @@ impl Export {
         let strays = strays.map(|(_, strays, _)| strays.numbers(dictionary));
         let (kind, input) = &self.folder.plan.types.states[state];
         let mut states = States::new(*kind, input)?;
-        states.resize(groups.len());
-        for (at, &group) in groups.iter().enumerate() {
+        let mut sets = Vec::from_iter(groups.iter().map(|&group| {
             let new = members(news, state).of(group);
-            let sent = strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays);
-            if !sent.is_empty() {
-                states.add(&vec![at; sent.len() as usize], &dictionary.values(&sent)?)?;
-            }
+            strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays)
+        }));
+        if let Some(subsets) = subsets {
+            subsets.extend(take_subsets(&mut sets, dictionary, &states, state)?);
+        }
+        states.resize(groups.len());
+        for (at, set) in sets.into_iter().enumerate().filter(|(_, set)| !set.is_empty()) {
+            states.add(&vec![at; set.len() as usize], &dictionary.values(&set)?)?;
         }
         let tally = |strays: &RoaringBitmap, group| {
             vec![(self.partition, members(whole, state).of(group).difference_len(strays))]

@@ -21,6 +21,7 @@ mod scan;
 mod sides;
 mod strays;
 mod summaries;
+mod venn;
 
 use std::sync::Arc;
 

@@ -6,5 +6,5 @@ mod registers;
 mod sketch;
 mod values;
 
-pub use sketch::DistinctSketch;
+pub use sketch::{DistinctSketch, expected_bits};
 pub use values::DistinctValues;

@@ -34,6 +34,22 @@ const MOST_CLOSE_IDS: usize = 1792;
 /// These fill a hash table of 5 KiB. More would be slower to merge and to code than registers are.
 const MOST_COUPONS: usize = 896;
 
+/// What a register takes on the wire once there are many values for each.
+const REGISTER_BITS: f64 = 4.1;
+
+/// See [`crate::Kind::expected_set_bits`]. An id costs its gap from the last, and a coupon its level besides.
+pub fn expected_bits(values: u64, span: u64, may_estimate: bool) -> f64 {
+    let gap_bits = |span: u64| (span as f64 / values.max(1) as f64 + 1.0).log2() + 1.5;
+    let most_ids = if span < CLOSE_SPAN { MOST_CLOSE_IDS } else { MOST_SCATTERED_IDS };
+    if !may_estimate || values <= most_ids as u64 {
+        return values as f64 * gap_bits(span);
+    }
+    let coupon_bits = values as f64 * (gap_bits(SLOTS as u64) + 2.0);
+    let full_bits = REGISTER_BITS * SLOTS as f64;
+    // The cost rises as that of coupons does at first, and levels off at that of full registers.
+    full_bits * (1.0 - (-coupon_bits / full_bits).exp())
+}
+
 /// A sketch of a set of values.
 #[derive(Clone, Default)]
 pub struct DistinctSketch<V>(Form, PhantomData<V>);
@@ -162,6 +178,16 @@ impl<V: Value> Summary for DistinctSketch<V> {
 
     fn discard_known(&mut self, known: &Self) {
         self.0.discard_known(&known.0);
+    }
+
+    fn is_coarse(&self) -> bool {
+        !matches!(self.0, Form::Ids { .. })
+    }
+
+    fn coarsen(&mut self) {
+        if let Form::Ids { ids, .. } = &self.0 {
+            self.0 = Form::of_coupons(ids.iter().map(|&id| Coupon::of(id)).collect());
+        }
     }
 
     #[inline]

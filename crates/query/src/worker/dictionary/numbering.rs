@@ -131,7 +131,8 @@ impl KeyDictionary {
         entries.values_at(&positions.collect::<Result<Vec<_>>>()?)
     }
 
-    pub(super) fn fingerprints(&self, numbers: &RoaringBitmap) -> Result<Vec<u32>> {
+    /// The fingerprints of the values that have these numbers.
+    pub fn fingerprints(&self, numbers: &RoaringBitmap) -> Result<Vec<u32>> {
         let entries = self.entries.read();
         numbers.iter().map(|number| Ok(entries.fingerprints[entries.position(number)?])).collect()
     }
