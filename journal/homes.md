@@ -7,7 +7,15 @@ Now a worker takes batches by the same code as a gateway, and each reply [names]
 
 ## What it came to
 
-FIGURES
+| all bytes between nodes, MB/s | before | with the hint | without it | aim |
+| --- | --- | --- | --- | --- |
+| the full scale, one run of 81bc970 | 9.3 | **6.27** | | 6 |
+| the small scale, three runs side by side | 0.223 | **0.203 to 0.205** | 0.228 | 0.19 |
+
+Both aims are missed. [The document on performance](../docs/performance.md#the-small-scale) has later runs.
+
+[`bytes-of-producers`](../crates/workload/scripts/bytes-of-producers) measures the rest, here at fe48a9c. The first minute after all nodes were killed takes 1.44 times the steady bytes, nearly all of it queries that fill the gateways' caches again.
+The minute after a worker's return takes 1.07 times. On a machine with a load of 300 the first of these was far worse, with up to 2.5 MB/s of queries, and we did not find why.
 
 ## How a worker reaches the ledger
 
@@ -56,4 +64,13 @@ Two smaller savings. A delta carries half of its digest, as the replica works ou
 
 ## What is left
 
-FLOORS
+At the small scale, with the hint:
+
+| KB/s | now | its floor |
+| --- | --- | --- |
+| TCP/IP headers | 98 | A batch needs two copies and their two replies, and a commit and its reply: 31 at 100 batches a second and 52 B a segment. The rest is the ledger's ticks, the queries' refreshes and bare acknowledgements. |
+| copies | 53 | Two copies of 19,600 readings, at the 8.3 to 9.6 bits of entropy that their values have by the time of day: 41 to 47. |
+| the ledger and its feed | 32 | A batch's 16 B digest must reach the leader, two followers and three replicas: 10. |
+| queries | 16 | |
+
+Headers are now half of all. Fewer, later ticks would lower them, and each millisecond is paid by every request.
