@@ -6,11 +6,12 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{DeltaContext, Reader, Writer};
+use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::Wanted;
+use tallyfold_store::{Erasure, Wanted};
 
 use crate::{bases::ProducerHash, steward::survey::Probe};
 
@@ -33,10 +34,24 @@ pub fn read(table: &TableSpec, mut copy: Reader) -> Result<RecordBatch> {
 /// The rows of a copy, if they are the ones that `digest` names.
 pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
     let rows = read(&table.spec, Reader::new(copy))?;
-    if tallyfold_codec::digest(&table.stored_form(rows.clone())) != digest {
+    if !digest.is_proven_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))) {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
+}
+
+/// The rows of a committed batch's copy, as a holder that suits an erasure has given it. The digest
+/// cannot prove one that may have lost rows, which rests on the checksums of disks and packets.
+pub fn decode_fetched(
+    table: &Table,
+    copy: &[u8],
+    batch: &Wanted,
+    erasure: Erasure,
+) -> Result<RecordBatch> {
+    match erasure.may_have_trimmed(batch.snapshot) {
+        true => read(&table.spec, Reader::new(copy)),
+        false => decode(table, copy, batch.digest),
+    }
 }
 
 /// What a delta stands for.
@@ -144,6 +159,8 @@ impl Request for Keep {
 pub struct Fetch {
     pub shard: Shard,
     pub wanted: Vec<Wanted>,
+    /// The asker's. A holder that does not suit it gives nothing.
+    pub erasure: Erasure,
 }
 
 impl Fetch {
@@ -164,6 +181,30 @@ impl Fetch {
             page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
             page => Ok(page),
         }
+    }
+
+    /// The rows of the first batch, from the first holder that has a good copy.
+    pub async fn rows(
+        &self,
+        host: &Host,
+        net: &Net,
+        layout: &Layout,
+        table: &Arc<Table>,
+    ) -> Option<RecordBatch> {
+        let batch = *self.wanted.first()?;
+        let erasure = self.erasure;
+        let holders = holders(net, layout, self.shard);
+        let tries = Self::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
+        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
+            let reply = self.ask(net, holder, timeout).await;
+            let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
+            let table = table.clone();
+            let decode = move || decode_fetched(&table, &copy, &batch, erasure);
+            if let Ok(rows) = host.compute(decode).await {
+                return Some(rows);
+            }
+        }
+        None
     }
 }
 

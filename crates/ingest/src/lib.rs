@@ -5,7 +5,9 @@
 //!   ledger commit them. A worker reaches the ledger by a [`Relay`] through its site's gateway.
 //! - The [`Replica`], on each worker, takes the copies, learns from the ledger which of them count,
 //!   and fetches those that it lacks.
-//! - The [`Steward`], on the ledger's leader, decides which workers keep which partition.
+//! - The [`Fetcher`], on each gateway, gives a saved batch's rows back.
+//! - The [`Steward`], on the ledger's leader, decides which workers keep which partition, and
+//!   when they erase removed rows.
 //!
 //! This crate must not know about HTTP or SQL, nor how a disk is laid out.
 
@@ -13,20 +15,31 @@ mod bases;
 mod budget;
 mod check;
 mod copies;
+mod fetcher;
 mod intake;
 mod relay;
 mod replica;
 mod shelf;
 mod steward;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_codec::Condition;
+use tallyfold_model::{Predicate, Result, Table};
+use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
 pub use check::{Format, check, conform};
-pub use intake::{Intake, Receipt, StagedBatch};
+pub use copies::ask_holder;
+pub use fetcher::{CopyDecoder, Fetcher};
+pub use intake::{Intake, Original, Receipt, StagedBatch};
 pub use relay::Relay;
 pub use replica::Replica;
-pub use steward::{ClusterStatus, NodeStatus, PartitionStatus, Steward};
+pub use steward::{ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward};
+
+/// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
+pub type PredicateCompiler =
+    Arc<dyn Fn(&Table, &Predicate) -> Result<Vec<Condition>> + Send + Sync>;
 
 /// What an operator may tune.
 #[derive(Clone, Debug)]
@@ -44,6 +57,9 @@ pub struct Config {
     pub delta_contexts_budget_bytes: usize,
     /// How long a worker may be down before its partitions are given to others.
     pub replace_after: Duration,
+    /// How long removed rows may stay on the disks. Their erasure begins after between one third and
+    /// two thirds of this.
+    pub erase_within: Duration,
     /// How fast a worker rereads its disk to find rot. With 0 it does not.
     pub scrub_bytes_per_second: u64,
     /// How fast a worker takes what it lacks from others. With 0 there is no limit.
@@ -62,9 +78,16 @@ impl Default for Config {
             budget_bytes: 256 << 20,
             delta_contexts_budget_bytes: 384 << 20,
             replace_after: Duration::from_secs(60),
+            erase_within: Duration::from_secs(24 * 3600),
             scrub_bytes_per_second: 1 << 20,
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
         }
     }
+}
+
+fn compiler_for(compiler: &PredicateCompiler, table: &Arc<Table>) -> CompilePredicate {
+    let compiler = compiler.clone();
+    let table = table.clone();
+    Arc::new(move |predicate| compiler(&table, predicate))
 }

@@ -8,7 +8,7 @@
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
 //! at the pace of a `metronome`; `feed` answers the followers; `sealing` moves old records to the workers;
-//! and `retention` has old batches expire.
+//! `retention` has old batches expire; and `removals` retracts and replaces them.
 //!
 //! This crate must not know about rows.
 
@@ -17,9 +17,11 @@ mod config;
 mod consensus;
 mod feed;
 mod follower;
+mod head;
 mod ledger;
 mod metronome;
 mod node;
+mod removals;
 mod retention;
 mod rules;
 mod sealing;
@@ -28,9 +30,11 @@ mod ticks;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
+pub use head::LedgerHead;
 pub use ledger::Ledger;
+pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
-    Advance, AlterTable, Clause, Commit, Epoch, Fences, Offset, Offsets, Outcome, ShardStatus,
-    Staged, Step, Transaction, too_old,
+    Advance, AlterTable, Clause, Commit, Epoch, ErasureStep, Fences, Offset, Offsets, Outcome,
+    ShardStatus, Staged, Step, Transaction, has_room_for, too_old,
 };
 pub use sealing::{Inventory, Lost};

@@ -8,7 +8,7 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
 use tokio::sync::watch;
 
 use crate::{
-    Config, Storage,
+    Config, LedgerHead, Storage,
     cluster::{Cluster, Message},
     consensus::{Life, Rivals},
     feed::Bells,
@@ -114,6 +114,11 @@ impl Node {
         self.furthest.lock().0
     }
 
+    pub fn head(&self) -> LedgerHead {
+        let (snapshot, state) = self.furthest.lock().clone();
+        LedgerHead { snapshot, state }
+    }
+
     pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         read(&self.furthest.lock().1)
     }
@@ -129,7 +134,9 @@ impl Node {
             Err(_) => return,
         };
         let moved = before.head.state.layout.version != state.layout.version;
-        let reshaped = moved || before.head.state.catalog.version != state.catalog.version;
+        let reshaped = moved
+            || before.head.state.catalog.version != state.catalog.version
+            || before.head.state.removals_version() != state.removals_version();
         if furthest.0 < snapshot {
             if furthest.1.layout.version != state.layout.version {
                 self.cluster.learn(&state.layout);

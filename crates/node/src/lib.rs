@@ -21,12 +21,13 @@ mod writes;
 
 use std::sync::Arc;
 
+use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::Host;
-use tallyfold_ingest::{DeltaBases, Intake, Relay, Replica, Steward};
+use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, Relay, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
-use tallyfold_query::{Gateway, Memory, QueryConfig, Worker};
+use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::sync::Semaphore;
@@ -92,6 +93,10 @@ impl Node {
             intake: None,
             tokens: None,
         };
+        let compiler: PredicateCompiler = {
+            let planner = planner.clone();
+            Arc::new(move |table, predicate| compile_predicate(&planner, table, predicate))
+        };
         let bases = match me.roles.worker {
             true => Some(DeltaBases::open(&ingest, host.clone()).await),
             false => None,
@@ -104,6 +109,13 @@ impl Node {
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
+                    backups: Backups::new(net.clone(), ledger.clone()),
+                    fetcher: Fetcher::new(
+                        host.clone(),
+                        net.clone(),
+                        ledger.clone(),
+                        compiler.clone(),
+                    ),
                     intake: Intake::on_gateway(
                         &ingest,
                         host.clone(),
@@ -134,6 +146,13 @@ impl Node {
         if let Some(bases) = bases {
             let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
+            PartWorker::start(
+                host.clone(),
+                &net,
+                store.clone(),
+                follower.clone(),
+                compiler.clone(),
+            );
             Replica::start(
                 &ingest,
                 host.clone(),
@@ -141,6 +160,7 @@ impl Node {
                 store.clone(),
                 follower.clone(),
                 bases.clone(),
+                compiler,
             );
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());

@@ -25,6 +25,7 @@ mod merger;
 mod messages;
 mod partial;
 mod plan;
+mod predicate;
 mod recent;
 mod region;
 mod rounds;
@@ -44,6 +45,7 @@ pub use gateway::{
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
+pub use predicate::compile_predicate;
 pub use rounds::RoundsConfig;
 pub use tallyfold_sql::{JoinLimits, JoinSite};
 pub use worker::{Passing, ScanConfig, SummaryConfig, Worker};

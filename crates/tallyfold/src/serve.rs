@@ -128,6 +128,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
+    config.ingest.erase_within = Duration::from_millis(settings.erase_within_ms);
     config.ingest.replace_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.repair_bytes_per_second = settings.repair_bytes_per_second;
     config.store = StoreConfig::within(settings.memory_bytes);

@@ -1,6 +1,7 @@
 //! The HTTP interface. Handlers translate, bound and time requests, and decide nothing else.
 
 mod access;
+mod backup;
 mod batches;
 mod body;
 mod cluster;
@@ -73,12 +74,16 @@ pub fn router(
         .route("/v1/tables/{table}/batches", get(batches::list))
         .route(
             "/v1/tables/{table}/batches/{producer}/{seq}",
-            put(batches::save).get(batches::fetch),
+            put(batches::save).get(batches::fetch).delete(batches::retract),
         )
         .route("/v1/tables/{table}/offsets", get(offsets::list))
         .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
+        .route("/v1/backup", get(backup::outline))
+        .route("/v1/backup/parts", post(backup::write_part))
+        .route("/v1/backup/hold-erasure", post(backup::hold_erasure))
+        .route("/v1/restore/{table}/{producer}/{seq}", put(backup::restore_batch))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))

@@ -1,6 +1,7 @@
 //! The binary as its users meet it: real processes, sockets and disks.
 
 mod answers;
+mod backup;
 mod bad_input;
 mod batches;
 mod bench;
@@ -14,6 +15,7 @@ mod load;
 mod offsets;
 mod operations;
 mod postgres;
+mod removals;
 mod retention;
 mod scopes;
 mod sealing;

@@ -109,6 +109,15 @@ impl Dictionaries {
         }
     }
 
+    /// Forgets the values that only erased rows had.
+    pub async fn erase(&self, table: &Table, reader: &ShardReader) -> Result<()> {
+        let keys = Vec::from_iter(self.columns.lock().keys().copied());
+        for key in keys {
+            self.caught_up(table, key, reader, Snapshot::EMPTY).await?;
+        }
+        Ok(())
+    }
+
     /// Drops the dictionaries that have long been unused, except those that rollups are numbered by.
     pub fn drop_unused(&self, needed: &[Lineage]) {
         let is_unused = |keys: &Arc<ColumnKeys>| {

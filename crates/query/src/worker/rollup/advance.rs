@@ -66,7 +66,8 @@ impl Rollup {
     /// recomputed. Doing either may make the other void.
     pub fn tasks(&self, reader: &ShardReader) -> Vec<Task> {
         let table = self.table.read();
-        if table.floor != reader.floor() {
+        let has_same_removals = (reader.last_removal()..=reader.through()).contains(&table.as_of);
+        if table.floor != reader.floor() || !has_same_removals {
             return Vec::new();
         }
         let mut progress = self.progress.lock();
@@ -81,12 +82,14 @@ impl Rollup {
         newest.into_iter().chain(lagging).collect()
     }
 
-    /// Drops the pages that have expired under a floor, and those that have been lost.
-    pub async fn prune(self: &Arc<Self>, floor: Floor) {
+    /// Drops the pages that have expired or been lost, and the buckets that have lost rows.
+    pub async fn prune(self: &Arc<Self>, reader: &ShardReader) {
+        let floor = reader.floor();
         if !self.lost.lock().is_empty() || floor > self.table.read().floor {
             let rollup = self.clone();
             self.context.host.compute(move || rollup.drop_invalid_pages(floor)).await;
         }
+        self.drop_removed(reader).await;
     }
 
     fn drop_invalid_pages(&self, floor: Floor) {

@@ -77,6 +77,8 @@ pub struct PageTable {
     /// No page is further than this, and the untimed page is always this far.
     pub through: Snapshot,
     pub floor: Floor,
+    /// All pages do without the rows that were removed through this snapshot, and have all others.
+    pub as_of: Snapshot,
     pub pages: BTreeMap<PageKey, Page>,
 }
 
@@ -85,7 +87,7 @@ impl PageTable {
     pub fn new(grain: Option<Grain>, floor: Floor) -> Self {
         let keys = [None].into_iter().chain(grain.map(|_| Some(i64::MIN)));
         let pages = keys.map(|key| (key, Page::default())).collect();
-        Self { through: Snapshot::EMPTY, floor, pages }
+        Self { through: Snapshot::EMPTY, floor, as_of: Snapshot::EMPTY, pages }
     }
 
     /// The timed pages with their ranges, oldest first.

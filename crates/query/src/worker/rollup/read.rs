@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use tallyfold_model::{Floor, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
+use tallyfold_store::ShardReader;
 
 use super::{
     Rollup,
     pages::{Contents, Page, PageTable},
+    removals::{outside, touched_buckets},
 };
 use crate::{
     cell_shape::Fit,
@@ -46,8 +48,7 @@ impl Gap {
 struct Request {
     plan: Arc<Plan>,
     folder: Folder,
-    at: Snapshot,
-    floor: Floor,
+    reader: ShardReader,
 }
 
 /// How a rollup's cells become a query's groups.
@@ -61,8 +62,8 @@ struct Mapping {
 /// Which pages a query uses, and what they leave out.
 #[derive(Default)]
 struct Cover<'a> {
-    /// Each with the time before which its cells have expired, if it may have such cells.
-    pages: Vec<(&'a Page, Option<i64>)>,
+    /// Each with the times at which its cells have expired, or differ by a removal.
+    pages: Vec<(&'a Page, Vec<TimeSpan>)>,
     gaps: Vec<Gap>,
 }
 
@@ -70,17 +71,18 @@ struct Cover<'a> {
 struct Begun {
     mapping: Arc<Mapping>,
     taken: Taken,
-    stored: Vec<(BlobId, Option<i64>)>,
+    stored: Vec<(BlobId, Vec<TimeSpan>)>,
 }
 
-/// The best that one of these rollups can give towards a query at a snapshot, under a floor.
+/// The best that one of these rollups can give towards a query of what a reader has.
 pub async fn take(
     context: &Arc<Context>,
     rollups: Vec<Arc<Rollup>>,
     (plan, folder): (&Arc<Plan>, &Folder),
-    (at, floor): (Snapshot, Floor),
+    reader: &ShardReader,
 ) -> Result<Option<Taken>> {
-    let request = Arc::new(Request { plan: plan.clone(), folder: folder.clone(), at, floor });
+    let request =
+        Arc::new(Request { plan: plan.clone(), folder: folder.clone(), reader: reader.clone() });
     loop {
         let (request, rollups) = (request.clone(), rollups.clone());
         let Some(begun) = context.host.compute(move || request.begin(rollups)).await? else {
@@ -109,20 +111,20 @@ impl Request {
         };
         let mut cells = self.folder.empty()?;
         let mut stored = Vec::new();
-        for (page, since) in pages {
+        for (page, skipped) in pages {
             match &page.contents {
                 Contents::Empty => {}
-                Contents::Dirty(page) => page.answer(fit, states, since, &mut cells)?,
-                Contents::Stored(page) => stored.push((page.blob, since)),
+                Contents::Dirty(page) => page.answer(fit, states, &skipped, &mut cells)?,
+                Contents::Stored(page) => stored.push((page.blob, skipped)),
             }
         }
         drop(table);
 
         let mut uncached = Vec::new();
-        for (blob, since) in stored {
+        for (blob, skipped) in stored {
             match rollup.cached(blob) {
-                Some(page) => page.answer(fit, states, since, &mut cells)?,
-                None => uncached.push((blob, since)),
+                Some(page) => page.answer(fit, states, &skipped, &mut cells)?,
+                None => uncached.push((blob, skipped)),
             }
         }
         let taken = Taken { cells, gaps };
@@ -144,8 +146,12 @@ impl Request {
     fn cover<'a>(&self, mapping: &Mapping, table: &'a PageTable) -> Option<Cover<'a>> {
         let Mapping { rollup, fit, .. } = mapping;
         let grain = rollup.layout.view.age_grain();
-        let since = table.right_since(grain, self.floor)?;
-        let cut = table.through.min(self.at);
+        let at = self.reader.through();
+        let since = table.right_since(grain, self.reader.floor())?;
+        let cut = table.through.min(at);
+        let mut removed = self.reader.removed_between(table.as_of, self.reader.last_removal());
+        removed.retain(|extent| self.plan.region.meets(extent));
+        let touched = touched_buckets(grain, &removed);
         let lost = rollup.lost.lock();
         // The snapshot through which a page can stand in for rows.
         let reach = |page: &Page| {
@@ -157,12 +163,14 @@ impl Request {
         // No row without a time passes a window of time.
         if grain.is_none() || self.plan.region.times.is_none() {
             let untimed = &table.pages[&None];
-            (reach(untimed) > Snapshot::EMPTY).then_some(())?;
-            cover.pages.push((untimed, None));
+            // An empty page has lost no rows, but it may lack some that were removed after `at`.
+            let is_untouched = removed.is_empty() || untimed.cells() == 0 && table.as_of <= at;
+            (is_untouched && reach(untimed) > Snapshot::EMPTY).then_some(())?;
+            cover.pages.push((untimed, Vec::new()));
         }
         let window = self.plan.region.times.unwrap_or(TimeSpan::ALL);
-        if let Some(last) = since.checked_sub(1) {
-            let expired = TimeSpan { last, ..TimeSpan::ALL };
+        let expired = since.checked_sub(1).map(|last| TimeSpan { last, ..TimeSpan::ALL });
+        if let Some(expired) = expired {
             cover.add_gap(Span::through(cut), expired.intersection(window), false);
         }
         for (nth, (range, page)) in table.timed().enumerate() {
@@ -171,18 +179,28 @@ impl Request {
                 continue;
             }
             let reach = reach(page);
-            cover.add_gap(Span { after: reach, through: cut }, times, true);
-            if reach > Snapshot::EMPTY {
-                let may_have_expired = since > i64::MIN && (nth == 0 || range.first < since);
-                cover.pages.push((page, may_have_expired.then_some(since)));
+            if reach == Snapshot::EMPTY {
+                cover.add_gap(Span::through(cut), times, true);
+                continue;
+            }
+            let mut skipped =
+                Vec::from_iter(touched.iter().copied().filter(|it| it.overlaps(range)));
+            for &buckets in &skipped {
+                let is_long = buckets.first == i64::MIN || buckets.last == i64::MAX;
+                cover.add_gap(Span::through(cut), buckets.intersection(times), is_long);
+            }
+            for times in outside(times, &skipped) {
+                cover.add_gap(Span { after: reach, through: cut }, times, true);
                 for edge in &fit.edges {
                     cover.add_gap(Span::through(reach), edge.intersection(times), false);
                 }
             }
+            skipped.extend(expired.filter(|_| nth == 0 || range.first < since));
+            cover.pages.push((page, skipped));
         }
-        if cut < self.at {
+        if cut < at {
             let is_long = rollup.progress.lock().is_behind;
-            cover.gaps.push(Gap { is_long, ..Gap::of(Span { after: cut, through: self.at }) });
+            cover.gaps.push(Gap { is_long, ..Gap::of(Span { after: cut, through: at }) });
         }
         (!cover.pages.is_empty()).then_some(cover)
     }
@@ -221,13 +239,14 @@ impl Begun {
     async fn finish(self) -> Result<Option<Taken>> {
         let Self { mapping, mut taken, stored } = self;
         let rollup = &mapping.rollup;
-        let load = |(blob, since)| async move { Some((rollup.load(blob).await?, since)) };
+        let load = |(blob, skipped)| async move { Some((rollup.load(blob).await?, skipped)) };
         let mut loads = stream::iter(stored).map(load).buffered(LOADS_AT_ONCE);
         while let Some(loaded) = loads.next().await {
-            let Some((page, since)) = loaded else { return Ok(None) };
+            let Some((page, skipped)) = loaded else { return Ok(None) };
             let mapping = mapping.clone();
             let merge = move || {
-                page.answer(&mapping.fit, &mapping.states, since, &mut taken.cells).map(|()| taken)
+                page.answer(&mapping.fit, &mapping.states, &skipped, &mut taken.cells)
+                    .map(|()| taken)
             };
             taken = rollup.context.host.compute(merge).await?;
             rollup.context.scanner.note_progress();

@@ -8,6 +8,7 @@
 //! One task, in `maintenance`, makes every change to rollups and writes every checkpoint.
 
 mod lag;
+mod locate;
 mod maintenance;
 mod shard;
 mod stride;

@@ -1,6 +1,6 @@
 //! Checks that requests fail only when a fault excuses it, and only in the ways allowed.
 
-use super::{Promise, Verdict};
+use super::{Promise, Verdict, removals::is_refused_as};
 use crate::{
     client::{Answer, Failure, OnUnreachable},
     faults::history::{Ask, Call, Expect, Fault, History, Visit, replies},
@@ -20,6 +20,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     for call in &history.lists {
         complain("a listing", call.visit, unexcused(history, call));
+    }
+    // Whether a conflict or an erased snapshot is rightly refused depends on the removals.
+    for call in history.corrections.iter().filter(|call| !is_refused_as(call, "conflict")) {
+        complain("a correction", call.visit, unexcused(history, call));
+    }
+    for call in history.corrected_asks.iter().filter(|call| !is_refused_as(call, "expired")) {
+        complain("a query", call.visit, unexcused(history, call));
     }
     for call in &history.asks {
         let fault = unexcused(history, call).or_else(|| disobedience(history, call));

@@ -1,7 +1,11 @@
 //! The real clients work against a make-believe cluster with one bug planted in it, and the
 //! checker must name the promise that the bug breaks.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -11,8 +15,8 @@ use super::{Promise, answers::epsilon, check, truth::Truth};
 use crate::{
     client::{self, Answer, Failure, Listed, OnUnreachable, Receipt, Refusal},
     faults::{
-        data::{Column, Table},
-        history::{Expect, History, List, Save},
+        data::{Column, Identity, Row, Table},
+        history::{Correction, Expect, History, List, Save},
         load::{Gateways, Load, Pace},
         question::{Cut, Question, Statistic},
     },
@@ -35,6 +39,7 @@ enum Bug {
     WildEstimate,
     ImpatientWait,
     FailureForNoReason,
+    RetryRevivesBatch,
 }
 
 /// Batch number `n` has snapshot `n + 1` and lies in partition `n % 3`.
@@ -42,6 +47,50 @@ struct Sham {
     bug: Bug,
     batches: Mutex<Vec<Save>>,
     is_dark: Mutex<bool>,
+    corrected: Mutex<Corrected>,
+}
+
+/// The table whose rows are removed. It has snapshots of its own.
+#[derive(Default)]
+struct Corrected {
+    /// The batches that count, at each snapshot from 1 on.
+    versions: Vec<BTreeMap<Identity, Vec<Row>>>,
+    saved: BTreeMap<Identity, u64>,
+    retracted: BTreeMap<Identity, u64>,
+}
+
+impl Corrected {
+    fn apply(&mut self, correction: Correction, bug: Bug) -> Result<u64, Failure> {
+        let mut batches = self.versions.last().cloned().unwrap_or_default();
+        let snapshot = self.versions.len() as u64 + 1;
+        let (save, old) = match correction {
+            Correction::Save(save) => (Some(save), None),
+            Correction::Replace(save, seq) => (Some(save), Some(Identity { seq, ..save.identity })),
+            Correction::Retract(old) => (None, Some(old)),
+            Correction::Delete(deletion) => {
+                batches.values_mut().for_each(|rows| rows.retain(|row| !deletion.takes(row)));
+                (None, None)
+            }
+        };
+        let known = save.and_then(|save| self.saved.get(&save.identity).copied());
+        match (known, old.and_then(|old| self.retracted.get(&old))) {
+            (Some(first), _) if bug != Bug::RetryRevivesBatch => return Ok(first),
+            (None, Some(&first)) => {
+                return save.map_or(Ok(first), |_| Err(refusal(409, "conflict")));
+            }
+            _ => {}
+        }
+        if let Some(old) = old {
+            batches.remove(&old);
+            self.retracted.entry(old).or_insert(snapshot);
+        }
+        if let Some(Save { identity, content, .. }) = save {
+            batches.entry(identity).or_insert_with(|| content.rows(SEED, identity.producer));
+            self.saved.entry(identity).or_insert(snapshot);
+        }
+        self.versions.push(batches);
+        Ok(known.unwrap_or(snapshot))
+    }
 }
 
 fn refusal(status: u16, code: &str) -> Failure {
@@ -74,6 +123,10 @@ impl Sham {
         let mut truth = Truth::new(question);
         for (_, save) in batches {
             truth.add(&save.content.rows(SEED, save.identity.producer));
+        }
+        if question.table == Table::Corrected && snapshot > 0 {
+            let corrected = self.corrected.lock();
+            corrected.versions[snapshot as usize - 1].values().for_each(|rows| truth.add(rows));
         }
         let rows = truth.rows().into_iter().map(|(mut row, group)| {
             for (tally, &(statistic, column)) in group.tallies.iter().zip(&question.measures) {
@@ -133,8 +186,18 @@ impl Gateways for Arc<Sham> {
         Ok((Receipt { snapshot, rows: save.content.rows.into(), duplicate: found.is_some() }, None))
     }
 
+    async fn correct(&self, _: usize, _: u64, correction: Correction) -> Result<u64, Failure> {
+        self.corrected.lock().apply(correction, self.bug)
+    }
+
     async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {
         let questions = Question::repertoire(&mut Xoshiro256PlusPlus::seed_from_u64(SEED));
+        let mut corrected =
+            questions.iter().map(|it| Question { table: Table::Corrected, ..it.clone() });
+        if let Some(question) = corrected.find(|question| question.sql() == asked.sql) {
+            let newest = self.corrected.lock().versions.len() as u64;
+            return Ok(self.answer(&question, asked.as_of.unwrap_or(newest), false));
+        }
         let Some(question) = questions.iter().find(|question| question.sql() == asked.sql) else {
             return Ok(self.answer(&questions[0], 0, false));
         };
@@ -170,7 +233,12 @@ impl Gateways for Arc<Sham> {
 }
 
 async fn history_with(bug: Bug) -> History {
-    let sham = Arc::new(Sham { bug, batches: Mutex::default(), is_dark: Mutex::new(false) });
+    let sham = Arc::new(Sham {
+        bug,
+        batches: Mutex::default(),
+        is_dark: Mutex::new(false),
+        corrected: Mutex::default(),
+    });
     let (rest, second) = (Duration::from_millis(100), Duration::from_secs(1));
     let pace = Pace {
         producers: 3,
@@ -187,7 +255,7 @@ async fn history_with(bug: Bug) -> History {
     load.fault_lasts(second).await;
     *sham.is_dark.lock() = false;
     load.fault_healed();
-    tokio::time::sleep(second).await;
+    tokio::time::sleep(if bug == Bug::RetryRevivesBatch { 20 * second } else { second }).await;
     load.finish().await
 }
 
@@ -229,6 +297,7 @@ caught! {
     an_estimate_twice_as_far_off_as_it_may_be_is_caught: WildEstimate breaks Bounded;
     a_wait_that_does_not_wait_is_caught: ImpatientWait breaks Available;
     a_failure_without_a_fault_is_caught: FailureForNoReason breaks Available;
+    a_removed_batch_that_a_retry_brings_back_is_caught: RetryRevivesBatch breaks Removed;
 }
 
 #[test]

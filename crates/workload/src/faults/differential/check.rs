@@ -100,6 +100,10 @@ impl World {
         let batches: Vec<Batch> = listing.values().cloned().collect();
         check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer)?;
         check_gaps(answer, &batches, |it| as_of.is_some() && asked.table.has_expired(&it.rows))?;
+        let Some(batches) = self.undeleted(&asked.table, batches, answer.snapshot).await else {
+            self.count("not judged: a DELETE had an unknown outcome");
+            return Ok(());
+        };
         if as_of.is_none() {
             check_session(session, answer, &listing)?;
         }
@@ -136,6 +140,7 @@ impl World {
             (asked.request.as_of.is_some(), "right, as of an earlier snapshot"),
             (asked.request.sql.starts_with("SELECT *"), "right, from a view by its name"),
             (asked.table.retention.is_some(), "right, under retention"),
+            (asked.table.has_removals_by(answer.snapshot), "right, after removals"),
             (reads_clock, "right, with now()"),
             (answer.rows.is_empty(), "right, and empty"),
         ];
@@ -201,7 +206,7 @@ impl World {
         };
         let listed = match self.insist(asked.gateway, list).await {
             _ if !self.is_current(table) => return Ok(None),
-            Err(failure) if code(&failure) == "expired" && table.retention.is_some() => {
+            Err(failure) if code(&failure) == "expired" && table.may_forget() => {
                 return Ok(None);
             }
             Err(failure) => return Err((Promise::Available, format!("listing: {failure}"))),
@@ -216,8 +221,15 @@ impl World {
         }
         // The listing is the cluster's own word, so it is held against the receipts.
         for saved in table.saved.lock().iter().filter(|saved| saved.snapshot <= snapshot) {
-            if !listing.contains_key(&saved.identity) && !table.has_expired(&saved.rows) {
-                return Err((Promise::Durable, format!("{:?} is not listed", saved.identity)));
+            let identity = &saved.identity;
+            match (listing.contains_key(identity), table.is_removed(saved, snapshot)) {
+                (false, Some(false)) if !table.has_expired(&saved.rows) => {
+                    return Err((Promise::Durable, format!("{identity:?} is not listed")));
+                }
+                (true, Some(true)) => {
+                    return Err((Promise::Removed, format!("{identity:?} is still listed")));
+                }
+                _ => {}
             }
         }
         let listing = Arc::new(listing);
