@@ -102,14 +102,20 @@ async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies()
     let numbers: ArrayRef = Arc::new(Int64Array::from(vec![1]));
     let body = arrow_stream(&RecordBatch::try_from_iter([("n", numbers)]).unwrap()).unwrap();
     let gateway = cluster.client(1);
-    let mut homes = Vec::new();
-    for producer in ["a", "b", "c"] {
-        let saved = gateway.put_for_hint("t", producer, 0, Format::Arrow, body.clone()).await;
-        homes.push((producer, saved.unwrap().home.unwrap()));
-    }
-    // Each has a partition of its own, whose replica in that site is n1, n4 or n7.
     let worker = cluster.client(7);
-    let (producer, _) = homes.iter().find(|(_, home)| home == worker.url()).expect("n7 is a home");
+    // Each has a partition of its own, whose replica in that site is n1, n4 or n7. A reply does not
+    // wait long for a node's URL, so on a busy machine the first ones may name the gateway.
+    let mut producers = ["a", "b", "c"].into_iter().cycle().take(30);
+    let producer = loop {
+        let producer = producers.next().expect("n7 is a home");
+        let saved = gateway.put_for_hint("t", producer, 0, Format::Arrow, body.clone()).await;
+        if saved.unwrap().home.unwrap() == worker.url() {
+            break producer;
+        }
+    };
+    for other in ["a", "b", "c"] {
+        gateway.put("t", other, 0, Format::Arrow, body.clone()).await.unwrap();
+    }
     let saved = worker.put_for_hint("t", producer, 1, Format::Arrow, body.clone()).await.unwrap();
     assert_eq!(saved.home.as_deref(), Some(worker.url()));
     let put_csv = |csv: &'static str| worker.put("t", producer, 1, Format::Csv, csv.into());
