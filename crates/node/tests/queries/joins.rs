@@ -179,6 +179,13 @@ async fn aggregated_first() -> Result<()> {
             "{rows:?} for {bytes} bytes against {plain_bytes}: {sql}"
         );
     }
+    // Each meter is in one partition, and in both parts of the union.
+    let twice = "SELECT count(DISTINCT meter), approx_count_distinct(meter) \
+                 FROM (SELECT meter FROM readings UNION ALL SELECT meter FROM customers) u";
+    let (rows, _) = utility.ask(twice).await?;
+    let error = rows[0][1].parse::<u64>()?.abs_diff(METERS);
+    ensure!(rows[0][0] == METERS.to_string() && error <= METERS / 50, "{rows:?}");
+
     let one = "SELECT wh FROM customers LEFT JOIN readings USING (meter) WHERE customers.meter = 7";
     let (rows, bytes) = utility.ask(one).await?;
     ensure!(rows.len() as u64 == HOURS && bytes < 5000, "{bytes} bytes for {rows:?}");

@@ -136,6 +136,14 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
                 }
             }
         }
+        if round > 0 {
+            let delete =
+                draw.form(&["DELETE FROM # WHERE k % 4 = 3"], &["facts", "one", "nothing"], &[""]);
+            postgres.iter().try_for_each(|it| it.run(&delete).map(drop))?;
+            for cluster in &clusters {
+                cluster.ask(&delete, None).await?;
+            }
+        }
         catch_up().await;
         for sql in &queries {
             let truth = postgres.as_ref().map(|postgres| postgres.run(sql)).transpose()?;
@@ -313,6 +321,9 @@ impl Draw {
             "percentile_disc(0.5) WITHIN GROUP (ORDER BY #.d)",
             "approx_count_distinct(#.k)",
             "approx_quantile(#.d, 0.25)",
+            "regr_count(#.d, @.j)",
+            "mode() WITHIN GROUP (ORDER BY #.j)",
+            "string_agg(#.s, ',' ORDER BY @.j, #.s)",
         ];
         let [key, second_key] = [(); 2].map(|()| self.form(&keys, &tables, &tables));
         let [first, second] = [(); 2].map(|()| self.form(&measures, &tables, &tables));
