@@ -352,3 +352,6 @@ The bug came from a merge of two changes, and the stories asked only after the g
 **An epoch that had its rows and no manifest could not be given up.** After all of a partition's disks were rolled back, the table could never be listed again, and the cluster was never healthy. The stories destroyed rows, or rows and manifests, but never a manifest alone.
 
 **A worker named a home in another site** while its own site had no gateway, and the producer never came back. It now names itself.
+
+**A column beside a star lost its name.** In `SELECT r.*, c.segment FROM …`, `segment` was marked as a possible repeat, so a query around that one was told that there is no such column.
+No test had read such a subquery by name, until views over joins made it the usual form. A column is now marked only if the star has one of its name, or its columns are not known.

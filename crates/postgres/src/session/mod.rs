@@ -277,6 +277,7 @@ fn tag_of(words: &[&str]) -> String {
     let length = match words {
         ["insert" | "delete", ..] => 1,
         ["truncate", ..] => return "TRUNCATE TABLE".into(),
+        ["create", "or", ..] => return "CREATE VIEW".into(),
         [_, "materialized", ..] => 3,
         _ => 2,
     };

@@ -29,8 +29,10 @@ pub(super) fn is_star(item: &SelectItem) -> bool {
     matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
 }
 
-pub(crate) fn name_columns(items: &mut [SelectItem]) {
+/// `starred` has the names of the columns that the stars among the items stand for, if they are known.
+pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>) {
     let has_star = items.iter().any(is_star);
+    let may_be_starred = |name: &String| has_star && starred.is_none_or(|all| all.contains(name));
     let mut taken = BTreeSet::new();
     for (at, item) in items.iter_mut().enumerate() {
         let (expr, mut name, is_bare) = match item {
@@ -41,7 +43,7 @@ pub(crate) fn name_columns(items: &mut [SelectItem]) {
             }
             _ => continue,
         };
-        if !taken.insert(name.clone()) || (has_star && is_bare) {
+        if !taken.insert(name.clone()) || (is_bare && may_be_starred(&name)) {
             name = format!("{name}{REPEAT_MARK}{at}");
         } else if is_bare {
             continue;

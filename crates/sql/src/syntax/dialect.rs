@@ -54,11 +54,13 @@ impl VisitorMut for Dialect<'_> {
         if select.into.is_some() {
             return ControlFlow::Break(unsupported("SELECT \"INTO\" is not supported"));
         }
-        name_columns(&mut select.projection);
+        let starred = self.scope.of_stars(select);
+        name_columns(&mut select.projection, starred.as_deref());
         flow(super::keys::spell_out(select))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
         flow(super::joins::mend(select, &self.scope))
     }
 

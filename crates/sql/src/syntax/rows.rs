@@ -3,12 +3,14 @@
 //! SQL compares them field by field, and a NULL can leave the answer unknown. DataFusion compares
 //! records, in which NULL is a value like any other.
 
+use datafusion::error::Result;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or},
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SetExpr, TableFactor,
+    UnaryOperator,
 };
 
-use super::parts_of;
+use super::{parse_query, parts_of};
 
 /// The same condition on the fields, if it is one on rows that are written out.
 pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
@@ -27,6 +29,40 @@ pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
         }
         _ => None,
     }
+}
+
+/// Writes each `(a, b) [NOT] IN (SELECT …)` that is a conjunct of a `WHERE` with `EXISTS`. There it
+/// does not matter whether it is false or unknown.
+#[recursive::recursive]
+pub(super) fn listed_as_exists(condition: &mut Expr) -> Result<()> {
+    let (row, subquery, negated) = match condition {
+        Expr::Nested(inner) => return listed_as_exists(inner),
+        Expr::BinaryOp { left, op: And, right } => {
+            return listed_as_exists(left).and(listed_as_exists(right));
+        }
+        Expr::InSubquery { expr, subquery, negated } => (fields(expr), subquery, *negated),
+        _ => return Ok(()),
+    };
+    let Some(row) = row.filter(|row| row.len() > 1) else { return Ok(()) };
+    let names =
+        Vec::from_iter((1..=row.len()).map(|at| Ident::with_quote('"', format!("listed {at}"))));
+    let equalities = names
+        .iter()
+        .zip(row)
+        .map(|(name, field)| binary(Expr::Identifier(name.clone()), &Eq, field.clone()));
+    let are_equal = joined(equalities.collect(), &And);
+
+    let names = Vec::from_iter(names.iter().map(Ident::to_string)).join(", ");
+    let mut matches =
+        parse_query(&format!("SELECT 1 FROM (SELECT 1) AS \"listed rows\" ({names})"))?;
+    let SetExpr::Select(select) = &mut *matches.body else { unreachable!("it is a SELECT") };
+    let TableFactor::Derived { subquery: listed, .. } = &mut select.from[0].relation else {
+        unreachable!("it reads a subquery")
+    };
+    *listed = subquery.clone();
+    select.selection = Some(if negated { Expr::IsNotFalse(are_equal.into()) } else { are_equal });
+    *condition = Expr::Exists { subquery: matches, negated };
+    Ok(())
 }
 
 pub(super) fn fields(row: &Expr) -> Option<Vec<&Expr>> {

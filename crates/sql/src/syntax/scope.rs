@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, JoinConstraint, ObjectName, Query, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, TableAlias, TableFactor, TableWithJoins,
+    Expr, Ident, JoinConstraint, ObjectName, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins,
 };
 
 use super::{
@@ -75,6 +75,25 @@ impl<'a> Scope<'a> {
     /// The columns of `SELECT *`, in their order.
     pub(super) fn of_from(&self, from: &[TableWithJoins]) -> Option<Vec<Column>> {
         Some(from.iter().map(|item| self.of_joins(item)).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// The names of the columns that the `*` and `t.*` of a `SELECT` stand for.
+    pub(super) fn of_stars(&self, select: &Select) -> Option<Vec<String>> {
+        let mut columns = Vec::new();
+        for item in select.projection.iter().filter(|item| is_star(item)) {
+            let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) =
+                item
+            else {
+                columns.extend(self.of_from(&select.from)?);
+                continue;
+            };
+            let joined = select.from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
+            let mut tables = select.from.iter().map(|item| &item.relation).chain(joined);
+            columns.extend(
+                self.of_table(tables.find(|it| called(it).map(name_of) == parts_of(name).pop())?)?,
+            );
+        }
+        Some(columns.into_iter().map(|column| column.name).collect())
     }
 
     /// The columns that a join's sides share come first, and once.

@@ -152,7 +152,7 @@ fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl VisitMut) {
 
 /// Names a column now, while what it is named after is still there.
 fn name_every_column(items: &mut [SelectItem]) {
-    name_columns(items);
+    name_columns(items, None);
     for item in items {
         if let SelectItem::UnnamedExpr(expr) = item
             && let Some(alias) = match &*expr {

@@ -233,12 +233,15 @@ impl Draw {
         let not = self.of(&["", "NOT"]);
         let outer = self.of(tables);
         let own = self.test(&["i"]);
-        match self.0.random_range(0..5) {
+        match self.0.random_range(0..6) {
             0 | 1 => format!(
                 "{not} EXISTS (SELECT 1 FROM {inner} i WHERE {})",
                 self.matching(tables, "i")
             ),
             2 => format!("{outer}.k {not} IN (SELECT i.k FROM {inner} i WHERE {own})"),
+            4 => format!(
+                "({outer}.k, {outer}.s) {not} IN (SELECT i.k, i.s FROM {inner} i WHERE {own})"
+            ),
             3 => format!(
                 "{outer}.d > (SELECT min(i.d) + count(*) / 9 FROM {inner} i WHERE i.k = {outer}.k)"
             ),
