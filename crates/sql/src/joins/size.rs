@@ -16,7 +16,8 @@ use crate::{Fragment, error::unsupported, names::scanned_size, table_of};
 const ROWS_PER_GROUP: u64 = 64;
 /// A table with a time column keeps gaining rows, so it would travel again for most queries.
 const VERSIONS_OF_A_GROWING_TABLE: u64 = 8;
-/// A table that has so many times fewer rows than another is taken to describe that one's keys.
+/// A table is taken to describe another's keys if it has so many times fewer rows, or if only the other
+/// has a time column.
 const ROWS_PER_DESCRIBED_KEY: u64 = 4;
 
 /// One scan of a table in a query that has joins.
@@ -56,7 +57,7 @@ pub struct JoinLimits {
     /// An input of this size is small, whatever it is joined to.
     pub small_bytes: u64,
     /// The memory for all the small sides on one node. An input of this size is still small beside
-    /// a table with several times its rows.
+    /// a table whose keys it describes.
     pub budget_bytes: u64,
     /// Of a small side with so many rows, each partition is sent only its own keys.
     pub own_keys_from_rows: u64,
@@ -150,8 +151,9 @@ impl Estimate {
     }
 
     fn is_small_beside(&self, other: &Self, limits: &JoinLimits) -> bool {
-        let describes_keys =
-            self.size.table_rows.saturating_mul(ROWS_PER_DESCRIBED_KEY) <= other.size.table_rows;
+        let describes_keys = self.size.table_rows.saturating_mul(ROWS_PER_DESCRIBED_KEY)
+            <= other.size.table_rows
+            || other.is_growing && !self.is_growing;
         self.is_small(limits) || describes_keys && self.size.bytes <= limits.budget_bytes
     }
 }
