@@ -3,22 +3,57 @@
 //! Removals are erased in rounds, since each round rewrites the segments that they touch. The first
 //! removal after a round *schedules* the next, which begins a third of `erase_within` later. A removal
 //! that just misses being scheduled waits two thirds, and the last third is left for the rewriting.
+//!
+//! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
+//! than the time between rounds, it may put the next one on [hold](ErasureHold).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ledger::{ErasureStep, Ledger, has_room_for};
 use tallyfold_model::{Layout, NodeId, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round begins early once the deletions take one part in so many of what the ledger allows.
 const CROWDED_AT_ONE_IN: usize = 4;
+/// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
+const HOLD_LEASE: Duration = Duration::from_secs(5);
+
+/// Asks a node that keeps the ledger to begin no round for a [`HOLD_LEASE`], should it lead.
+#[derive(Serialize, Deserialize)]
+pub struct HoldErasure;
+
+impl Request for HoldErasure {
+    type Reply = ();
+    const METHOD: Method = Method { id: 98, purpose: Purpose::Upkeep, cancellable: true };
+}
+
+/// When this node was last sent a [`HoldErasure`]. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct ErasureHold(Arc<Mutex<Option<Instant>>>);
+
+impl ErasureHold {
+    pub fn renew(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn is_active(&self) -> bool {
+        self.0.lock().is_some_and(|renewed| renewed.elapsed() < HOLD_LEASE)
+    }
+}
+
+/// Tells every node that keeps the ledger, so that a hold outlasts a change of leader.
+pub async fn hold(net: &Net, layout: &Layout) {
+    let keepers = layout.members.values().filter(|member| member.roles.keeps_ledger());
+    join_all(keepers.map(|member| net.call(member.id, &HoldErasure, PROBE_TIMEOUT))).await;
+}
 
 /// Asks a worker through which snapshot its disk has no row that was removed from a table.
 #[derive(Serialize, Deserialize)]
@@ -56,7 +91,13 @@ pub struct ErasureStatus {
 }
 
 /// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_erasing(host: Host, net: Net, ledger: Ledger, within: Duration) {
+pub async fn keep_erasing(
+    host: Host,
+    net: Net,
+    ledger: Ledger,
+    hold: ErasureHold,
+    within: Duration,
+) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
     loop {
         sleep(LOOK_EVERY).await;
@@ -65,8 +106,9 @@ pub async fn keep_erasing(host: Host, net: Net, ledger: Ledger, within: Duration
         }
         let now_micros = host.wall_clock_micros();
         let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
-        let steps =
-            tables.into_iter().map(|table| tend(&net, &ledger, table, now_micros, wait_micros));
+        let steps = tables
+            .into_iter()
+            .map(|table| tend(&net, &ledger, &hold, table, now_micros, wait_micros));
         // Whatever fails or is late is found still to do at the next look.
         drop(timeout(STEP_TIMEOUT, join_all(steps)).await);
     }
@@ -75,6 +117,7 @@ pub async fn keep_erasing(host: Host, net: Net, ledger: Ledger, within: Duration
 async fn tend(
     net: &Net,
     ledger: &Ledger,
+    hold: &ErasureHold,
     table: TableId,
     now_micros: i64,
     wait_micros: i64,
@@ -86,6 +129,7 @@ async fn tend(
         None if state.erasing < removals.last() => {
             removals.erase(ErasureStep::Schedule(now_micros)).await?
         }
+        Some(_) if hold.is_active() => {}
         // A time that lies far ahead was read from a wrong clock.
         Some((through, since))
             if is_crowded || now_micros.abs_diff(since) >= wait_micros as u64 =>

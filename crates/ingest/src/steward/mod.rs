@@ -54,15 +54,26 @@ impl Steward {
         net.serve_with(ledger.clone(), |ledger, _, erasure::ProbeLogErasure| {
             std::future::ready(Ok(ledger.log_erased_through()))
         });
+        let hold = erasure::ErasureHold::default();
+        net.serve_with(hold.clone(), |hold, _, erasure::HoldErasure| async move {
+            hold.renew();
+            Ok(())
+        });
         let steward = Self { net, ledger, last_status: Arc::default() };
         host.spawn(steward.clone().keep_watch(config.replace_after));
         host.spawn(erasure::keep_erasing(
             host.clone(),
             steward.net.clone(),
             steward.ledger.clone(),
+            hold,
             config.erase_within,
         ));
         steward
+    }
+
+    /// Keeps new rounds of erasure from beginning for the next five seconds, as far as it can.
+    pub async fn hold_erasure(&self) {
+        erasure::hold(&self.net, &self.ledger.layout()).await;
     }
 
     /// How far the erasure has come in each table that has had removals.
