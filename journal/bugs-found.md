@@ -355,3 +355,12 @@ The bug came from a merge of two changes, and the stories asked only after the g
 
 **A column beside a star lost its name.** In `SELECT r.*, c.segment FROM …`, `segment` was marked as a possible repeat, so a query around that one was told that there is no such column.
 No test had read such a subquery by name, until views over joins made it the usual form. A column is now marked only if the star has one of its name, or its columns are not known.
+
+## While transactions joined the simulation
+
+**A scan of a shard left out rows with long texts** (12 of 60 seeds, before it was released). A tile whose texts are long is read in several slices, and `ShardReader::scan` took only the first.
+Queries read another way and were right. The simulation's audit reads the replicas with that scan, and missed rows.
+No test of the scan had them. `a_scan_gives_all_the_slices_of_a_tile_with_long_texts` now does.
+
+**A long transaction could commit rows that no disk had** (by reading). Repair looks only after committed batches. If the replicas of a staged batch were replaced one after another
+while the transaction stayed open, the commit named copies that were gone. It now [asks the replicas first](writes.md#a-commit-counts-its-copies-again).

@@ -29,11 +29,18 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
         );
         return Err(Error::new(Code::Unsupported, message));
     }
+    if count.is_some() && statement.committed_width(table) < table.spec.columns.len() {
+        let message =
+            format!("a transaction cannot DELETE from {name:?} after it has added a column");
+        return Err(Error::new(Code::Unsupported, message));
+    }
+    let tables = Vec::from_iter(count.is_some().then(|| table.clone()));
+    // Taken before the count, since a transaction may hold its commit to this snapshot.
+    let mut snapshot = statement.newest();
     let (removal, rows_affected) = match count {
         Some(count) => count_rows(statement, table, &count, &earlier).await?,
         None => (Removal::Rows(None), None),
     };
-    let mut snapshot = statement.newest();
     let mut uncommitted = match removal {
         Removal::Nothing => None,
         Removal::Rows(predicate) => Some(Step::Delete { id: table.id, name, predicate }),
@@ -42,7 +49,7 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
         snapshot = gateway.ledger.transact(step.into()).await?;
     }
     let answer = Answer::without_rows(snapshot, session.to_string(), stats.clone());
-    Ok(Answer { uncommitted, rows_affected, ..answer })
+    Ok(Answer { uncommitted, rows_affected, tables, ..answer })
 }
 
 enum Removal {
@@ -78,7 +85,6 @@ async fn count_rows(
     }
     let mut run = statement.start(&query)?;
     run.may_cache = false;
-    run.transaction = None;
     let rows: Vec<_> =
         run.answer(&query, question, session.clone()).await?.rows.try_collect().await?;
     let counts = rows.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values());
