@@ -22,6 +22,9 @@ use super::{
 const COLUMNS: &str = "kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, \
                        produced TIMESTAMP, key TEXT, value TEXT, error TEXT";
 
+/// A key or a value is cut short here, so that every dead letter fits in a batch.
+const LONGEST_VALUE_BYTES: usize = 1 << 20;
+
 pub struct DeadLetters {
     cluster: Arc<Cluster>,
     table: String,
@@ -96,7 +99,9 @@ fn micros(millis: i64) -> Option<i64> {
 /// Bytes that a `TEXT` cannot hold are written as PostgreSQL writes a `BYTEA`.
 fn printable(bytes: &Bytes) -> String {
     match str::from_utf8(bytes) {
-        Ok(text) if !text.contains('\0') => text.into(),
-        _ => format!("\\x{}", hex::encode(bytes)),
+        Ok(text) if !text.contains('\0') => {
+            text[..text.floor_char_boundary(LONGEST_VALUE_BYTES)].into()
+        }
+        _ => format!("\\x{}", hex::encode(&bytes[..bytes.len().min(LONGEST_VALUE_BYTES)])),
     }
 }

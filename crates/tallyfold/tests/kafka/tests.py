@@ -51,6 +51,14 @@ def a_bad_record_stops_the_consumer_or_is_put_aside():
     same(letters, [[1, 2, "k", '{"n": "two"}'], [1, 4, "k", "\\xff00"]])
 
 
+def a_bad_record_that_no_batch_could_hold_is_put_aside_too():
+    it = pipe("huge")
+    producer = it.producer(**{"message.max.bytes": 50 << 20, "compression.type": "zstd"})
+    it.send([b"\xff" * (40 << 20), 1], producer=producer)
+    same(it.drain("--dead-letter-table=huge_letters"), None)
+    same((it.numbers(), it.rows("SELECT kafka_offset FROM huge_letters")), ([1], [[0]]))
+
+
 def only_committed_transactions_count():
     it = pipe("transactions")
     producer = it.producer(**{"transactional.id": "a"})
@@ -172,6 +180,24 @@ def the_table_may_change_under_a_consumer():
     it.send([4])
     same(it.drain(), None)
     same(it.numbers(), [4])
+
+
+def a_restored_table_goes_on_from_the_offsets_of_its_backup():
+    it = Pipe(brokers, Cluster(1), "restored", 2)
+    def run(command, *words):
+        subprocess.run([BINARY, command, "--url", it.cluster.nodes[0]["http"], *words], check=True, capture_output=True)
+    backup = it.cluster.folder.name + "/backup"
+    it.send([0, 1])
+    same(it.drain(), None)
+    run("backup", "--to", backup)
+    it.send([2])
+    it.send([3], partition=1)
+    same(it.drain(), None)
+    it.cluster = Cluster(1)
+    run("restore", "--from", backup)
+    same(it.numbers(), [0, 1])
+    same(it.drain(), None)
+    same(it.numbers(), [0, 1, 2, 3])
 
 
 def a_token_that_may_only_write_its_tables_will_do():
@@ -296,6 +322,7 @@ SIDE_BY_SIDE = [
     json_in_every_compression,
     csv,
     a_bad_record_stops_the_consumer_or_is_put_aside,
+    a_bad_record_that_no_batch_could_hold_is_put_aside_too,
     only_committed_transactions_count,
     a_compacted_topic_has_gaps,
     a_partition_that_is_added_is_read_from_its_start,
@@ -303,6 +330,7 @@ SIDE_BY_SIDE = [
     a_topic_that_is_made_again_is_another_topic,
     an_idle_partition_keeps_its_offset_when_its_batches_expire,
     the_table_may_change_under_a_consumer,
+    a_restored_table_goes_on_from_the_offsets_of_its_backup,
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
 ]
