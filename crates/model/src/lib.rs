@@ -18,7 +18,7 @@ mod schema;
 
 pub use access::{Right, Rights, TableScope, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Entry, Extent, KeySet, TimeSpan};
-pub use catalog::{Catalog, PlainView, Table, View};
+pub use catalog::{Catalog, PlainView, Table, Uncommitted, View};
 pub use coverage::{Coverage, Overlap, Span};
 pub use digest::Digest;
 pub use error::{Code, Error, Result};

@@ -90,8 +90,11 @@ impl Transaction {
     /// Takes its writes, with the conditions under which they may commit.
     pub fn take_writes(&mut self, isolation: Isolation) -> Result<Writes> {
         let mut writes = std::mem::take(&mut self.writes);
-        if let Some(pinned) = self.pinned.filter(|_| isolation == Isolation::Serializable) {
-            for table in self.tables_read.values() {
+        let Some(pinned) = self.pinned else { return Ok(writes) };
+        for table in self.tables_read.values() {
+            // A removal takes the rows of all earlier batches, and must take none that it never saw.
+            let has_removed = writes.steps().deletions(table.id).next().is_some();
+            if has_removed || isolation == Isolation::Serializable {
                 writes.require_unchanged(table, pinned)?;
             }
         }

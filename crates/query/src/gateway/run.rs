@@ -32,7 +32,6 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
-    pub transaction: Option<Transaction>,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -69,7 +68,6 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: question.may_cache(),
-            transaction: question.transaction.clone(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
@@ -172,13 +170,6 @@ impl<'a> Run<'a> {
             let name = &table.spec.name;
             let message = format!("there was no table {name:?} at snapshot {}", self.snapshot);
             return Err(Error::new(Code::UnknownTable, message));
-        }
-        if self.transaction.as_ref().is_some_and(|it| it.has_written(table.id)) {
-            let message = format!(
-                "a transaction cannot read {:?} after writing to it; commit first",
-                table.spec.name
-            );
-            return Err(Error::new(Code::Unsupported, message));
         }
         Ok(table)
     }

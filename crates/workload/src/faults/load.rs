@@ -23,6 +23,7 @@ use super::{
     data::Table,
     history::{Ask, Call, Correction, Expect, Fault, History, List, Moment, Save, Visit},
     question::Question,
+    transactions::{self, Connections},
 };
 use crate::client::{self, Answer, Failure, Listed, OnUnreachable, Receipt};
 
@@ -109,6 +110,19 @@ impl<G: Gateways> Load<G> {
         }
         clients.spawn(correctors::inquire(recorder.clone(), rng.random()));
         Ok(Self { recorder, clients })
+    }
+
+    /// Adds clients that run transactions, and that alter the load's tables.
+    pub async fn with_transactions(mut self) -> Result<Self>
+    where
+        G: Connections,
+    {
+        for sql in transactions::SCHEMA {
+            self.recorder.define(sql).await?;
+        }
+        let seed = self.recorder.history().seed;
+        self.clients.spawn(transactions::work(self.recorder.clone(), seed));
+        Ok(self)
     }
 
     /// Declares a rollup over a table that has rows already.
@@ -261,7 +275,7 @@ impl<G: Gateways> Recorder<G> {
         }
     }
 
-    async fn record<Sent, Got: Clone>(
+    pub async fn record<Sent, Got: Clone>(
         &self,
         errand: Errand,
         sent: Sent,
@@ -285,7 +299,7 @@ impl<G: Gateways> Recorder<G> {
     }
 
     /// Tries one gateway after another, from `first` on.
-    async fn insist<T, R: Reply<T>>(
+    pub async fn insist<T, R: Reply<T>>(
         &self,
         first: usize,
         request: impl Fn(Errand) -> R,
