@@ -119,7 +119,9 @@ impl Step {
     /// Whether the commit has to know the time.
     pub(crate) fn needs_clock(&self) -> bool {
         match self {
-            Self::CreateTable(spec) => spec.retention.is_some(),
+            Self::CreateTable(spec) | Self::AlterTable(AlterTable { spec, .. }) => {
+                spec.retention.is_some()
+            }
             other => matches!(other, Self::SoftDropTable { .. }),
         }
     }
@@ -171,11 +173,6 @@ impl Transaction {
             Arc::make_mut(&mut self.steps).rotate_right(1);
         }
         Ok(())
-    }
-
-    /// Whether it has added rows to a table, or removed any.
-    pub fn has_written(&self, table: TableId) -> bool {
-        self.has_inserted(table) || self.deletions(table).next().is_some()
     }
 
     /// Whether it has added rows to a table.
@@ -271,7 +268,8 @@ impl State {
                 }
                 Step::UndropTable { id, name } => self.undrop(at, TableId(resolve(id.0)), &name)?,
                 Step::AlterTable(alter) => {
-                    self.alter_table(at, AlterTable { id: TableId(resolve(alter.id.0)), ..alter })?;
+                    let id = TableId(resolve(alter.id.0));
+                    self.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
                 }
                 Step::Unchanged { id, name, since } => {
                     if self.has_changed(id, since) {

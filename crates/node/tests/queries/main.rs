@@ -46,6 +46,7 @@ mod streams;
 mod subsets;
 mod summaries;
 mod tiles;
+mod transactions;
 mod windows;
 
 use std::ops::Range;
@@ -79,6 +80,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
+        ("transactions", transactions::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {

@@ -10,6 +10,7 @@ mod removals;
 mod service;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod truth;
 mod writes;
 
@@ -45,6 +46,8 @@ pub enum Promise {
     Coverage,
     /// A removal is answered the same when it is repeated, and its rows never count again.
     Removed,
+    /// A transaction counts as a whole or not at all, and `REPEATABLE READ` reads one snapshot.
+    Atomic,
     /// Requests fail only when, and how, a fault allows it.
     Available,
 }
@@ -71,6 +74,8 @@ pub struct Verdict {
     pub partial_answers: usize,
     /// Different estimates held against their bounds.
     pub estimates: usize,
+    /// Transactions that were seen to have committed.
+    pub transactions: usize,
 }
 
 impl Verdict {
@@ -83,7 +88,7 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const MOST_SHOWN: usize = 12;
-        let Self { violations, batches, answers, partial_answers, estimates } = self;
+        let Self { violations, batches, answers, partial_answers, estimates, transactions } = self;
         for Violation { promise, detail } in violations.iter().take(MOST_SHOWN) {
             writeln!(f, "BROKEN {promise:?}: {detail}")?;
         }
@@ -91,7 +96,10 @@ impl fmt::Display for Verdict {
             0 => write!(f, "every promise kept")?,
             count => write!(f, "{count} violations")?,
         }
-        write!(f, " over {batches} batches, {answers} answers ({partial_answers} partial)")?;
+        write!(
+            f,
+            " over {batches} batches, {transactions} transactions, {answers} answers ({partial_answers} partial)"
+        )?;
         write!(f, " and {estimates} estimates")
     }
 }
@@ -107,6 +115,7 @@ pub fn check(history: &History) -> Verdict {
         order::check(history, &saved, &mut verdict);
     }
     removals::check(history, &mut verdict);
+    transactions::check(history, &mut verdict);
     service::check(history, &mut verdict);
     verdict
 }
