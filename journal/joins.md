@@ -30,14 +30,24 @@ CPU mean anything. "Again" is the median of seven askings, each after twenty new
 
 The aim was twice the bytes and twice the CPU of the query without a join.
 
+Larger sides, with the default memory, as the median of two askings. Each partition fetches only its own keys, but the gateway reads the whole side once, at about 1 µs of the cluster's CPU a row.
+The idle customers have regular ids, which compress to almost nothing, so the second row shows what the workers were sent rather than what reading real customers costs.
+
+| stats by segment: bytes; CPU ms | first | again | again, without the cache | by `tariff`, without the cache |
+| --- | --- | --- | --- | --- |
+| 10 million meters with 59 million readings: `--nodes 12 --collectors 5000 --meters-each 2000 --history-hours 3 --readings-per-s 1000` | 57,590,353; 18,371 | 78; 9.1 | 556; 4,573 | 369; 1,008 |
+| 40 million customers, of which 400,000 have readings: `--idle-customers 39600000` | 1,911,921; 38,046 | 82; 8.9 | 242; 226 | 425; 116 |
+
+With 2.5 million keys in a partition, a scan without the cache takes 4.5 times the CPU of `tariff`. Its lookups probably miss the processor's cache; that was not profiled.
+
 ## Wrong guesses
 
 - **That meter ids are dense.** The first index (`56ce064`) was an array for close integers, and a table of encoded rows for all else. The benchmark's ids are sparse, and a third of the time went into comparing bytes.
   Without the cache the join took 2.2 times the CPU of `tariff`. A table of plain integers makes it 1.5.
 - **That evaluating a lookup once a series was enough.** A price depends on the meter and on the hour, so as one expression it was worked out for each row: 240 ns. With each argument computed at its own level,
   and the lookup once for each pair of values, a row takes 50 ns.
-- **That the gateway's key directory should pick each partition's keys.** It may not exist, and it lags. The worker's own key dictionary is exact for the snapshot that it is asked about. Sending those keys up costs
-  about as much again as the keys in the rows that come down, once, and a lookup can then check that its key was asked for.
+- **That the gateway's key directory should pick each partition's keys.** It may not exist, and it lags. The worker's own key dictionary is exact for the snapshot that it is asked about. So its keys cross the network twice,
+  up and then down with their rows, and a lookup can check that its key was asked for.
 
 ## Left as it is
 
