@@ -25,8 +25,9 @@ pub struct Origin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub origin: Origin,
-    /// Only for the logs.
     pub serial: Serial,
+    /// Whether a worker may use what it has kept from other queries.
+    pub may_cache: bool,
     pub table: TableId,
     pub fragment: Wording,
     pub privacy: Privacy,
@@ -273,9 +274,9 @@ pub struct MergeSlice {
 
 /// The reply to a [`MergeSlice`].
 #[derive(Serialize, Deserialize)]
-pub enum Merged {
+pub enum Merged<Rows = Bytes> {
     /// With what each source sent.
-    Rows { rows: Bytes, pulled_bytes: Vec<u32> },
+    Rows { rows: Rows, pulled_bytes: Vec<u32> },
     /// These sources did not send theirs.
     Lost(Vec<PartitionId>),
 }

@@ -3,13 +3,15 @@
 //! The kind and the input type choose a summary once, in [`States::new`]. After that each call
 //! crosses the `dyn` boundary once for a whole column, and the loops inside know their types.
 
-use std::{any::Any, fmt};
+use std::{any::Any, fmt, ops::Range, slice};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray},
+    compute::concat,
     datatypes::{DataType, Float64Type},
 };
-use tallyfold_codec::{Reader, Totals, Writer};
+use tallyfold_codec::{PREFETCH_ROWS, Reader, Totals, Writer, prefetch};
+use tallyfold_host::job::spread;
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
@@ -28,8 +30,11 @@ use crate::{
     quantiles::Quantiles,
     sum::Sum,
     summary::Summary,
-    value::{Input, NARROW_DIGITS, Text, Value, for_value_type},
+    value::{Input, NARROW_DIGITS, Raw, Text, Value, for_value_type},
 };
+
+/// Work on many groups is spread over idle cores, in pieces whose states take about this much.
+const PIECE_BYTES: usize = 512 << 10;
 
 /// One state for each group, all of one kind and input type. A group is an index; naming one
 /// beyond [`Self::len`] is a bug, and panics.
@@ -151,6 +156,20 @@ impl States {
         Ok(())
     }
 
+    /// Takes the i-th state for a subset of each of the `unions[i]`, of which there are `count`. A subset
+    /// forgets its exact values if all its unions will, because of other subsets.
+    pub fn coarsen_subsets(&mut self, unions: &[Vec<u32>], count: usize) {
+        let mut are_coarse = vec![false; count];
+        for (_, unions) in unions.iter().enumerate().filter(|(at, _)| self.column.is_coarse(*at)) {
+            unions.iter().for_each(|&union| are_coarse[union as usize] = true);
+        }
+        for (subset, unions) in unions.iter().enumerate() {
+            if unions.iter().all(|&union| are_coarse[union as usize]) {
+                self.column.coarsen(subset);
+            }
+        }
+    }
+
     /// A copy of these groups to send, in which quantiles have spent the rest of their error on
     /// being small. If the receiver will merge them into more that came from here before, `wholes`
     /// has the states that result, one for each group; far less is then needed.
@@ -193,10 +212,22 @@ impl States {
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
         self.check(statistic.kind(), &self.input)?;
         statistic.result_type(&self.input)?;
-        match statistic {
-            Statistic::State(kind) => self.each_encoded(*kind, groups),
-            _ => self.column.finish(statistic, &self.input, groups),
+        if let Statistic::State(kind) = statistic {
+            return self.each_encoded(*kind, groups);
         }
+        let finish = |groups| self.column.finish(statistic, &self.input, groups);
+        if groups.len() <= self.column.piece_groups() {
+            return finish(groups);
+        }
+        let pieces = spread(groups.chunks(self.column.piece_groups()), finish);
+        let pieces = pieces.into_iter().collect::<Result<Vec<_>>>()?;
+        concat(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)))
+            .map_err(|error| Error::new(Code::TooLarge, error.to_string()))
+    }
+
+    /// Makes something of each of `count` positions, which takes about as long as to read a group.
+    pub(crate) fn map<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        self.column.map(count, make)
     }
 
     /// The state of each group as one of that kind, encoded by itself.
@@ -316,6 +347,8 @@ trait AnyColumn: Any + Send + Sync {
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn rows(&self, group: usize) -> u64;
+    fn is_coarse(&self, group: usize) -> bool;
+    fn coarsen(&mut self, group: usize);
     fn discard_known(&mut self, known: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn>;
     fn encode(&self, groups: &[usize], writer: &mut Writer);
@@ -323,6 +356,23 @@ trait AnyColumn: Any + Send + Sync {
     fn finish(&self, statistic: &Statistic, input: &DataType, groups: &[usize])
     -> Result<ArrayRef>;
     fn boxed_clone(&self) -> Box<dyn AnyColumn>;
+
+    /// How many of its groups make a piece of work for one core.
+    fn piece_groups(&self) -> usize {
+        (PIECE_BYTES * self.len() / self.heap_bytes().max(1)).max(1)
+    }
+}
+
+impl dyn AnyColumn {
+    /// See [`States::map`].
+    fn map<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        let piece = self.piece_groups();
+        let pieces = (0..count).step_by(piece).map(|start| start..count.min(start + piece));
+        let made = spread(pieces, |piece: Range<usize>| Vec::from_iter(piece.map(&make)));
+        let mut all = Vec::with_capacity(count);
+        made.into_iter().for_each(|piece| all.extend(piece));
+        all
+    }
 }
 
 struct Column<S> {
@@ -347,6 +397,63 @@ impl<S: Summary> Column<S> {
         change(state);
         self.owned_bytes += state.heap_bytes();
         self.owned_bytes -= before;
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, group: Option<&usize>) {
+        if let Some(state) = group.and_then(|&group| self.states.get(group)) {
+            prefetch(state);
+        }
+    }
+
+    fn add_by_run(&mut self, groups: &[usize], values: &[Raw<'_, S::Input>]) {
+        let mut start = 0;
+        while start < groups.len() {
+            let run = &values[start..][..run_length(&groups[start..])];
+            self.change(groups[start], |state| state.add(run));
+            start += run.len();
+        }
+    }
+
+    /// `groups` may go on beyond `values`, with the groups that will be needed next.
+    fn add_by_row(&mut self, groups: &[usize], values: &[Raw<'_, S::Input>]) {
+        for (row, (&group, value)) in groups.iter().zip(values).enumerate() {
+            self.prefetch(groups.get(row + PREFETCH_ROWS));
+            self.change(group, |state| state.add(slice::from_ref(value)));
+        }
+    }
+
+    /// For each pair `(theirs, ours)`, merges their state into ours. Each core takes a range of our groups.
+    fn merge_from<'a>(
+        &mut self,
+        pairs: &[(usize, usize)],
+        piece_pairs: usize,
+        theirs: impl Fn(usize) -> &'a S + Sync,
+    ) {
+        let merge = |states: &mut [S], pairs: &[(usize, usize)]| {
+            let mut growth = 0;
+            for (at, &(from, into)) in pairs.iter().enumerate() {
+                if let Some(&(_, next)) = pairs.get(at + PREFETCH_ROWS) {
+                    prefetch(&states[next]);
+                }
+                growth -= states[into].heap_bytes() as isize;
+                states[into].merge(theirs(from));
+                growth += states[into].heap_bytes() as isize;
+            }
+            growth
+        };
+        let growth = if pairs.len() <= piece_pairs {
+            merge(&mut self.states, pairs)
+        } else {
+            let range_bits = (self.states.len() / pairs.len().div_ceil(piece_pairs)).max(1).ilog2();
+            let ranges = self.states.chunks_mut(1 << range_bits);
+            let mut pairs_of = vec![Vec::new(); ranges.len()];
+            for &(from, into) in pairs {
+                pairs_of[into >> range_bits].push((from, into % (1 << range_bits)));
+            }
+            spread(ranges.zip(pairs_of), |(states, pairs)| merge(states, &pairs)).iter().sum()
+        };
+        self.owned_bytes = self.owned_bytes.strict_add_signed(growth);
     }
 
     fn pick(&self, groups: &[usize]) -> Vec<&S> {
@@ -382,17 +489,15 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn bytes_of(&self, group: usize) -> usize {
-        size_of::<S>() + self.states[group].heap_bytes()
+        size_of::<S>() + if self.owned_bytes == 0 { 0 } else { self.states[group].heap_bytes() }
     }
 
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {
         let values = S::Input::read(column, one_zero)?;
-        let mut add_rows = |(mut start, end): (usize, usize)| {
-            while start < end {
-                let run = &values[start..][..run_length(&groups[start..end])];
-                self.change(groups[start], |state| state.add(run));
-                start += run.len();
-            }
+        let has_runs = comes_in_runs(groups);
+        let mut add_rows = |(start, end): (usize, usize)| match has_runs {
+            true => self.add_by_run(&groups[start..end], &values[start..end]),
+            false => self.add_by_row(&groups[start..], &values[start..end]),
         };
         match S::Input::skipped(column) {
             Some(nulls) => nulls.valid_slices().for_each(add_rows),
@@ -447,6 +552,7 @@ impl<S: Summary> AnyColumn for Column<S> {
 
     fn add_totals(&mut self, groups: &[usize], totals: &Totals) {
         for (at, (&group, &count)) in groups.iter().zip(&totals.counts).enumerate() {
+            self.prefetch(groups.get(at + PREFETCH_ROWS));
             let sum = totals.sums.get(at).copied().unwrap_or(0);
             let squares = totals.squares.get(at).copied().unwrap_or(0);
             self.states[group].add_totals(count, sum, squares);
@@ -458,9 +564,13 @@ impl<S: Summary> AnyColumn for Column<S> {
     }
 
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]) {
-        for &(theirs, ours) in pairs {
-            let theirs = other.part(theirs, kind).downcast_ref().expect("the kinds were checked");
-            self.change(ours, |state| state.merge(theirs));
+        // To share the pairs out costs about as much as to merge states of a fixed size.
+        let piece_pairs = if kind.holds_values() { other.piece_groups() } else { usize::MAX };
+        match (other as &dyn Any).downcast_ref::<Self>() {
+            Some(alike) => self.merge_from(pairs, piece_pairs, |group| &alike.states[group]),
+            None => self.merge_from(pairs, piece_pairs, |group| {
+                other.part(group, kind).downcast_ref().expect("the kinds were checked")
+            }),
         }
     }
 
@@ -471,15 +581,25 @@ impl<S: Summary> AnyColumn for Column<S> {
         }
     }
 
+    fn is_coarse(&self, group: usize) -> bool {
+        self.states[group].is_coarse()
+    }
+
+    fn coarsen(&mut self, group: usize) {
+        self.change(group, S::coarsen);
+    }
+
     fn rows(&self, group: usize) -> u64 {
         self.states[group].rows()
     }
 
     fn lightened(&self, groups: &[(usize, u64)], salt: u64) -> Box<dyn AnyColumn> {
-        let lighten = |&(group, rows): &(usize, u64)| {
+        let lighten = |at: usize| {
+            let (group, rows) = groups[at];
+            self.prefetch(groups.get(at + PREFETCH_ROWS).map(|(ahead, _)| ahead));
             self.states[group].lightened(rows, salt.wrapping_add(group as u64))
         };
-        Box::new(Self::of(groups.iter().map(lighten).collect()))
+        Box::new(Self::of((self as &dyn AnyColumn).map(groups.len(), lighten)))
     }
 
     fn encode(&self, groups: &[usize], writer: &mut Writer) {
@@ -504,6 +624,13 @@ impl<S: Summary> AnyColumn for Column<S> {
     fn boxed_clone(&self) -> Box<dyn AnyColumn> {
         Box::new(Self::of(self.states.clone()))
     }
+}
+
+/// Whether neighbouring rows tend to have the same group, judging by a few of them.
+fn comes_in_runs(groups: &[usize]) -> bool {
+    const GLANCES: usize = 32;
+    let pairs = groups.array_windows().step_by((groups.len() / GLANCES) | 1);
+    pairs.map(|[one, next]| if one == next { 1 } else { -1 }).sum::<i32>() > 0
 }
 
 /// How many rows at the start belong to the first row's group.

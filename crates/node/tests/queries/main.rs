@@ -43,8 +43,10 @@ mod script;
 mod shortcuts;
 mod shuffles;
 mod streams;
+mod subsets;
 mod summaries;
 mod tiles;
+mod transactions;
 mod windows;
 
 use std::ops::Range;
@@ -67,6 +69,7 @@ fn main() {
     }
     for (module, stories) in [
         ("shortcuts", shortcuts::STORIES),
+        ("subsets", subsets::STORIES),
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
@@ -77,6 +80,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
+        ("transactions", transactions::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {

@@ -14,6 +14,7 @@ use super::{
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
     parked::Room,
+    passing::Trials,
     rollup::{Gap, Taken},
     strays::StraySet,
     summaries::ShardSummaries,
@@ -24,6 +25,8 @@ use crate::{
     messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
+    rounds::{Focus, Method},
+    tuning::rounds::ROWS_WORTH_NARROWING,
 };
 
 pub struct Folding<'a> {
@@ -90,7 +93,9 @@ impl Folding<'_> {
         let export = self.export(task, groups, allowance).await?;
         let folder = export.folder.clone();
         if let Wording::Focused(_, focus) = &task.fragment {
-            let memo = self.caught_up(self.recall(&folder), &export).await?;
+            let is_first_round = matches!(focus, Focus::Survey { insists: false });
+            let memo = self.recall(&folder).filter(|_| task.may_cache || !is_first_round);
+            let memo = self.caught_up(memo, &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
             let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
             let (reply, memo) = host.compute(reply).await;
@@ -144,7 +149,19 @@ impl Folding<'_> {
         {
             folder.passing = self.worker.tree.config.passing;
         }
-        Ok(Arc::new(Export { folder, known, partition: self.shard.partition, salt, allowance }))
+        let is_narrowing = matches!(
+            (&task.fragment, &groups.rounds),
+            (Wording::Focused(..), Some(Method::Narrowing(_)))
+        );
+        let trials = Trials::up_to(if is_narrowing { ROWS_WORTH_NARROWING } else { u32::MAX });
+        Ok(Arc::new(Export {
+            folder,
+            known,
+            partition: self.shard.partition,
+            salt,
+            allowance,
+            trials,
+        }))
     }
 
     /// Finds what the strays bear on, and checks that the directories have seen all that is here.
@@ -230,7 +247,11 @@ impl Folding<'_> {
         Gap { span, times, is_long }: Gap,
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let fold = GroupsFold { export: export.clone(), cells, room: Some(self.room.clone()) };
+        let plan = &export.folder.plan;
+        let is_first = self.piece.span.after == Snapshot::EMPTY;
+        let sends_every_group = is_first && plan.sieve.is_none() && plan.rounds.is_none();
+        let room = Some(self.room.clone());
+        let fold = GroupsFold { export: export.clone(), cells, room, sends_every_group };
         let rows = rows_for(&self.plan, &self.reader, span, times);
         let scheduled_as = if is_long { Span::through(span.through) } else { span };
         let (finished, rows) =

@@ -11,6 +11,7 @@ use super::{
     encode::encode,
     question::{Filter, Question},
     sql,
+    transactions::Transactions,
 };
 use crate::client::{self, Answer, Failure, Format, Listed, OnUnreachable, Receipt};
 
@@ -35,6 +36,8 @@ pub struct History {
     pub corrections: Vec<Call<Correction, u64>>,
     /// The questions about it. Each is one of [`Self::questions`], with that table in its `FROM`.
     pub corrected_asks: Vec<Call<Ask, Answer>>,
+    /// The SQL transactions that ran beside all this.
+    pub transactions: Transactions,
     /// What was done to the cluster.
     pub faults: Vec<Fault>,
 }
@@ -50,6 +53,7 @@ impl History {
             saves,
             asks,
             lists,
+            transactions: Transactions::default(),
             corrections: Vec::new(),
             corrected_asks: Vec::new(),
             faults,

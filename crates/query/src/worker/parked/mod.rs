@@ -13,7 +13,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 use tokio::time::{Instant, timeout};
 
-use self::runs::Runs;
+use self::runs::{Run, Runs};
 use super::{Worker, export::Export, folder::Folder};
 use crate::{
     fold::Cells,
@@ -43,10 +43,20 @@ impl Room {
         match self {
             Self::InMemory(grant) => grant.resize(cells.heap_bytes()),
             Self::OnDisk { run_bytes, .. } if cells.heap_bytes() < *run_bytes => Ok(()),
-            Self::OnDisk { runs, host, .. } => {
-                runs.write().write(&std::mem::replace(cells, folder.empty()?), host.random())
-            }
+            Self::OnDisk { .. } => self.spill(cells, folder),
         }
+    }
+
+    /// Moves the groups to the disk now, if that is where they go.
+    pub fn spill(&self, cells: &mut Cells, folder: &Folder) -> Result<()> {
+        let Self::OnDisk { runs, host, .. } = self else { return Ok(()) };
+        let run = Run::of(&std::mem::replace(cells, folder.empty()?), host.random())?;
+        runs.write().append(run)
+    }
+
+    /// Whether any groups have gone to the disk.
+    pub fn has_spilled(&self) -> bool {
+        matches!(self, Self::OnDisk { runs, .. } if !runs.read().samples.is_empty())
     }
 }
 
@@ -123,7 +133,11 @@ impl Worker {
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let (bytes, spilled) = (last.heap_bytes(), runs.clone());
-        self.tree.shuffle_step(bytes, move || spilled.write().write(&last, salt)).await?;
+        self.tree
+            .shuffle_step(bytes, move || {
+                Run::of(&last, salt).and_then(|run| spilled.write().append(run))
+            })
+            .await?;
         let runs = self.condensed(&runs, &export).await?.unwrap_or(runs);
         let parked = Arc::new(Parked { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (parked.clone(), Instant::now()));
@@ -146,7 +160,7 @@ impl Worker {
         if count < FEWEST_CONDENSED {
             return Ok(None);
         }
-        let slices = Slice::tile(&runs.read().samples, count);
+        let slices = Slice::tile(&runs.read().samples, count * SLICES_PER_RUN);
         let (condensed, share_bytes) = (self.no_runs().await?, all_bytes / slices.len());
         for (done, slice) in (1..).zip(slices) {
             let (from, into, export) = (runs.clone(), condensed.clone(), export.clone());
@@ -154,7 +168,8 @@ impl Worker {
             let step = move || {
                 let mut cells = from.read().read(&export.folder, &slice, &memory)?;
                 export.trim_tail(&mut cells)?;
-                into.write().write(&cells, salt)
+                let run = Run::of(&cells, salt)?;
+                into.write().append(run)
             };
             match self.tree.shuffle_step(share_bytes, step).await {
                 Err(error) if error.code == Code::TooLarge => return Ok(None),

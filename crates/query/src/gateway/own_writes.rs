@@ -1,0 +1,67 @@
+//! How a transaction reads its own writes.
+//!
+//! Workers know only what is committed. So a query of a table that its transaction has changed is
+//! planned a second time, under a catalog that has the [`Uncommitted`] changes. There the table is a
+//! union of its committed rows, with NULL in the columns that the transaction has added, and of the
+//! transaction's own rows, which the gateway has at hand. Only the first part reaches the workers.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use arrow::array::RecordBatch;
+use futures::future::BoxFuture;
+use tallyfold_model::{Catalog, Code, Error, Result, Table, Uncommitted};
+use tallyfold_sql::{PlannedQuery, encode_rows};
+
+use super::statement::Statement;
+
+/// The rows that a transaction has inserted. Whoever saves batches knows where they are.
+pub trait OwnRows: Send + Sync {
+    /// Those of one table, with all its columns.
+    fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>>;
+}
+
+impl fmt::Debug for dyn OwnRows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OwnRows")
+    }
+}
+
+impl Statement<'_> {
+    /// How many of a table's columns the workers know of, or will if it is new.
+    pub(super) fn committed_width(&self, table: &Table) -> usize {
+        let committed = self.gateway.ledger.catalog();
+        committed.tables.get(&table.id).map_or(table, Arc::as_ref).spec.columns.len()
+    }
+
+    /// The catalog under which a query must be planned again, if it reads a table that its
+    /// transaction has given rows or columns, or has truncated.
+    pub(super) async fn catalog_with_own_writes(
+        &self,
+        query: &PlannedQuery,
+    ) -> Result<Option<Arc<Catalog>>> {
+        let (Some(transaction), Some(own_rows)) =
+            (&self.question.transaction, &self.question.own_rows)
+        else {
+            return Ok(None);
+        };
+        let first_tables = query.fragments.iter().map(|fragment| fragment.table);
+        let mut catalog = None;
+        for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
+            let table = &self.catalog.tables[&id];
+            let name = &table.spec.name;
+            let is_truncated = transaction.deletions(id).any(|predicate| predicate.is_none());
+            if !is_truncated && transaction.deletions(id).next().is_some() {
+                let message =
+                    format!("a transaction cannot read {name:?} after a DELETE; commit first");
+                return Err(Error::new(Code::Unsupported, message));
+            }
+            let committed_width = (!is_truncated).then(|| self.committed_width(table));
+            if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
+                let rows = encode_rows(&own_rows.of(table).await?)?;
+                let catalog = catalog.get_or_insert_with(|| Catalog::clone(&self.catalog));
+                catalog.uncommitted.insert(id, Arc::new(Uncommitted { committed_width, rows }));
+            }
+        }
+        Ok(catalog.map(Arc::new))
+    }
+}
