@@ -34,3 +34,19 @@ The price is a condition in scans of older rows for up to a day, and no stored t
 | a key dictionary or directory | Nothing until the erasure. A key that is listed and has no rows only makes a shortcut less apt. |
 
 A tombstone has its batch's times. A predicate such as `meter_id = 7` has none, so each shard [looks for its rows](../crates/query/src/worker/summaries/locate.rs) once, and those that have none keep all their summaries.
+
+## What it costs
+
+`tallyfold bench --scale small --seed 7 --phases everything`, one run of each, two at a time on a machine that had four times more work than cores. Every answer was recomputed, and none was wrong.
+
+| 1% of the batches are replaced | KB/s between nodes | cores | the dashboards' worst p99 |
+| --- | --- | --- | --- |
+| none are | 207 | 1.79 | 171 ms |
+| after a day | 206 | 1.84 | 155 ms |
+| after two hours | 338 | 2.57 | 272 ms |
+| after a day, with a round of erasure every 15 s | 357 | 2.10 | 139 ms |
+
+A day-old batch lies just outside the dashboards' 24 hours, so no cache is touched, and the cost is within the noise: the queries' share alone differed by 5 KB/s between the first two runs.
+**Inside the window a replacement is dear.** At one a second, the queries' bytes rise sevenfold and the dashboards miss their limit, since a cached partial is gathered again whole. Gathering only the touched buckets would mend that, and is not built.
+
+A round of erasure cost about 2 MB, mostly since every producer's next batch has no base to lean on. That is eleven seconds of the usual traffic, three times a day.
