@@ -27,7 +27,8 @@ const DEDUPLICATE_FROM_ITEMS: usize = 32;
 /// Items sort by their fields, in this order.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Item<V> {
-    key: Text,
+    /// `None` for the empty key, since `memcmp` is very slow on the dangling pointer of an empty text.
+    key: Option<Text>,
     is_null: bool,
     /// The default where `is_null`.
     value: V,
@@ -35,7 +36,7 @@ struct Item<V> {
 
 impl<V: Value> Item<V> {
     fn heap_bytes(&self) -> usize {
-        self.key.len() + V::heap_bytes(self.value.raw())
+        self.key.as_deref().map_or(0, str::len) + V::heap_bytes(self.value.raw())
     }
 }
 
@@ -77,7 +78,7 @@ impl<V: Value, const DISTINCT: bool> Summary for List<V, DISTINCT> {
 
     fn add(&mut self, pairs: &[Raw<'_, Self::Input>]) {
         self.extend(pairs.iter().map(|&(value, key)| Item {
-            key: key.into(),
+            key: (!key.is_empty()).then(|| key.into()),
             is_null: value.is_none(),
             value: value.map(V::own).unwrap_or_default(),
         }));
@@ -96,7 +97,10 @@ impl<V: Value, const DISTINCT: bool> Summary for List<V, DISTINCT> {
         let items = || lists.iter().flatten();
         wire::write_counts(lists.iter().map(|list| list.len() as u64), writer);
         wire::write_counts(items().map(|item| item.is_null.into()), writer);
-        Text::write(&Vec::from_iter(items().map(|item| item.key.clone())), writer);
+        Text::write(
+            &Vec::from_iter(items().map(|item| item.key.clone().unwrap_or_default())),
+            writer,
+        );
         V::write(&Vec::from_iter(items().map(|item| item.value.clone())), writer);
     }
 
@@ -107,7 +111,11 @@ impl<V: Value, const DISTINCT: bool> Summary for List<V, DISTINCT> {
         let nulls = wire::read_counts(count, reader)?;
         let keys = Text::read_back(count, reader)?;
         let values = V::read_back(count, reader)?;
-        let item = |((is_null, key), value)| Item { key, is_null: is_null > 0, value };
+        let item = |((is_null, key), value): ((u64, Text), V)| Item {
+            key: (!key.is_empty()).then_some(key),
+            is_null: is_null > 0,
+            value,
+        };
         let mut items = nulls.into_iter().zip(keys).zip(values).map(item);
         let next_list = |length: u64| {
             let mut list = Self::default();

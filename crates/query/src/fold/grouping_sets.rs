@@ -8,7 +8,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int32Array, new_null_array};
+use arrow::{
+    array::{ArrayRef, BooleanArray, Int32Array, new_null_array},
+    buffer::BooleanBuffer,
+    compute::nullif,
+};
 use tallyfold_codec::Expression;
 use tallyfold_model::Result;
 use tallyfold_sql::GroupingSet;
@@ -82,9 +86,14 @@ impl GroupingSets {
     }
 
     fn keys_in(&self, set: usize, keys: &[ArrayRef]) -> Vec<ArrayRef> {
+        // A new array of NULL texts has no buffer, and `memcmp` is very slow on its dangling pointer.
+        let hidden = |key: &ArrayRef| {
+            let everywhere = BooleanArray::new(BooleanBuffer::new_set(key.len()), None);
+            nullif(key, &everywhere).expect("the two have one length")
+        };
         let key = |(at, key): (usize, &ArrayRef)| match at {
             0 => set_numbers(set, key.len()),
-            _ if self.0[set].left_out.contains(&at) => new_null_array(key.data_type(), key.len()),
+            _ if self.0[set].left_out.contains(&at) => hidden(key),
             _ => key.clone(),
         };
         keys.iter().enumerate().map(key).collect()

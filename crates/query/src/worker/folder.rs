@@ -71,8 +71,16 @@ impl Folder {
         if let [_] = pass.sets[..] {
             self.add_by(&pass.keys, cells, tile, most_rows)?;
         } else {
+            // Each of these groups may begin one in every set. Where they are few, one merge serves
+            // several slices.
+            let most_groups = most_rows.div_ceil(pass.sets.len());
             let mut finest = self.empty()?;
-            self.add_by(&pass.keys, &mut finest, tile, most_rows.div_ceil(pass.sets.len()))?;
+            for _ in &pass.sets {
+                self.add_by(&pass.keys, &mut finest, tile, most_groups)?;
+                if tile.is_finished() || finest.keys().len() > most_groups / 2 {
+                    break;
+                }
+            }
             sets.merge(pass, &finest, cells)?;
         }
         if tile.is_finished() && tile.pass() + 1 < passes.len() {
