@@ -136,6 +136,14 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
                 }
             }
         }
+        if round > 0 {
+            let delete =
+                draw.form(&["DELETE FROM # WHERE k % 4 = 3"], &["facts", "one", "nothing"], &[""]);
+            postgres.iter().try_for_each(|it| it.run(&delete).map(drop))?;
+            for cluster in &clusters {
+                cluster.ask(&delete, None).await?;
+            }
+        }
         catch_up().await;
         for sql in &queries {
             let truth = postgres.as_ref().map(|postgres| postgres.run(sql)).transpose()?;
@@ -225,12 +233,15 @@ impl Draw {
         let not = self.of(&["", "NOT"]);
         let outer = self.of(tables);
         let own = self.test(&["i"]);
-        match self.0.random_range(0..5) {
+        match self.0.random_range(0..6) {
             0 | 1 => format!(
                 "{not} EXISTS (SELECT 1 FROM {inner} i WHERE {})",
                 self.matching(tables, "i")
             ),
             2 => format!("{outer}.k {not} IN (SELECT i.k FROM {inner} i WHERE {own})"),
+            4 => format!(
+                "({outer}.k, {outer}.s) {not} IN (SELECT i.k, i.s FROM {inner} i WHERE {own})"
+            ),
             3 => format!(
                 "{outer}.d > (SELECT min(i.d) + count(*) / 9 FROM {inner} i WHERE i.k = {outer}.k)"
             ),
@@ -313,6 +324,9 @@ impl Draw {
             "percentile_disc(0.5) WITHIN GROUP (ORDER BY #.d)",
             "approx_count_distinct(#.k)",
             "approx_quantile(#.d, 0.25)",
+            "regr_count(#.d, @.j)",
+            "mode() WITHIN GROUP (ORDER BY #.j)",
+            "string_agg(#.s, ',' ORDER BY @.j, #.s)",
         ];
         let [key, second_key] = [(); 2].map(|()| self.form(&keys, &tables, &tables));
         let [first, second] = [(); 2].map(|()| self.form(&measures, &tables, &tables));
