@@ -5,7 +5,6 @@ mod condition;
 mod first_rows;
 mod grouping;
 mod grouping_sets;
-mod integer_keys;
 mod keys;
 mod local_groups;
 mod members;

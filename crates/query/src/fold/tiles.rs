@@ -23,7 +23,7 @@ use super::{Cells, StateColumn, local_groups::LocalGroups};
 /// each. Budgets are looked at between slices.
 const VALUES_A_SLICE: usize = 1 << 16;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
-const ROWS_WORTH_SORTING: usize = 8;
+const ROWS_WORTH_SORTING: usize = 4;
 
 /// Turns values into the numbers under which a state keeps them.
 pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
@@ -63,7 +63,9 @@ impl TileFold<'_> {
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
         let rows_within =
             |values_each: usize| most_rows.min(VALUES_A_SLICE.div_ceil(values_each.max(1)));
+        // A large table may double, as its vectors do anyway. Each slice walks all its pages anew.
         let most_groups = rows_within(self.keys.len() + self.arguments.len());
+        let most_groups = most_groups.max(most_rows.min(cells.keys().len()));
         let key = |key| tile.only_value(key).map_or(Key::Varying(key), Key::Fixed);
         let keys: Vec<Key> = self.keys.iter().map(key).collect();
         let level = keys.iter().fold(Level::Constant, |level, key| match key {
@@ -80,7 +82,8 @@ impl TileFold<'_> {
         if matches!(level, Level::Tick | Level::Row) {
             let is_bounded = most_joint_values(tile, &keys).is_some_and(|it| it <= most_groups);
             let holding = self.arguments.iter().filter(|it| it.kind.holds_values()).count();
-            let most_rows = if is_bounded { rows_within(holding) } else { most_groups };
+            let most_rows =
+                rows_within(holding).min(if is_bounded { usize::MAX } else { most_groups });
             return self.add_rows(cells, &keys, &tile.next_slice(most_rows)?);
         }
         let has_whole_runs = tile.has_only_coarse_conditions();
@@ -133,7 +136,7 @@ impl TileFold<'_> {
             {
                 continue;
             } else {
-                state.add(&group_of_row, &argument.array(slice.evaluate(argument.value)?)?)?;
+                state.add(&group_of_row, &argument.values(slice)?)?;
             }
         }
         if cells.count_in_tail(&local.groups, &rows.counts) {
@@ -153,13 +156,14 @@ impl TileFold<'_> {
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
             let totals = match argument.counts_every_row(slice)? {
                 true => Some(rows.clone()),
+                false if local.is_identity() => None,
                 false => argument.totals_by_code(slice, &local)?.map(|it| local.keep_used(it)),
             };
             if let Some(totals) = totals {
                 add_totals(state, &local.groups, &totals);
                 continue;
             }
-            let values = argument.array(slice.evaluate(argument.value)?)?;
+            let values = argument.values(slice)?;
             match state {
                 StateColumn::Summaries(states) if has_long_groups => {
                     states.add_by_code(&local.of_code(), (&local.codes, &local.sizes), &values)?;
@@ -260,7 +264,15 @@ impl Argument<'_> {
         Ok(Totals::of_sets(integers, nulls, (&local.codes, &local.sizes), wanted))
     }
 
-    /// The values as the state takes them.
+    /// Each row's value as the state takes it.
+    fn values(&self, slice: &Slice) -> Result<ArrayRef> {
+        match self.numbering {
+            Some(_) => self.array(slice.evaluate(self.value)?),
+            None => slice.values(self.value),
+        }
+    }
+
+    /// Some values as the state takes them.
     fn array(&self, values: Evaluated) -> Result<ArrayRef> {
         let Some(numbering) = self.numbering else { return values.into_array() };
         // Only a value that some row has is sure to have a number.

@@ -3,20 +3,33 @@
 //! Their distinct counts come in two parts where a directory allows. Values that only one partition
 //! holds are counted there, and the counts add. Only the strays go into a set or a sketch.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
     datatypes::Int64Type,
 };
 use tallyfold_codec::{Reader, Writer};
+use tallyfold_host::job::spread;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
+use super::Subsets;
 use crate::{
-    fold::{Cells, Selection, StateColumn, batch_of},
+    fold::{CellTypes, Cells, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
+
+/// A message begins with its number of groups, whose lowest bits say which other parts it has.
+const FLAG_BITS: u32 = 2;
+const HAS_ROWS: usize = 1;
+const HAS_SUBSETS: usize = 2;
+/// So many groups or more are written in pieces, which both ends can code on several cores.
+const PIECES_FROM_GROUPS: usize = 4096;
+/// The states of a piece take about this much memory, unless that would make too many. Each piece
+/// costs some hundred bytes, since its columns are modelled anew.
+const PIECE_BYTES: usize = 2 << 20;
+const MOST_PIECES: usize = 8;
 
 /// How many private values each partition has in one group. A partition's new count replaces its
 /// old one, since a value that was private may have become a stray.
@@ -26,6 +39,8 @@ pub type Tally = Vec<(PartitionId, u64)>;
 pub struct Outgoing {
     pub keys: Vec<ArrayRef>,
     pub states: Vec<States>,
+    /// Values that belong to the groups' sets besides those in `states`.
+    pub subsets: Vec<Subsets>,
     /// For each state, a tally for each group, or none at all.
     pub tallies: Vec<Vec<Tally>>,
     /// The rows of other groups, in the place of their states; or no columns at all.
@@ -34,24 +49,90 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn write(&self, out: &mut Writer) -> Result<()> {
-        let groups: Vec<usize> = (0..self.keys[0].len()).collect();
-        out.varint(groups.len() as u64 * 2 + u64::from(!self.rows.is_empty()));
-        if !self.rows.is_empty() {
+        let count = self.keys[0].len();
+        let has_rows = !self.rows.is_empty();
+        let has_subsets = !self.subsets.is_empty();
+        let flags = usize::from(has_rows) * HAS_ROWS + usize::from(has_subsets) * HAS_SUBSETS;
+        out.varint((count << FLAG_BITS | flags) as u64);
+        if has_rows {
             Selection::write_input(&self.rows, out)?;
         }
-        if groups.is_empty() {
-            return Ok(());
-        }
-        self.keys.iter().try_for_each(|column| out.column(column))?;
-        for (states, tallies) in self.states.iter().zip(&self.tallies) {
-            states.encode(&groups, out);
-            out.u8(u8::from(!tallies.is_empty()));
-            let counts = || tallies.iter().flatten();
-            out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
-            out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
-            out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
+        self.write_pieces(count, out)?;
+        if has_subsets {
+            out.varint(self.subsets.len() as u64);
+            self.subsets.iter().for_each(|subsets| subsets.write(out));
         }
         Ok(())
+    }
+
+    fn write_pieces(&self, count: usize, out: &mut Writer) -> Result<()> {
+        if count < PIECES_FROM_GROUPS {
+            return if count == 0 { Ok(()) } else { self.write_piece(0..count, out) };
+        }
+        let states_bytes: usize = self.states.iter().map(States::heap_bytes).sum();
+        let keys_bytes: usize = self.keys.iter().map(|it| it.get_buffer_memory_size()).sum();
+        let piece_count = ((states_bytes + keys_bytes) / PIECE_BYTES).clamp(1, MOST_PIECES);
+        out.varint(piece_count as u64);
+        let write = |groups| {
+            let mut piece = Writer::new();
+            self.write_piece(groups, &mut piece).map(|()| piece.into_bytes())
+        };
+        for piece in spread(pieces(count, piece_count), write) {
+            out.bytes(&piece?);
+        }
+        Ok(())
+    }
+
+    fn write_piece(&self, groups: Range<usize>, out: &mut Writer) -> Result<()> {
+        for column in &self.keys {
+            out.column(&column.slice(groups.start, groups.len()))?;
+        }
+        let listed = Vec::from_iter(groups.clone());
+        for (states, tallies) in self.states.iter().zip(&self.tallies) {
+            states.encode(&listed, out);
+            write_tallies(tallies.get(groups.clone()).unwrap_or_default(), out);
+        }
+        Ok(())
+    }
+}
+
+/// Cuts so many groups into even ranges.
+fn pieces(groups: usize, count: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..count).map(move |nth| nth * groups / count..(nth + 1) * groups / count)
+}
+
+/// What [`Outgoing::write_piece`] wrote.
+struct Incoming {
+    keys: Vec<ArrayRef>,
+    states: Vec<StateColumn>,
+    tallies: Vec<Vec<Tally>>,
+}
+
+impl Incoming {
+    fn read(types: &CellTypes, count: usize, input: &mut Reader) -> Result<Self> {
+        let keys = types.keys.iter().map(|key| input.column(key, count)).collect::<Result<_>>()?;
+        let mut piece = Self { keys, states: Vec::new(), tallies: Vec::new() };
+        for (kind, of) in &types.states {
+            piece.states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
+            piece.tallies.push(read_tallies(count, input)?);
+        }
+        Ok(piece)
+    }
+
+    fn read_all(types: &CellTypes, count: usize, input: &mut Reader) -> Result<Vec<Self>> {
+        if count < PIECES_FROM_GROUPS {
+            return (count > 0).then(|| Self::read(types, count, input)).into_iter().collect();
+        }
+        let piece_count = input.count()?;
+        if !(1..=MOST_PIECES).contains(&piece_count) {
+            return Err(Error::corrupt("groups come in an impossible number of pieces"));
+        }
+        let parts = (0..piece_count).map(|_| input.part()).collect::<Result<Vec<_>>>()?;
+        let read = |(groups, mut part): (Range<usize>, Reader)| {
+            let piece = Self::read(types, groups.len(), &mut part)?;
+            part.finish().map(|()| piece)
+        };
+        spread(pieces(count, piece_count).zip(parts), read).into_iter().collect()
     }
 }
 
@@ -86,25 +167,30 @@ impl OpenGroups {
 
     /// Merges in what [`Outgoing::write`] wrote.
     pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
-        let (head, selection) = (input.count()?, &self.plan.selection);
-        if head % 2 == 1 {
+        let head = input.count()?;
+        if head & HAS_ROWS != 0 {
+            let selection = &self.plan.selection;
             let rows = selection.apply(&selection.read_input(input)?)?;
             let groups = self.cells.add(&rows.columns, &[])?;
             self.note(groups, vec![Vec::new(); self.tallies.len()]);
         }
-        let count = head / 2;
-        if count == 0 {
-            return Ok(());
+        let mut numbers = Vec::new();
+        for Incoming { keys, states, tallies } in
+            Incoming::read_all(&self.plan.types, head >> FLAG_BITS, input)?
+        {
+            let groups =
+                self.cells.merge_under(&keys, &states, &Vec::from_iter(0..keys[0].len()))?;
+            numbers.extend_from_slice(&groups);
+            self.note(groups, tallies);
         }
-        let keys = self.plan.types.keys.iter().map(|key| input.column(key, count));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        let (mut states, mut tallies) = (Vec::new(), Vec::new());
-        for (kind, of) in &self.plan.types.states {
-            states.push(StateColumn::Summaries(States::decode(*kind, of, count, input)?));
-            tallies.push(read_tallies(count, input)?);
+        let columns = if head & HAS_SUBSETS != 0 { input.count()? } else { 0 };
+        for _ in 0..columns {
+            let subsets = Subsets::read(&self.plan.types, numbers.len(), input)?;
+            let StateColumn::Summaries(states) = &mut self.cells.states_mut()[subsets.state] else {
+                unreachable!("members stay on their worker")
+            };
+            subsets.merge_into(states, &numbers, input)?;
         }
-        let groups = self.cells.merge_under(&keys, &states, &(0..count).collect::<Vec<_>>())?;
-        self.note(groups, tallies);
         Ok(())
     }
 
@@ -154,6 +240,7 @@ impl OpenGroups {
         Ok(Outgoing {
             keys: self.cells.keys().columns(&groups)?,
             states: states.collect(),
+            subsets: Vec::new(),
             tallies: self.tallies_of(&groups),
             rows: Vec::new(),
         })
@@ -161,15 +248,20 @@ impl OpenGroups {
 
     /// Every group, finished.
     pub fn take_all(&mut self) -> Result<RecordBatch> {
-        self.changed = (0..self.len()).collect();
-        self.take_changes()
+        self.changed.clear();
+        self.finish(Vec::from_iter(0..self.len()))
     }
 
-    /// The groups that have changed since the last call, finished.
+    /// The groups that have changed since the last call, finished, in the order of their keys.
     pub fn take_changes(&mut self) -> Result<RecordBatch> {
         let mut groups = std::mem::take(&mut self.changed);
-        groups.sort_unstable();
+        groups.sort();
         groups.dedup();
+        self.cells.keys().sort(&mut groups);
+        self.finish(groups)
+    }
+
+    fn finish(&self, groups: Vec<usize>) -> Result<RecordBatch> {
         let mut columns = self.cells.keys().columns(&groups)?;
         for (statistic, state) in &self.plan.grouping.statistics {
             let mut column = self.cells.states()[*state].summaries().finish(statistic, &groups)?;
@@ -189,6 +281,14 @@ impl OpenGroups {
         }
         batch_of(&self.plan.finished, columns, groups.len())
     }
+}
+
+fn write_tallies(tallies: &[Tally], out: &mut Writer) {
+    out.u8(u8::from(!tallies.is_empty()));
+    let counts = || tallies.iter().flatten();
+    out.ints(&tallies.iter().map(|tally| tally.len() as i64).collect::<Vec<_>>());
+    out.ints(&counts().map(|(partition, _)| partition.0.into()).collect::<Vec<_>>());
+    out.ints(&counts().map(|&(_, count)| count as i64).collect::<Vec<_>>());
 }
 
 fn read_tallies(groups: usize, input: &mut Reader) -> Result<Vec<Tally>> {
