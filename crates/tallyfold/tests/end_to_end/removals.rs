@@ -1,7 +1,6 @@
 //! Corrections and erasure on real processes.
 
 use std::{
-    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -158,20 +157,20 @@ fn files_with(wanted: &str, folder: &Path) -> Vec<PathBuf> {
 }
 
 /// Every number in a worker's files. A store that has not heard from the ledger hides no rows.
-async fn numbers_in(folder: &Path) -> BTreeSet<i64> {
+async fn numbers_in(folder: &Path) -> Vec<i64> {
     let copy = tempfile::tempdir().unwrap();
     Command::new("cp").arg("-r").arg(folder.join("shards")).arg(copy.path()).status().unwrap();
     let host = Host::new(LocalMachine::new(copy.path(), 1, 2 << 20).unwrap());
     let store = Store::open(host.clone(), StoreConfig::default()).await.unwrap();
     let types = [DataType::Int64, DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, None)];
     let schema = Schema::new(Vec::from_iter(types.map(|it| Field::new("", it, true)))).into();
-    let mut numbers = BTreeSet::new();
+    let mut numbers = Vec::new();
     for reader in store.shards().into_iter().map(|shard| store.local_reader(shard).unwrap()) {
         let span = Span::through(reader.through());
         for rows in
             reader.scan(Scan { span, times: None, keys: KeySet::Any, columns: vec![0] }, &schema)
         {
-            numbers.extend(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
+            numbers.extend_from_slice(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
         }
     }
     host.stop();
@@ -188,6 +187,35 @@ async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
         assert!(Instant::now() < deadline, "{found}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+#[tokio::test]
+async fn tombstones_leave_the_ledger_once_erased_and_still_count() {
+    let cluster = Cluster::with_settings(3, &["epoch_batches=2", "erase_within_ms=300"]);
+    create(&cluster).await;
+    let mut replaced = Vec::new();
+    for seq in 0..8 {
+        cluster.put(0, seq, &csv([(seq, "old")])).await.unwrap();
+        replaced.push(replace(&cluster, 1, (10 + seq, seq), csv([(10, "new")])).await.unwrap());
+    }
+    wait_for_erasure(&cluster, json!([[true, []]])).await;
+    let manifests = cluster.node(0).data_dir.join("manifests");
+    eventually("tombstones have manifests too", || {
+        fs::read_dir(&manifests).is_ok_and(|shards| shards.count() >= 2)
+    });
+
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(cluster.node(2).data_dir).unwrap();
+    cluster.local.up().unwrap();
+    for (seq, snapshot) in (0..).zip(replaced) {
+        assert!(cluster.put(2, seq, &csv([(seq, "old")])).await.unwrap().duplicate);
+        assert_eq!(cluster.client(2).retract("t", "p", seq).await.unwrap(), snapshot);
+        let again = replace(&cluster, 2, (10 + seq, seq), csv([(10, "new")])).await;
+        assert_eq!(again.unwrap(), snapshot);
+        assert_eq!(refusal(replace(&cluster, 2, (99, seq), csv([(0, 0)])).await).status, 409);
+    }
+    assert_eq!(cluster.rows(TOTALS).await, json!([[8, 10, 10, 1]]));
+    assert_eq!(cluster.client(2).all_batches("t").await.unwrap().len(), 8);
 }
 
 #[tokio::test]
@@ -219,24 +247,30 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
     wait_for_erasure(&cluster, json!([[false, ["n2"]]])).await;
     assert_eq!(refusal(as_of(&cluster, before).await).status, 410);
 
-    for has_old_disk in [false, true] {
+    for (has_old_disk, keeps_new_files) in [(false, true), (true, true), (true, false)] {
         if has_old_disk {
             signal(cluster.node(2).pid, Signal::SIGKILL);
+        }
+        if !keeps_new_files {
             eventually("it is gone", || fs::remove_dir_all(&folders[2]).is_ok());
             fs::rename(&old_disk, &folders[2]).unwrap();
+        } else if has_old_disk {
+            let shards = old_disk.join("shards");
+            Command::new("cp").arg("-r").arg(shards).arg(&folders[2]).status().unwrap();
         }
         cluster.local.start_node("n2").unwrap();
         wait_for_erasure(&cluster, json!([[true, []]])).await;
-        for (number, name) in [DELETED, RETRACTED] {
-            for folder in &folders {
+        for folder in &folders {
+            for (_, name) in [DELETED, RETRACTED] {
                 if has_old_disk {
                     eventually("the old disk is erased too", || {
                         files_with(name, folder).is_empty()
                     });
                 }
                 assert_eq!(files_with(name, folder), [] as [PathBuf; 0]);
-                assert!(!numbers_in(folder).await.contains(&(number as i64)));
             }
+            let numbers = numbers_in(folder).await;
+            assert!([DELETED.0, RETRACTED.0].iter().all(|&it| !numbers.contains(&(it as i64))));
         }
     }
     // The replica that had an old disk is now the only one with rows, and fills the two others.
