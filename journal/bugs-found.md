@@ -353,6 +353,9 @@ The bug came from a merge of two changes, and the stories asked only after the g
 
 **A worker named a home in another site** while its own site had no gateway, and the producer never came back. It now names itself.
 
+**A column beside a star lost its name.** In `SELECT r.*, c.segment FROM …`, `segment` was marked as a possible repeat, so a query around that one was told that there is no such column.
+No test had read such a subquery by name, until views over joins made it the usual form. A column is now marked only if the star has one of its name, or its columns are not known.
+
 ## While transactions joined the simulation
 
 **A scan of a shard left out rows with long texts** (13 of 60 seeds, before it was released). A tile whose texts are long is read in several slices, and `ShardReader::scan` took only the first.

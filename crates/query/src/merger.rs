@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Coverage, PartitionId, Result, Span};
@@ -43,8 +44,13 @@ impl Tree {
         silent.map(|&(partition, ..)| partition).collect()
     }
 
-    /// Pulls a slice from every source, and finishes its groups.
-    pub async fn merge_slice(&self, plan: Arc<Plan>, request: &MergeSlice) -> Result<Merged> {
+    /// Pulls a slice from every source, and finishes its groups. Their rows are given to `pack`.
+    pub async fn merge_slice<Rows: Send + 'static>(
+        &self,
+        plan: Arc<Plan>,
+        request: &MergeSlice,
+        pack: fn(RecordBatch) -> Result<Rows>,
+    ) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
         let _turn = self.memory.merging.take().await;
         // The sources were named before the wait for a turn. If each slice in the queue waited out
@@ -76,7 +82,7 @@ impl Tree {
         let whole = sources.iter().map(|&(partition, end, _)| (partition, Span::through(end)));
         let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
         let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
-        let bytes = pulled.iter().map(|it| it.states.len()).sum();
+        let bytes: usize = pulled.iter().map(|it| it.states.len()).sum();
         let finish = move || {
             let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
             for Pulled { coverage, states } in pulled {
@@ -85,12 +91,14 @@ impl Tree {
             }
             let rows = partial.take_changes(&expected)?;
             drop(partial);
-            let (rows, mut out) = (plan.present(&rows)?, Writer::new());
-            out.varint(rows.num_rows() as u64);
-            rows.columns().iter().try_for_each(|column| out.column(column))?;
-            Ok(Merged::Rows { rows: out.into_bytes().into(), pulled_bytes })
+            Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
         };
-        self.shuffle_step(bytes, finish).await
+        // The turns bound how many merge at once. In the background's queue they would have half the
+        // cores, and share those with the slices that this node serves.
+        match bytes < BRIEF_BYTES {
+            true => self.host.compute(finish).await,
+            false => self.host.chore(finish).await,
+        }
     }
 }
 
@@ -114,7 +122,15 @@ async fn until_answered<Call: Future>(call: impl Fn() -> Call) -> Call::Output {
     }
 }
 
-/// The rows of a [`Merged`].
+/// The rows of a [`Merged`], as they travel.
+pub fn write_rows(rows: RecordBatch) -> Result<Bytes> {
+    let mut out = Writer::new();
+    out.varint(rows.num_rows() as u64);
+    rows.columns().iter().try_for_each(|column| out.column(column))?;
+    Ok(out.into_bytes().into())
+}
+
+/// The inverse of [`write_rows`].
 pub fn read_rows(plan: &Plan, mut input: Reader) -> Result<RecordBatch> {
     let rows = input.count()?;
     let columns = plan.output.fields().iter().map(|field| input.column(field.data_type(), rows));

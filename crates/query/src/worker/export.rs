@@ -6,7 +6,7 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample, and its sets without what the asker has. And a group of either sort is sent as its rows
+//! them. Its quantiles are sent as a sample, and its sets without what the asker has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
 //! if they are smaller: see `passing`.
 
 use std::{cmp::min_by_key, sync::Arc};
@@ -17,12 +17,13 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
-use super::{Passing, folder::Folder, strays::StraySet};
+use super::{Passing, folder::Folder, passing::Trials, strays::StraySet, venn::take_subsets};
 use crate::{
     fingerprint,
-    fold::{CellTypes, Cells, Members, StateColumn},
+    fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
-    partial::{Outgoing, Tally, encode_groups, encode_no_groups, finished},
+    partial::{Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
+    tuning::worker::TRIAL_ROWS,
 };
 
 /// What a worker has been told of the other partitions.
@@ -42,16 +43,20 @@ impl Known {
     }
 
     /// For each key, whether no other partition can hold its group.
-    fn are_private(&self, keys: &[ArrayRef]) -> Vec<bool> {
-        let mut is_private = vec![self.is_alone; keys[0].len()];
-        for (key, strays) in &self.keys {
-            let key = &keys[*key];
-            // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-            for (row, fingerprint) in fingerprint::of_column(key).enumerate() {
-                is_private[row] |= !strays.fingerprints.contains(fingerprint) && key.is_valid(row);
-            }
+    fn are_private(&self, keys: &Keys) -> Result<Vec<bool>> {
+        let mut are_private = vec![self.is_alone; keys.len()];
+        for (column, strays) in &self.keys {
+            let are_own = keys.test_column(*column, |values| {
+                // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
+                let is_own = |(at, it)| !strays.fingerprints.contains(it) && values.is_valid(at);
+                fingerprint::of_column(values).enumerate().map(is_own).collect()
+            })?;
+            are_private
+                .iter_mut()
+                .zip(are_own)
+                .for_each(|(is_private, is_own)| *is_private |= is_own);
         }
-        is_private
+        Ok(are_private)
     }
 }
 
@@ -94,6 +99,7 @@ pub struct Export {
     pub partition: PartitionId,
     pub salt: u64,
     pub allowance: Allowance,
+    pub trials: Trials,
 }
 
 impl Export {
@@ -107,6 +113,11 @@ impl Export {
         self.write(cells, cells.keys().len(), None, Some(revise))
     }
 
+    /// Fails if so many groups are too many to be sent at once.
+    pub fn check_groups(&self, groups: usize) -> Result<()> {
+        self.allowance.check_groups(groups, self.folder.plan.finished.fields().len())
+    }
+
     /// The groups that another partition may hold too.
     pub fn open_groups(&self, cells: &Cells) -> Result<Vec<usize>> {
         Ok(self.private_and_open(cells)?.1)
@@ -114,9 +125,8 @@ impl Export {
 
     /// The groups that no other partition can hold, and the others.
     fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
-        let groups: Vec<usize> = (0..cells.keys().len()).collect();
-        let is_private = self.known.are_private(&cells.keys().columns(&groups)?);
-        Ok(groups.into_iter().partition(|&group| is_private[group]))
+        let are_private = self.known.are_private(cells.keys())?;
+        Ok((0..are_private.len()).partition(|&group| are_private[group]))
     }
 
     /// The sketches that an asker has once it has been sent all of `whole`.
@@ -135,7 +145,8 @@ impl Export {
         let mut sketches = Sketches { cells: Cells::new(&types, |_| false)?, states };
         if !sketches.states.is_empty() {
             let open = self.open_groups(whole)?;
-            let sent = |&state| Ok(self.open_states(state, (whole, &open), (whole, &open))?.0);
+            let sent =
+                |&state| Ok(self.open_states(state, (whole, &open), (whole, &open), None)?.0);
             let states = sketches.states.iter().map(sent).collect::<Result<_>>()?;
             sketches.learn(&whole.keys().columns(&open)?, states)?;
         }
@@ -228,18 +239,18 @@ impl Export {
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
         let open_in_whole = in_whole(&open)?;
-        self.allowance.check_groups(open.len() + done.len(), plan.finished.fields().len())?;
+        self.check_groups(open.len() + done.len())?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
             Some(_) => 0,
         };
         let (open, done) = ((&open[..], &open_in_whole[..]), has_private.then_some(&done[..]));
         let mut bytes = self.encode((news, whole), open, done, most_rows, revise)?;
-        // The trial was only a sample.
-        let is_passed = |&group: &usize| news.is_small(group, most_rows);
-        if self.folder.passing == Passing::Measured
-            && open.0.iter().chain(done.into_iter().flatten()).any(is_passed)
-        {
+        // The trial was only a sample, and did not show what it costs to send the keys in two lists.
+        let groups = open.0.iter().chain(done.into_iter().flatten());
+        let passed = groups.clone().filter(|&&group| news.is_small(group, most_rows)).count();
+        let is_certain = passed > TRIAL_ROWS as usize && passed == groups.count();
+        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain {
             bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }
         self.allowance.check_encoded(bytes.len()).map(|()| bytes)
@@ -252,9 +263,11 @@ impl Export {
         groups: &[usize],
         most_rows: u32,
     ) -> Result<usize> {
-        let mut is_private = self.known.are_private(&cells.keys().columns(groups)?).into_iter();
+        let mut keys = Keys::new(&self.folder.plan.types.keys)?;
+        keys.number(&cells.keys().columns(groups)?)?;
+        let mut are_private = self.known.are_private(&keys)?.into_iter();
         let (done, open): (Vec<_>, Vec<_>) =
-            groups.iter().partition(|_| is_private.next() == Some(true));
+            groups.iter().partition(|_| are_private.next() == Some(true));
         let done = Some(&done[..]).filter(|done| !done.is_empty());
         Ok(self.encode((cells, cells), (&open, &open), done, most_rows, None)?.len())
     }
@@ -275,9 +288,13 @@ impl Export {
         let rows = news.rows_of(&picked(open, &passed))?;
         let (open, in_whole) = (picked(open, &folded), picked(in_whole, &folded));
         let keys = news.keys().columns(&open)?;
-        let mut outgoing = Outgoing { keys, states: Vec::new(), tallies: Vec::new(), rows };
+        let mut outgoing =
+            Outgoing { keys, states: Vec::new(), subsets: Vec::new(), tallies: Vec::new(), rows };
         for state in 0..news.states().len() {
-            let (states, tallies) = self.open_states(state, (news, &open), (whole, &in_whole))?;
+            // A revision works on whole sets.
+            let subsets = revise.is_none().then_some(&mut outgoing.subsets);
+            let (states, tallies) =
+                self.open_states(state, (news, &open), (whole, &in_whole), subsets)?;
             outgoing.states.push(states);
             outgoing.tallies.push(tallies);
         }
@@ -287,11 +304,13 @@ impl Export {
         encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 
+    /// If there is a list of `subsets`, some of the groups' values may be added to that instead.
     fn open_states(
         &self,
         state: usize,
         (news, groups): (&Cells, &[usize]),
         (whole, in_whole): (&Cells, &[usize]),
+        subsets: Option<&mut Vec<Subsets>>,
     ) -> Result<(States, Vec<Tally>)> {
         let Some(dictionary) = &self.folder.dictionaries[state] else {
             let wholes = Some((whole.states()[state].summaries(), in_whole));
@@ -304,13 +323,16 @@ impl Export {
         let strays = strays.map(|(_, strays, _)| strays.numbers(dictionary));
         let (kind, input) = &self.folder.plan.types.states[state];
         let mut states = States::new(*kind, input)?;
-        states.resize(groups.len());
-        for (at, &group) in groups.iter().enumerate() {
+        let mut sets = Vec::from_iter(groups.iter().map(|&group| {
             let new = members(news, state).of(group);
-            let sent = strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays);
-            if !sent.is_empty() {
-                states.add(&vec![at; sent.len() as usize], &dictionary.values(&sent)?)?;
-            }
+            strays.as_ref().map_or_else(|| new.clone(), |strays| new & &**strays)
+        }));
+        if let Some(subsets) = subsets {
+            subsets.extend(take_subsets(&mut sets, dictionary, &states, state)?);
+        }
+        states.resize(groups.len());
+        for (at, set) in sets.into_iter().enumerate().filter(|(_, set)| !set.is_empty()) {
+            states.add(&vec![at; set.len() as usize], &dictionary.values(&set)?)?;
         }
         let tally = |strays: &RoaringBitmap, group| {
             vec![(self.partition, members(whole, state).of(group).difference_len(strays))]
