@@ -16,7 +16,7 @@ and ties to even. Subnormal results are rounded once too, and a sum may pass thr
 | --- | --- | --- |
 | integers, decimals of up to 18 digits | `i128` with overflow checks; a big integer; a fixed width | 192 bits, which 2⁶³ squares cannot fill |
 | longer decimals | the same | 320 bits, likewise |
-| doubles | compensated sums, which still depend on the order; `xsum`, which cannot merge; `bitrep`, 281 B a sum (both from the earlier research) | our own superaccumulator, which holds only the 32-bit bins that the data touches |
+| doubles | compensated sums, which still depend on the order; `xsum`, which cannot merge; `bitrep`, 281 B a sum (both from the earlier research) | our own superaccumulator, which holds only the 32-bit bins that the data touches. Values of like magnitude [now stay out of it](many-groups.md#rows) |
 
 A check in the loop would make *whether a query fails* depend on the order of the rows. With room for everything, only a final
 result can be too large, and that is the same on every tree.

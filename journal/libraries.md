@@ -9,6 +9,7 @@ the merge. For everything else we took a library, and departed from that only wi
 | consensus | openraft 0.10 | its traps are in [ledger.md](ledger.md) and [returning-voter.md](returning-voter.md) |
 | the ledger's index | lsm-tree 3, which is fjall [without its journal](sealing.md#the-index) | checks a checksum on every block that it reads |
 | long integer columns | pco | |
+| exact totals of any size | dashu-int | not num-bigint, which allocates for every number: [many-groups.md](many-groups.md) |
 | HTTP, command line, logs | axum, clap, tracing | |
 | tests | sqllogictest, proptest, stateright | |
 

@@ -12,7 +12,7 @@ Nobody could repeat them, and they could not say whether a query that no cache h
 | the shards | 8, one for each partition | The earlier figures had 24, one for each node. But our 24 nodes hold each row three times, and a query asks 8. More shards cost ClickHouse more, in CPU and in bytes. |
 | its SQL | the best of several forms, for CPU and for bytes apart | From the rollup or from rows; sketches, exact sets or bitmaps; LZ4, or zstd at level 9. "By hand" also trusts that no meter is on two shards, and is wrong when one roams. |
 | its types | the narrowest that hold the values | Tallyfold gets `BIGINT` and `TEXT`. |
-| "caches off" | also a new text each time, and for a scan a window that starts some microseconds earlier | With `"cache": false` a sandbox still keeps a text's plan, and a worker what it folded for rounds. |
+| "caches off" | also a new text each time, and for a scan a window that starts some microseconds earlier | With `"cache": false` a sandbox still keeps a text's plan, and until [lately](many-groups.md#wrong-guesses-and-what-failed) a worker kept what it folded for rounds. |
 
 Its sketches were chosen by earlier trials, which the script does not repeat: `uniqCombined(15)` and `quantilesDD(0.015)`, or `0.005` for Q5, were the smallest that kept our bounds on this data.
 With a `quantilesDD` for each of 50,000 feeders, one asking of Q7 had not ended after 100 s, so Q7 uses exact quantiles. That takes it far less CPU, but more bytes: the earlier
