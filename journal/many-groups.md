@@ -52,7 +52,7 @@ A partial of 4,096 groups or more is coded in up to eight pieces, so that both e
 
 ## Wrong guesses, and what failed
 
-- **Huge pages.** jemalloc's `thp:always` saved a quarter of q3, q5 and q7, but would swell every idle node. So we gave each allocation of 2 MiB or more a mapping of its own, in huge pages (`HUGE`).
+- **Huge pages.** jemalloc's `thp:always` saved a quarter of q3, q5 and q7, but would swell every idle node. So we gave each allocation of 2 MiB or more a mapping of its own, in huge pages (`7ca85d9`).
   That saved only 4 to 15% of their CPU, and queries whose tables keep growing spent 10 to 23% of theirs on zeroing pages. It was not worth an unsafe allocator.
 - **q6 first seemed three times as fast as it was.** With `"cache": false` a worker still reused what it had folded for an earlier query's rounds. A first round now folds afresh.
 - Asking about privacy by value at first lost the rule that a NULL key is never private. The tests of grouping sets caught it.

@@ -9,8 +9,6 @@ mod connect;
 mod demo;
 mod http;
 mod kafka;
-#[cfg(target_os = "linux")]
-mod huge_pages;
 mod load;
 mod log;
 mod memory;

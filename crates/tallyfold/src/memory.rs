@@ -9,14 +9,6 @@ use std::{ffi::CStr, ptr::null_mut, time::Duration};
 use tallyfold_sandbox::Metered;
 use tikv_jemallocator::Jemalloc;
 
-#[cfg(target_os = "linux")]
-use crate::huge_pages::HugePages;
-
-#[cfg(target_os = "linux")]
-#[global_allocator]
-static ALLOCATOR: Metered<HugePages<Jemalloc>> = Metered(HugePages(Jemalloc));
-
-#[cfg(not(target_os = "linux"))]
 #[global_allocator]
 static ALLOCATOR: Metered<Jemalloc> = Metered(Jemalloc);
 
