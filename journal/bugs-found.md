@@ -364,3 +364,15 @@ No test of the scan had them. `a_scan_gives_all_the_slices_of_a_tile_with_long_t
 
 **A long transaction could commit rows that no disk had** (by reading). Repair looks only after committed batches. If the replicas of a staged batch were replaced one after another
 while the transaction stayed open, the commit named copies that were gone. It now [asks the replicas first](writes.md#a-commit-counts-its-copies-again).
+
+## By timing many groups
+
+**`"cache": false` used what an earlier query had left.** A worker keeps its fold from one round to the next, and found it by the fragment alone. So a second exact median scanned nothing,
+and [looked three times as fast as it was](many-groups.md). The answers were right, but timings were flattered, and so was a check of a cached answer against an uncached one.
+The tests of rounds counted bytes and calls, never rows. With `Task::may_cache` off, a first round now folds afresh. `uncached_rounds_scan_every_row_again` holds it to that.
+
+## Among quoted constants
+
+**A quoted `'-0'` lost its sign among doubles.** `CASE WHEN b THEN '-0' WHEN c THEN 1.5 ELSE x END`, with `x` a double, gave 0. A quoted number was read as a decimal as soon as one of its neighbours
+was a decimal, and a decimal has no negative zero. `coalesce`, `greatest`, `least` and `ARRAY` did the same. `'NaN'` and `'1e300'` were spared, since no decimal holds them.
+The tests gave a quoted constant neighbours of one type only. It is now read as a decimal only if that is the type which they all share, and [the cases](../crates/sql/tests/sql/cases/expressions.txt) mix the types.

@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_long_tail_stays_home", || a_long_tail().boxed_local()),
     ("dear_rounds_come_to_stand", || dear_rounds().boxed_local()),
     ("rounds_start_from_their_last_thresholds", || resumed().boxed_local()),
+    ("uncached_rounds_scan_every_row_again", || uncached_rounds().boxed_local()),
     ("narrowing_keeps_its_budgets", || narrowing().boxed_local()),
     ("huge_sets_are_counted_by_mergers", || huge_sets().boxed_local()),
 ];
@@ -318,6 +319,27 @@ async fn resumed() -> Result<()> {
         trial.save(0, levels.iter().enumerate().map(|(k, &level)| upset(k, level))).await?;
         for sql in QUERIES {
             trial.put(Question::new(sql)).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn uncached_rounds() -> Result<()> {
+    const ROWS: u64 = 10_000;
+    let chance = &mut Chance::seed_from_u64(0);
+    let mut trial = Trial::start(&[&USUAL], SCATTERED).await?;
+    for _ in 0..PARTITIONS {
+        trial.save(0, (0..ROWS).map(|k| format!("{k},,{}", normal(chance)))).await?;
+    }
+    // The first query is narrowed in rounds. The second has such small groups that its rounds are given up.
+    for sql in ["SELECT median(x) FROM t", "SELECT median(x) FROM t GROUP BY k % 2000"] {
+        for run in 0..2 {
+            let question = Question { cache: false, ..Question::new(sql) };
+            let scanned = trial.clusters[1].gateway(0).ask(question).await?.stats.rows_scanned();
+            ensure!(
+                scanned == ROWS * u64::from(PARTITIONS),
+                "run {run} of {sql} read {scanned} rows"
+            );
         }
     }
     Ok(())

@@ -214,9 +214,10 @@ impl<'a> Typer<'a> {
         Ok(if shared.is_null() { DataType::Utf8 } else { shared })
     }
 
-    /// Reads the quoted constants that meet a decimal. In its type, they would be rounded first.
+    /// Reads the quoted constants among values whose shared type is a decimal. In that type, they would
+    /// be rounded first. Those that also meet a double stay as they are, since a decimal has no negative zero.
     pub(super) fn read_decimals(&self, values: &mut [Expr]) {
-        if values.iter().any(|value| matches!(self.type_of(value), Ok(DataType::Decimal128(..)))) {
+        if matches!(self.shared_type(values), Ok(DataType::Decimal128(..))) {
             for value in values {
                 if let Some(decimal) = quoted_decimal(value) {
                     *value = decimal;

@@ -162,7 +162,7 @@ impl Asker {
 
     fn failed(&mut self, asked: &Asked, failure: &Failure) {
         let is_allowed = match code(failure) {
-            "expired" => asked.request.as_of.is_some() && asked.table.may_forget(),
+            "expired" => asked.request.as_of.is_some() && self.world.may_forget(&asked.table),
             "would_go_backwards" => asked.request.on_unreachable == Some(OnUnreachable::Partial),
             _ => is_passing(failure),
         };

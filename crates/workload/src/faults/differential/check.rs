@@ -206,7 +206,7 @@ impl World {
         };
         let listed = match self.insist(asked.gateway, list).await {
             _ if !self.is_current(table) => return Ok(None),
-            Err(failure) if code(&failure) == "expired" && table.may_forget() => {
+            Err(failure) if code(&failure) == "expired" && self.may_forget(table) => {
                 return Ok(None);
             }
             Err(failure) => return Err((Promise::Available, format!("listing: {failure}"))),

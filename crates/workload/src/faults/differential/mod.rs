@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::json;
@@ -82,10 +82,11 @@ pub async fn run(plan: Plan<'_>, mut spec: Spec) -> Result<serde_json::Value> {
     let settings = settings(&mut chance);
     eprintln!("seed {}, with the settings {settings:?}", plan.seed);
     spec.options.splice(..0, settings);
+    let erase_within = erase_within(&spec)?;
     let spare_nodes = plan.faults.map_or(0, |it| it.only.len());
     let mut stage = Stage::start(spec, spare_nodes, Duration::ZERO).await?;
     stage.healthy().await?;
-    let world = Arc::new(World::new(&stage, &mut chance)?);
+    let world = Arc::new(World::new(&stage, erase_within, &mut chance)?);
 
     let mut clients = JoinSet::new();
     clients.spawn(tables::churn(world.clone(), chance.fork()));
@@ -127,6 +128,13 @@ fn settings(chance: &mut Chance) -> Vec<String> {
         pick(chance, &[6_000, 6_000, 20_000, 3_600_000])
     ));
     settings
+}
+
+/// The nodes' `erase_within_ms`: the seed's, unless the caller has set it too.
+fn erase_within(spec: &Spec) -> Result<Duration> {
+    let last = spec.options.iter().rev().find_map(|option| option.split_once("erase_within_ms="));
+    let (_, millis) = last.context("erase_within_ms is not set")?;
+    Ok(Duration::from_millis(millis.parse()?))
 }
 
 /// Strikes with one fault after another, until the time is up or an answer is wrong.
@@ -171,6 +179,7 @@ struct World {
     /// No answer about the present may be older than a batch or a complete answer that came before.
     acknowledged: AtomicU64,
     began: Instant,
+    erase_within: Duration,
     stop: CancellationToken,
     findings: Mutex<Findings>,
 }
@@ -186,7 +195,7 @@ struct Findings {
 impl Witness for World {}
 
 impl World {
-    fn new(stage: &Stage, chance: &mut Chance) -> Result<Self> {
+    fn new(stage: &Stage, erase_within: Duration, chance: &mut Chance) -> Result<Self> {
         let gateways = stage.members()?.into_values().filter(|node| node.is("gateway"));
         Ok(Self {
             gateways: gateways.collect(),
@@ -195,6 +204,7 @@ impl World {
             families: Mutex::new((0..FAMILIES).map(|_| Family::draw(chance)).collect()),
             acknowledged: AtomicU64::new(0),
             began: Instant::now(),
+            erase_within,
             stop: CancellationToken::new(),
             findings: Mutex::default(),
         })

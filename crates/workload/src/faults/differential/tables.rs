@@ -115,11 +115,6 @@ impl Incarnation {
         self.saved.lock().iter().map(|batch| batch.rows.len() as u64).sum()
     }
 
-    /// Whether one of its snapshots may be refused, since rows of it have expired or been erased.
-    pub fn may_forget(&self) -> bool {
-        self.retention.is_some() || self.removals.is_some()
-    }
-
     pub fn is_new(&self) -> bool {
         self.rows() < ROWS.start
     }
@@ -133,6 +128,13 @@ impl Incarnation {
 }
 
 impl World {
+    /// Whether a snapshot of the table may be refused, since rows of it have expired or been erased.
+    /// Erasure begins a third of `erase_within` after a removal, so a long one turns it off for the run.
+    pub(super) fn may_forget(&self, table: &Incarnation) -> bool {
+        let may_have_erased = self.began.elapsed() >= self.erase_within / 3;
+        table.retention.is_some() || (table.removals.is_some() && may_have_erased)
+    }
+
     pub(super) fn is_current(&self, table: &Arc<Incarnation>) -> bool {
         self.catalog.lock().table(table.table).is_some_and(|it| Arc::ptr_eq(&it, table))
     }
