@@ -364,3 +364,8 @@ No test of the scan had them. `a_scan_gives_all_the_slices_of_a_tile_with_long_t
 
 **A long transaction could commit rows that no disk had** (by reading). Repair looks only after committed batches. If the replicas of a staged batch were replaced one after another
 while the transaction stayed open, the commit named copies that were gone. It now [asks the replicas first](writes.md#a-commit-counts-its-copies-again).
+
+## By the independent check of removals
+
+**Giving up knew nothing of retractions.** It freed the identities of retracted batches, so a late retry brought one back. A partial answer took such batches off `missing` twice, and a lost manifest of tombstones could never be given up.
+The two features were built apart, and no test had both. A tombstone now keeps its identity through a loss, and a loss says how much of it had been removed.

@@ -112,6 +112,11 @@ impl TableRemovals {
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
             let is_ours = |tombstone: &Tombstone| tombstone.replacement() == hash_of(batch);
             let refusal = match (saved, self.fate(replaced, hash_of(batch)).await?) {
+                (None, Fate::Counts(_))
+                    if self.node.retracted_and_given_up(&commit).await?.is_some() =>
+                {
+                    conflict(format!("batch {batch} was already saved, and then retracted"))
+                }
                 (None, Fate::Counts(retraction)) => {
                     let replace = Command::Replace { commit: commit.clone(), checked, retraction };
                     match self.submit(replace).await? {
@@ -190,7 +195,7 @@ impl TableRemovals {
     }
 
     /// How many of a partition's batches, and of their rows, have been retracted or truncated by a
-    /// snapshot. The ledger cannot know how many rows a `DELETE` took.
+    /// snapshot, apart from those that are given up. The ledger cannot know how many rows a `DELETE` took.
     pub fn amount(&self, partition: PartitionId, at: Snapshot) -> Result<Amount> {
         let Some(removals) = self.state() else { return Ok(Amount::default()) };
         let truncated = removals.last_truncation(at);
@@ -201,6 +206,15 @@ impl TableRemovals {
             if truncated > Snapshot::EMPTY {
                 amount -= view.amount(tombstones, truncated)?;
                 amount += view.amount(batches, Snapshot(truncated.0 - 1))?;
+            }
+            let Some(table) = view.head.state.table(self.table) else { return Ok(amount) };
+            for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
+                let both = match loss.snapshot < truncated {
+                    true => loss.amount(table.floor),
+                    false => loss.removed_amount(table.floor),
+                };
+                amount.batches = amount.batches.saturating_sub(both.batches);
+                amount.rows = amount.rows.saturating_sub(both.rows);
             }
             Ok(amount)
         })

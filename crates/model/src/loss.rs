@@ -62,6 +62,10 @@ pub struct Loss {
     pub cohorts: BTreeMap<Floor, Amount>,
     /// The times and `cluster_by` values that they lay within.
     pub extent: Extent,
+    /// Those of the cohorts' batches that had been retracted or truncated before they were lost.
+    pub removed: BTreeMap<Floor, Amount>,
+    /// The epochs of tombstones whose manifests are lost too. All their batches are given up.
+    pub tombstone_spans: Vec<Span>,
 }
 
 impl Loss {
@@ -88,5 +92,10 @@ impl Loss {
     /// Those of its batches that would not have expired under a floor.
     pub fn amount(&self, floor: Floor) -> Amount {
         self.cohorts.range(floor..).map(|(_, amount)| *amount).sum()
+    }
+
+    /// The same, of those that had been removed already.
+    pub fn removed_amount(&self, floor: Floor) -> Amount {
+        self.removed.range(floor..).map(|(_, amount)| *amount).sum()
     }
 }

@@ -51,9 +51,13 @@ impl Epoch {
     }
 
     /// Whether it has neither expired nor been given up as a whole.
-    pub(crate) fn needs_manifest(&self, table: &Table, partition: PartitionId) -> bool {
-        !self.is_below(table.floor)
-            && !table.losses_in(partition).any(|loss| loss.has_all_of(self.span.through))
+    pub(crate) fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
+        let is_given_up =
+            table.losses_in(shard.partition).any(|loss| match shard.table.is_of_tombstones() {
+                true => loss.tombstone_spans.contains(&self.span),
+                false => loss.has_all_of(self.span.through),
+            });
+        !self.is_below(table.floor) && !is_given_up
     }
 }
 

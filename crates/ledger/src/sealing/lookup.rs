@@ -3,7 +3,9 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{
+    BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
+};
 use tokio::time::sleep;
 
 use super::messages::{Found, ManifestId, ReadManifest, Search};
@@ -36,9 +38,17 @@ impl View {
         self.head.state.counts(shard, entry)
     }
 
+    /// Whether a record keeps its identity taken. A tombstone does even if its batch is given up.
+    fn takes_identity(&self, shard: Shard, entry: &Entry) -> bool {
+        match self.head.state.table(shard.table).filter(|_| shard.table.is_of_tombstones()) {
+            Some(table) => !table.floor.is_above(entry.extent.times),
+            None => self.counts(shard, entry),
+        }
+    }
+
     fn trace(&self, table: TableId, batch: &BatchId) -> Result<Trace> {
-        let counts = |partition, entry: &Entry| self.counts(Shard { table, partition }, entry);
-        if let Some((partition, entry)) = self.find(table, batch, counts)? {
+        let is_taken = |partition, it: &Entry| self.takes_identity(Shard { table, partition }, it);
+        if let Some((partition, entry)) = self.find(table, batch, is_taken)? {
             return Ok(Trace::Record(partition, entry));
         }
         let state = &self.head.state;
@@ -89,6 +99,9 @@ impl Node {
     /// Has the ledger decide about a batch, unless a sealed one has its identity.
     pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         loop {
+            if let Some(first) = self.retracted_and_given_up(&commit).await? {
+                return Ok(Outcome::Duplicate(first));
+            }
             let checked = match self.trace(commit.shard.table, &commit.batch).await {
                 // The ledger will find that record too, unless it has been sealed or has expired.
                 (_, Trace::Record(..)) => Snapshot::EMPTY,
@@ -124,6 +137,19 @@ impl Node {
         }
     }
 
+    /// The first snapshot of an earlier batch with this identity, if only its tombstone is left.
+    /// Its digest is gone, so any rows pass for a retry of it.
+    pub async fn retracted_and_given_up(&self, commit: &Commit) -> Result<Option<Snapshot>> {
+        let id = commit.shard.table;
+        let table = self.state(|state| state.table(id).cloned());
+        let Some(table) = table.filter(|table| !table.losses.is_empty()) else { return Ok(None) };
+        let Some((partition, tombstone)) = self.find(id.tombstones(), &commit.batch).await? else {
+            return Ok(None);
+        };
+        let batch = Tombstone::batch_of(&tombstone);
+        Ok(table.has_lost(partition, batch).then_some(batch.0))
+    }
+
     /// Waits until this replica can be read, as a commit would wait for it.
     async fn trace(&self, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
         loop {
@@ -146,7 +172,7 @@ impl Node {
     ) -> Result<Option<(PartitionId, Entry)>> {
         let ask = |(shard, ids): (Shard, _)| async move {
             let accept = |Found { entries, is_complete }| {
-                let found = entries.into_iter().find(|entry| view.counts(shard, entry));
+                let found = entries.into_iter().find(|entry| view.takes_identity(shard, entry));
                 ready((is_complete || found.is_some()).then_some(found))
             };
             let holders = self.cluster.holders(&view.head.state.layout, shard);

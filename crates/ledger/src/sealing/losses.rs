@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Code, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
+    Amount, Attempt, Code, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span,
+    Table, Tombstone,
 };
 
 use super::{
@@ -43,6 +44,8 @@ pub struct Lost {
     pub entries: Vec<Entry>,
     /// The epochs whose manifests are lost too, so that only their sizes are known.
     pub unlisted: Vec<Epoch>,
+    /// The table's last `TRUNCATE`.
+    truncated: Snapshot,
 }
 
 impl Node {
@@ -57,6 +60,9 @@ impl Node {
         lost.loss.partition = shard.partition;
         let first = self.view()?;
         let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
+        lost.truncated = first.head.state.last_truncation(table.id);
+        // No batch before this snapshot survives.
+        let mut first_survivor = Snapshot(u64::MAX);
         let mut rest = Span::through(end);
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
@@ -76,6 +82,7 @@ impl Node {
             let intact = followed.min(manifested);
             rest.after = span.through.max(intact);
             if span.through <= intact {
+                first_survivor = first_survivor.min(span.after);
                 continue;
             }
             let Some(mut entries) =
@@ -92,6 +99,9 @@ impl Node {
                 entry.snapshot <= followed
                     || inventories.iter().any(|it| it.attempts.contains(&entry.attempt))
             };
+            if let Some(held) = entries.iter().find(|entry| is_held(entry)) {
+                first_survivor = first_survivor.min(held.snapshot);
+            }
             entries.retain(|entry| !is_held(entry));
             if !entries.is_empty() {
                 silence?;
@@ -102,6 +112,7 @@ impl Node {
         if lost.loss.cohorts.is_empty() {
             return Ok(lost);
         }
+        self.add_tombstones(table, &mut lost, first_survivor).await?;
         // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
         let partition =
             |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
@@ -120,6 +131,44 @@ impl Node {
             lost.loss.extent.keys.include(&keys.unwrap_or_default());
         }
         Ok(lost)
+    }
+
+    /// Notes which of the lost batches had been retracted, and which of their tombstones are lost too.
+    /// Those are given up only if none of them can be about a batch that survives.
+    async fn add_tombstones(
+        &self,
+        table: &Table,
+        lost: &mut Lost,
+        first_survivor: Snapshot,
+    ) -> Result<()> {
+        let Lost { loss, truncated, .. } = lost;
+        let shard = Shard { table: table.id.tombstones(), partition: loss.partition };
+        let status = self.view()?.head.state.status(shard).map(|status| status.changed);
+        let mut rest = Span::through(status.unwrap_or_default());
+        while !rest.is_empty() {
+            let (view, span, epoch) =
+                self.read_view(rest.through, |view| view.next_stretch(shard, rest))?;
+            rest.after = span.through;
+            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let marks = match self.entries_anywhere(&view, shard, span, epoch, &holders).await? {
+                Some(mut tombstones) => {
+                    tombstones.retain(|tombstone| {
+                        let (snapshot, attempt) = Tombstone::batch_of(tombstone);
+                        loss.has(snapshot, attempt)
+                    });
+                    Vec::from_iter(tombstones.iter().map(|it| mark_of(table, it)))
+                }
+                None if span.through <= first_survivor => {
+                    loss.tombstone_spans.push(span);
+                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?.0
+                }
+                None => continue,
+            };
+            for mark in marks.into_iter().filter(|mark| *truncated < mark.snapshot) {
+                *loss.removed.entry(mark.outlasts).or_default() += Amount::of_batch(mark.rows);
+            }
+        }
+        Ok(())
     }
 
     /// The entries of an epoch or of the open span. It is `None` only if every holder has said that it
@@ -153,6 +202,10 @@ impl Node {
     }
 }
 
+fn mark_of(table: &Table, entry: &Entry) -> Mark {
+    Mark { snapshot: entry.snapshot, rows: entry.rows, outlasts: table.last_floor_of(entry) }
+}
+
 fn may_have_copies(holder: NodeId, error: &Error) -> Error {
     Error::unavailable(format!(
         "{holder} may have what the others lack, and does not answer ({error}); if its disk is gone, \
@@ -176,32 +229,43 @@ impl View {
 impl Lost {
     /// `whole` is their epoch, if no other batch of it counts.
     fn add_entries(&mut self, table: &Table, entries: Vec<Entry>, whole: Option<Span>) {
-        let loss = &mut self.loss;
-        loss.spans.extend(whole);
+        self.loss.spans.extend(whole);
         for entry in &entries {
-            let outlasts = table.last_floor_of(entry);
-            *loss.cohorts.entry(outlasts).or_default() += Amount::of_batch(entry.rows);
-            loss.extent.include(&entry.extent);
+            let mark = mark_of(table, entry);
+            self.count(mark);
+            self.loss.extent.include(&entry.extent);
             if whole.is_none() {
-                loss.singles.insert((entry.snapshot, entry.attempt), (entry.rows, outlasts));
+                let batch = (entry.snapshot, entry.attempt);
+                self.loss.singles.insert(batch, (mark.rows, mark.outlasts));
             }
         }
         self.entries.extend(entries.into_iter().take(MOST_LISTED - self.entries.len()));
     }
 
     fn add_unlisted(&mut self, table: &Table, epoch: Epoch, marks: Vec<Mark>) {
-        let loss = &mut self.loss;
-        loss.spans.push(epoch.span);
-        loss.extent.include(&Extent { times: epoch.times, ..Extent::default() });
+        self.loss.spans.push(epoch.span);
+        self.loss.extent.include(&Extent { times: epoch.times, ..Extent::default() });
         for mark in marks.into_iter().filter(|mark| table.floor <= mark.outlasts) {
-            *loss.cohorts.entry(mark.outlasts).or_default() += Amount::of_batch(mark.rows);
+            self.count(mark);
         }
+        let loss = &mut self.loss;
         let earlier = table.losses_in(loss.partition).flat_map(|earlier| &earlier.singles);
         for (&(snapshot, _), &(rows, outlasts)) in earlier {
             if epoch.span.contains(snapshot) && table.floor <= outlasts {
                 *loss.cohorts.entry(outlasts).or_default() -= Amount::of_batch(rows);
+                if snapshot < self.truncated {
+                    *loss.removed.entry(outlasts).or_default() -= Amount::of_batch(rows);
+                }
             }
         }
         self.unlisted.push(epoch);
+    }
+
+    fn count(&mut self, batch: Mark) {
+        let amount = Amount::of_batch(batch.rows);
+        *self.loss.cohorts.entry(batch.outlasts).or_default() += amount;
+        if batch.snapshot < self.truncated {
+            *self.loss.removed.entry(batch.outlasts).or_default() += amount;
+        }
     }
 }

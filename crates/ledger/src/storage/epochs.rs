@@ -42,8 +42,7 @@ impl View {
         epochs: impl Iterator<Item = Result<Epoch>>,
     ) -> impl Iterator<Item = Result<Epoch>> {
         let table = self.head.state.table(shard.table);
-        let is_gone =
-            move |it: &Epoch| !table.is_some_and(|t| it.needs_manifest(t, shard.partition));
+        let is_gone = move |it: &Epoch| !table.is_some_and(|t| it.needs_manifest(t, shard));
         epochs.filter(move |epoch| !epoch.as_ref().is_ok_and(is_gone))
     }
 

@@ -179,7 +179,7 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
 }
 
 /// The batches of a partition that could be given up.
-pub fn lost(table: &Table, Lost { loss, entries, unlisted }: &Lost) -> Value {
+pub fn lost(table: &Table, Lost { loss, entries, unlisted, .. }: &Lost) -> Value {
     let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
     let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);

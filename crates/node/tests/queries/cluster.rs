@@ -153,7 +153,7 @@ pub fn text(value: &Value) -> String {
 pub struct Cluster {
     pub setup: &'static Setup,
     pub wires: MemoryNetwork,
-    ledger: Ledger,
+    pub ledger: Ledger,
     pub machines: Vec<MemoryMachine>,
     hosts: Vec<Host>,
     fronts: Vec<Front>,

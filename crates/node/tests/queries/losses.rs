@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use serde_json::{Value, json};
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_model::{Code, NodeId, PartitionId};
+use tallyfold_model::{BatchId, Code, NodeId, PartitionId};
 use tallyfold_query::{OnUnreachable, Question, SummaryConfig};
 use tokio::time::sleep;
 
@@ -22,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("wiped_replicas_lose_their_manifests_too", || wipe().boxed_local()),
     ("an_epoch_that_has_lost_only_its_manifest", || lost_manifest().boxed_local()),
     ("a_query_that_waited_names_what_was_given_up", || waiting_query().boxed_local()),
+    ("retracted_batches_stay_retracted_when_they_are_given_up", || retracted().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -229,5 +230,36 @@ async fn waiting_query() -> Result<()> {
     let (reply, batches) = tokio::join!(scene.cluster.ask(SUMS, None), give_up);
     let given_up = reply?.given_up;
     ensure!(given_up.len() == 1 && given_up[0]["batches"] == batches?, "{given_up:?}");
+    Ok(())
+}
+
+async fn retracted() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..120).await?;
+    let mut doomed = scene.cluster.partitions_of("t").await?;
+    doomed.retain(|_, partition| *partition == scene.partition);
+    let doomed = Vec::from_iter(doomed.into_keys().map(|(_, seq)| seq));
+    let retracted = &doomed[..doomed.len() / 2];
+    let ledger = &scene.cluster.ledger;
+    let removals = ledger.removals(ledger.catalog().table("t")?.id);
+    for &seq in retracted {
+        removals.retract(&BatchId { producer: "p".into(), seq }).await?;
+    }
+    for replica in scene.replicas.clone() {
+        scene.cluster.restart_from(replica, DiskImage::default()).await;
+    }
+    catch_up().await;
+    scene.cluster.steward().give_up("t", doomed.len() as u64).await?;
+    scene.becomes_healthy().await?;
+
+    ensure!(scene.save(0..120).await? == doomed.len() - retracted.len());
+    scene.expect((0..120).filter(|seq| !retracted.contains(seq))).await?;
+    scene.save(120..160).await?;
+    let listed = scene.cluster.partitions_of("t").await?;
+    let held = listed.values().filter(|&&partition| partition == scene.partition).count();
+    scene.replicas.iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
+    let partial = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(SUMS) };
+    let missing = scene.cluster.gateway(0).ask(partial).await?.missing;
+    ensure!(missing.len() == 1 && missing[0].batches == held as u64);
     Ok(())
 }

@@ -145,7 +145,7 @@ impl Archive {
         if is_reshaped {
             for (shard, mut shelf) in std::mem::take(&mut known.shelves) {
                 let Some(table) = known.table_of(&self.cluster, shard) else { continue };
-                shelf.epochs.retain(|_, epoch| epoch.needs_manifest(table, shard.partition));
+                shelf.epochs.retain(|_, epoch| epoch.needs_manifest(table, shard));
                 shelf.lacking.retain(|through, _| shelf.epochs.contains_key(through));
                 known.shelves.insert(shard, shelf);
             }
