@@ -376,3 +376,8 @@ The tests of rounds counted bytes and calls, never rows. With `Task::may_cache` 
 **A quoted `'-0'` lost its sign among doubles.** `CASE WHEN b THEN '-0' WHEN c THEN 1.5 ELSE x END`, with `x` a double, gave 0. A quoted number was read as a decimal as soon as one of its neighbours
 was a decimal, and a decimal has no negative zero. `coalesce`, `greatest`, `least` and `ARRAY` did the same. `'NaN'` and `'1e300'` were spared, since no decimal holds them.
 The tests gave a quoted constant neighbours of one type only. It is now read as a decimal only if that is the type which they all share, and [the cases](../crates/sql/tests/sql/cases/expressions.txt) mix the types.
+
+## By the independent check of removals
+
+**Giving up knew nothing of retractions.** It freed the identities of retracted batches, so a late retry brought one back. A partial answer took such batches off `missing` twice, and a lost manifest of tombstones could never be given up.
+The two features were built apart, and no test had both. A tombstone now keeps its identity through a loss, and a loss says how much of it had been removed.
