@@ -72,5 +72,5 @@ column once the cached constants are half its values. It does not measure, so wh
 - **The crate grew**, by about 1,250 lines. The four mechanisms were 680 lines; the planner, the profile of `EXPLAIN ANALYZE`, extensions, seeds and smaller deltas are more.
 - **One user of a million** is still a scan of the window, as it was. The gateway can prune nothing there.
 - **A top ten over a sliding window** has a seed, but scans its window again at each reading of the clock.
-- **Scattered Q3 and Q7** move what they did.
+- **Scattered Q7** moves what it did. Q3 was later [halved](sketches.md#distinct-counts).
 - **`rows_covered`** comes from a [histogram of times](../crates/ledger/src/rules/histogram.rs) that is kept only in memory. After a restart, the rows from before the ledger's last checkpoint are again taken to be spread evenly.

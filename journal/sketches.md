@@ -56,10 +56,10 @@ The last two rows were single runs, too long for the test suite.
 | --- | --- | --- |
 | the gateway keeps each worker's key dictionary, and is sent bitmaps | about 0.4 | not built: at the full scale it would hold 200 dictionaries of 40 million keys |
 | each message has a pool of coupons, and a bitmap over it for each group | about 5.5 | not built: a pool in the dictionary's order takes 16 bits a value, and sorting it breaks the bitmaps' runs |
-| **the regions of the sets' Venn diagram, each as an ordinary state** | SUBSETS | [built](../crates/query/src/worker/venn.rs) |
+| **the regions of the sets' Venn diagram, each as an ordinary state** | **4.0**, and the whole query 5.7 | [built](../crates/query/src/worker/venn.rs) |
 
 A state depends on its set alone, so merging a region into each of its groups gives the same bits, and exact sets gain in the same way. A group with 30,000 values is cheaper as registers, so each group is chosen by an estimate of its bits.
-It does nothing for groups that share no values. Scattered Q7 has 13 MB of readings for its quantiles and 8 MB of ids, both near their entropy; only rounds or a shuffle by feeder could halve it.
+Where nothing is chosen the search is wasted: the hot district's hours alone took 354 ms of CPU where they took about 200. It does nothing for groups that share no values. Scattered Q7 has 13 MB of readings for its quantiles and 8 MB of ids, both near their entropy; only rounds or a shuffle by feeder could halve it.
 
 ## Quantiles
 
