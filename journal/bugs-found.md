@@ -381,3 +381,15 @@ The tests gave a quoted constant neighbours of one type only. It is now read as 
 
 **Giving up knew nothing of retractions.** It freed the identities of retracted batches, so a late retry brought one back. A partial answer took such batches off `missing` twice, and a lost manifest of tombstones could never be given up.
 The two features were built apart, and no test had both. A tombstone now keeps its identity through a loss, and a loss says how much of it had been removed.
+
+## By a sweep of the simulation, with removals and transactions
+
+Some 30 of 16,000 seeds failed, though the first few hundred had all passed. None gave a wrong answer or lost a batch.
+
+**A second `ALTER` made a query fail with an internal error** (seed 11519). A shard counts as changed at its table's last alteration. Once a later one lay beyond the query's snapshot, the earlier was passed over too, so the shard seemed to go back, and the check of coverage refused the partial.
+
+**A replica that had finished an erasure could fetch nothing** from peers whose own pass waited for a fence, and so lacked batches for over a minute (seed 4548). Holders now refuse only batches that are old enough to have lost rows.
+
+**Workers that heard of an erasure before the gateway refused its key census**, so partitions that could be read seemed out of reach (seed 5570). The gateway now catches up, and asks again.
+
+**One slow clock could backdate the table that a transaction had reserved**, which was then purged during the commit (seed 2165). The leader must now also have seen the whole day pass. The same clock can still shorten a dropped table's grace period.

@@ -159,7 +159,7 @@ impl Request for Keep {
 pub struct Fetch {
     pub shard: Shard,
     pub wanted: Vec<Wanted>,
-    /// The asker's. A holder that does not suit it gives nothing.
+    /// The asker's. A holder gives only the batches [for which](Erasure::for_batch) it suits it.
     pub erasure: Erasure,
 }
 

@@ -12,10 +12,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, Result, TableId};
+use tallyfold_model::{Error, HiddenReason, Result, Table, TableId};
 use tokio::time::{Instant, sleep};
 
-use crate::{cluster::message, node::Node, rules::Command};
+use crate::{
+    cluster::message,
+    node::Node,
+    rules::{Command, RESERVED_FOR},
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -86,12 +90,24 @@ async fn raise_floors(node: Arc<Node>) {
     }
 }
 
+/// Nobody has asked for a reserved table to go, and one slow clock can have backdated it. So this
+/// process must also have seen its whole time pass.
 async fn purge_hidden_tables(node: Arc<Node>) {
+    let mut first_seen = BTreeMap::<TableId, Instant>::new();
     loop {
         sleep(LOOK_EVERY).await;
         let catalog = node.state(|state| state.catalog.clone());
         let now = node.host.wall_clock_micros();
-        let due = Vec::from_iter(catalog.tables.values().filter(|it| it.is_due_for_purge(now)));
+        first_seen.retain(|id, _| catalog.tables.get(id).is_some_and(|it| is_reserved(it)));
+        let mut due = Vec::new();
+        for table in catalog.tables.values() {
+            let is_witnessed = !is_reserved(table)
+                || first_seen.entry(table.id).or_insert_with(Instant::now).elapsed()
+                    >= RESERVED_FOR;
+            if is_witnessed && table.is_due_for_purge(now) {
+                due.push(table);
+            }
+        }
         if !due.is_empty()
             && *node.leader.borrow() == Some(node.config.me.id)
             && let Ok(agreed) = poll_clocks(&node).await
@@ -100,6 +116,10 @@ async fn purge_hidden_tables(node: Arc<Node>) {
             let _ = node.submit(due.iter().map(|it| Command::Purge(it.id, agreed)).collect()).await;
         }
     }
+}
+
+fn is_reserved(table: &Table) -> bool {
+    table.history.hidden.as_ref().is_some_and(|hidden| hidden.reason == HiddenReason::Reserved)
 }
 
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes

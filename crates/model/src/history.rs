@@ -82,4 +82,10 @@ impl History {
     pub fn last_altered(&self) -> Snapshot {
         self.alterations.last().map_or(Snapshot::EMPTY, |last| last.snapshot)
     }
+
+    /// The same, among those that a snapshot has.
+    pub fn last_altered_through(&self, at: Snapshot) -> Snapshot {
+        let snapshots = self.alterations.iter().map(|alteration| alteration.snapshot);
+        snapshots.rev().find(|&snapshot| snapshot <= at).unwrap_or_default()
+    }
 }

@@ -55,6 +55,12 @@ impl Erasure {
         batch < self.erasing
     }
 
+    /// What a holder must [suit](crate::Store::suits) to give one batch. A removal takes rows only
+    /// from earlier batches, so a later one may come from a holder whose own pass is held up.
+    pub fn for_batch(self, batch: Snapshot) -> Self {
+        Self { clean: if batch < self.clean { self.clean } else { Snapshot::EMPTY }, ..self }
+    }
+
     /// The digest under which a batch's copy is [put](crate::Store::put), if it comes from a holder
     /// that [suits](crate::Store::suits) this erasure. A batch that has been through a pass goes by
     /// another than the ledger's, so that a late or leftover copy with all its rows never counts.

@@ -38,10 +38,13 @@ impl Replica {
         self.net.serve(move |_, Fetch { shard, wanted, erasure }| {
             let store = store.clone();
             async move {
-                let suited = store.suits(shard, erasure);
+                let needs = Vec::from_iter(wanted.iter().map(|it| erasure.for_batch(it.snapshot)));
+                let suited = Vec::from_iter(needs.iter().map(|&need| store.suits(shard, need)));
                 let mut copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
-                if !suited || !store.suits(shard, erasure) {
-                    copies.fill(None);
+                for ((copy, need), suited) in copies.iter_mut().zip(needs).zip(suited) {
+                    if !suited || !store.suits(shard, need) {
+                        *copy = None;
+                    }
                 }
                 Ok(copies)
             }

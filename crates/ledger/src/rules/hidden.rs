@@ -12,7 +12,7 @@ use tallyfold_model::{
 use super::{State, transaction::conflict};
 
 /// A transaction that creates a table and fills it must commit within this time.
-const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration) -> Arc<Hidden> {
     let kept_micros = kept.as_micros().try_into().unwrap_or(i64::MAX);

@@ -48,6 +48,7 @@ pub(crate) use epochs::{Closing, TableSeals};
 pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
+pub(crate) use hidden::RESERVED_FOR;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets};

@@ -106,8 +106,8 @@ impl View {
         let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);
         // A worker answers only once it has followed a shard this far, and so knows all its columns.
-        let altered = state.catalog.tables[&table].history.last_altered();
-        for status in shards.iter_mut().filter(|_| altered <= at) {
+        let altered = state.catalog.tables[&table].history.last_altered_through(at);
+        for status in &mut shards {
             status.changed = status.changed.max(altered);
         }
         Ok(shards)

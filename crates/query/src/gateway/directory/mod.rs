@@ -128,7 +128,7 @@ impl Directory {
         stats: &Stats,
     ) -> Result<Vec<(PartitionId, Error)>> {
         let count = |shard: ShardStatus| async move {
-            (shard.partition, self.count(tree, ledger, shard, stats).await)
+            (shard.partition, self.count_past_erasures(tree, ledger, shard, stats).await)
         };
         let mut counted = stream::iter(shards).map(count).buffer_unordered(CENSUSES_AT_ONCE);
         let mut unreached = Vec::new();
@@ -141,15 +141,39 @@ impl Directory {
         Ok(unreached)
     }
 
-    async fn count(
+    /// The workers may hear of an erasure before this gateway does. They then refuse a census for an
+    /// earlier snapshot, even one that can still be read, so it is taken again for a later one.
+    async fn count_past_erasures(
         self: &Arc<Self>,
         tree: &Tree,
         ledger: &Ledger,
         status: ShardStatus,
         stats: &Stats,
     ) -> Result<()> {
-        let ShardStatus { partition, changed, batches, .. } =
-            since_erasure(ledger, self.table, status)?;
+        let mut status = since_erasure(ledger, self.table, status)?;
+        loop {
+            let outcome = self.count(tree, ledger, &status, stats).await;
+            let may_be_overtaken = outcome.as_ref().is_err_and(is_out_of_reach)
+                && ledger.removals(self.table).state().is_some();
+            if !may_be_overtaken || ledger.newest().await.is_err() {
+                return outcome;
+            }
+            let asked = status.changed;
+            status = since_erasure(ledger, self.table, status)?;
+            if status.changed <= asked {
+                return outcome;
+            }
+        }
+    }
+
+    async fn count(
+        self: &Arc<Self>,
+        tree: &Tree,
+        ledger: &Ledger,
+        status: &ShardStatus,
+        stats: &Stats,
+    ) -> Result<()> {
+        let &ShardStatus { partition, changed, batches, .. } = status;
         let span = Span { after: self.register.lock().registered(partition), through: changed };
         let shard = Shard { table: self.table, partition };
         let is_trial = self.register.lock().is_trial;
