@@ -333,3 +333,47 @@ The check was wrong twice: it misread the list of lost batches, and it once wait
 | `check_gaps` | The count of missing batches may leave out those that have expired. | The fault run still demands the exact count. The fuzzer accepts a range, but only for `as_of` on a table with retention, as the reference now says. |
 | the oracle's `/` | A quotient of a numeric and an integer keeps 16 places. | The old oracle was wrong. On 20,000 last microseconds of a bucket it disagreed with exact division 4,629 times, and the new one never does. No other type's division changed. |
 | `crowds.rs` | It no longer demands that a wide query be tried and given up. | That mechanism is gone. The budget's factor is the same, but its baseline now has one more condition in each query, and so may be a few bytes larger. |
+
+## The eleventh check
+
+The same person checked removals, transactions, joins, streams and backups as they arrived, and again after the last fixes. The four failures of the tenth check no longer showed.
+
+Six more clients each changed their own rows of three shared tables, by batches, retractions, rival replacements, `DELETE`, `INSERT`, `COPY` and transactions.
+Every answer had to show each client's rows in one state that its snapshot allows, and all answers had to agree on the snapshot of each change. They came from 43 queries with rollups, joins, windows and streams, on both protocols.
+Rows were also removed from the large tables before each fault. Other clients altered, truncated, dropped and restored tables, raced to copy one log by offsets, and made backups.
+The checker caught every planted error, among them a removed row that comes back, half a transaction and a stream that is cut short.
+
+| commit | clusters, faults | batches | answers | removals | transactions of rows | wrong answers | other failures |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e2d3a39` | 12, 253 | 291,045 | 218,449 | 7,270 | 4,141 | none | none |
+| `35218ed`, the last | 6, 74 | 97,519 | 70,653 | 1,944 | 1,077 | none | **one kind, 8 times** |
+
+In those runs a gateway was killed 30 times as it was sent a `COMMIT`, and 941 late retries of removed batches brought nothing back. All 760 long streams that ended well were whole, and 14 broke off with an error.
+Thirty backups were restored into one node or three and gave the answers of their snapshots, and 22 of those restores had been interrupted. No estimate missed its bound. All 1,226 probes of tokens passed on the last commit.
+
+**The failure on the last commit is not mended.** Other rows that are sent under the identity of a batch which was retracted, and then given up, are answered as a duplicate, where a 409 is promised. Nothing is saved, but the sender is not told so.
+The last commit was not put through the runs that damage files or strike the leader in every way. Those passed on `e2d3a39`, from which it differs in giving up and in the sign of a quoted zero.
+
+### What was found on the way
+
+1. **Removed rows came back in complete answers** after an old copy of one worker's files was unpacked over its folder. The folder's newer mark of erasure vouched for the old segments, and `system.erasures` said that all was done. It is mended, and that run now passes.
+2. **Giving up took no account of retractions.** A late retry brought a retracted batch back, `missing` was too low, and a lost manifest of tombstones left the table unlistable. These are mended but for the cases that
+   [the operator's page](../docs/operations.md#giving-up-lost-batches) names. We saw one of those: a retry still brings a batch back if its tombstone was sealed and then destroyed. `given_up` still counts retracted batches, and the check now accepts that, since it is documented.
+3. **A dropped table whose batches are destroyed keeps the cluster from being healthy**, and nothing names it. We inferred this from the counts of missing batches, and it is now documented.
+
+A leader that could not hear, a few seconds after other cuts, cost up to 1.4 s in the last such run, and one that was cut off cost 0.9 s. The guarantees give about 0.8 and 0.7 s, and longer on machines that have just been slow.
+
+The search for erased rows is weak evidence. It found none of 4,539 removed texts, but it reads plain bytes, and so found only 12% of the texts that should be there.
+Not checked: power losses, full disks, clocks, S3, the Kafka consumer itself, `SERIALIZABLE`, `SET (retention = …)`, regressions, and joins whose small side is large. Half of those six clients' rows could not be judged in partial answers, since an `INSERT` does not say where its rows went.
+
+The check was wrong three times. It misread a backup's manifest, it took partial answers with numbers in `cluster_by` for errors, and it probed tokens with a statement that is refused to everyone.
+
+### Changes to our own tests
+
+**No fault test is looser** at `35218ed` than at `fe48a9c`, by reading.
+
+- For a while the fuzzer excused every 410 on a table with removals, even with erasure turned off. It now does so only once an erasure can have begun.
+- The simulation's audit of erasure retires members that are dead for good before it waits. That is sound, since an erasure is promised only with all members up, and the story demands health before anyone is retired.
+- Its audit of replicas asks only that they agree, where a table has removals. For every other table it still demands the ledger's count of rows.
+- The test of a producer's home allows ten replies before the worker is named, since a reply waits only 50 ms for a URL. It still fails if the worker is never named.
+- The refusals that were deleted are of statements that now work. A token that may only write can now read the catalog, on purpose, and is still refused every table.
