@@ -336,7 +336,7 @@ The check was wrong twice: it misread the list of lost batches, and it once wait
 
 ## The eleventh check
 
-The same person checked removals, transactions, joins, streams and backups as they arrived, and again after the fixes that this led to. The four failures of the tenth check no longer showed.
+The same person checked removals, transactions, joins, streams and backups as they arrived, and again after the last fixes. The four failures of the tenth check no longer showed.
 
 Six more clients each changed their own rows of three shared tables, by batches, retractions, rival replacements, `DELETE`, `INSERT`, `COPY` and transactions.
 Every answer had to show each client's rows in one state that its snapshot allows, and all answers had to agree on the snapshot of each change. They came from 43 queries with rollups, joins, windows and streams, on both protocols.
@@ -347,12 +347,13 @@ The checker caught every planted error, among them a removed row that comes back
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `e2d3a39` | 12, 253 | 291,045 | 218,449 | 7,270 | 4,141 | none | none |
 | `35218ed` | 6, 74 | 97,519 | 70,653 | 1,944 | 1,077 | none | **one kind, 8 times** |
+| `6f25c4b`, the last | 3, 74 | 75,232 | 61,693 | 2,181 | 1,300 | none | none |
 
-In those runs a gateway was killed 30 times as it was sent a `COMMIT`, and 941 late retries of removed batches brought nothing back. All 760 long streams that ended well were whole, and 14 broke off with an error.
-Thirty backups were restored into one node or three and gave the answers of their snapshots, and 22 of those restores had been interrupted. No estimate missed its bound. All 1,226 probes of tokens passed on `35218ed`.
+In those runs a gateway was killed 48 times as it was sent a `COMMIT`, and 1,163 late retries of removed batches brought nothing back. All 930 long streams that ended well were whole, and 20 broke off with an error.
+Thirty-six backups were restored into one node or three and gave the answers of their snapshots, and at least 22 of those restores had been interrupted. No estimate missed its bound. All 1,226 probes of tokens passed on `35218ed`.
 
-**The failure on `35218ed` is not mended.** Other rows that are sent under the identity of a batch which was retracted, and then given up, are answered as a duplicate, where a 409 is promised. Nothing is saved, but the sender is not told so.
-That commit was not put through the runs that damage files or strike the leader in every way. Those passed on `e2d3a39`, from which it differs in giving up and in the sign of a quoted zero. Changes to the code that came after `35218ed` have not been through this check.
+**The failure on `35218ed` is not mended.** Other rows that are sent under the identity of a batch which was retracted, and then given up, are answered as a duplicate, where a 409 is promised. Nothing is saved, but the sender is not told so. The operator's page now says this.
+The last commit went through only three runs, those with removals, transactions, wiped and old disks, erasure and backups. Giving up, the upgrade from `54f7501`, a cut link and tokens were last run on `35218ed`, and the other runs on `e2d3a39`.
 
 ### What was found on the way
 
@@ -370,7 +371,7 @@ The check was wrong three times. It misread a backup's manifest, it took partial
 
 ### Changes to our own tests
 
-**No fault test is looser** at `35218ed` than at `fe48a9c`, by reading.
+**No fault test is looser** at `6f25c4b` than at `fe48a9c`, by reading.
 
 - For a while the fuzzer excused every 410 on a table with removals, even with erasure turned off. It now does so only once an erasure can have begun.
 - The simulation's audit of erasure retires members that are dead for good before it waits. That is sound, since an erasure is promised only with all members up, and the story demands health before anyone is retired.
