@@ -393,3 +393,5 @@ Some 30 of 16,000 seeds failed, though the first few hundred had all passed. Non
 **Workers that heard of an erasure before the gateway refused its key census**, so partitions that could be read seemed out of reach (seed 5570). The gateway now catches up, and asks again.
 
 **One slow clock could backdate the table that a transaction had reserved**, which was then purged during the commit (seed 2165). The leader must now also have seen the whole day pass. The same clock can still shorten a dropped table's grace period.
+
+With these mended, 20,789 of 20,790 seeds passed at 6f25c4b. **Seed 3001254 still fails:** a transaction could not read back rows that it had staged, and got a retryable serialization failure when the checker held that it must succeed. Its cause is not known yet.
