@@ -302,9 +302,10 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
             life.get_in_touch().await;
-            let written =
-                life.raft.client_write(Commands::of(commands)).await.map_err(unavailable)?;
-            Ok((Snapshot(written.log_id.index), written.data))
+            let preamble = preamble(node);
+            let entry = Commands::of(&[&preamble, commands].concat());
+            let mut written = life.raft.client_write(entry).await.map_err(unavailable)?;
+            Ok((Snapshot(written.log_id.index), written.data.split_off(preamble.len())))
         }
     };
     let pace = &node.ticks.pace;
@@ -332,6 +333,11 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
         return Err(Error::corrupt("the ledger's leader did not answer every command"));
     }
     Ok((snapshot, answers))
+}
+
+/// What the leader puts before the commands of an entry, until it has seen that take effect.
+fn preamble(node: &Node) -> Vec<Command> {
+    Vec::from_iter(node.state(|state| !state.is_upgraded).then_some(Command::Upgrade))
 }
 
 async fn hand_in(node: &Node, leader: NodeId, lane: Lane, commands: Vec<Command>) -> Result<Reply> {

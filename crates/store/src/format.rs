@@ -10,7 +10,9 @@ use tallyfold_model::Result;
 use crate::frame::Framing;
 
 /// Raise this when the last version could do harm to a folder that this one has written.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
+/// A store with this marker is read as it is.
+const FORMER_FORMAT: u8 = 3;
 /// The generations of real shards begin at 1.
 pub const MARKER_GENERATION: u64 = 0;
 const MARKER: &str = "shards/4294967295-0-0/format.log";
@@ -18,7 +20,8 @@ const MARKER: &str = "shards/4294967295-0-0/format.log";
 /// Fails if a later version has marked the store.
 pub fn check(host: &Host) -> Result<()> {
     let file = host.read(MARKER).unwrap_or_default();
-    Framing::new(MARKER, FORMAT).payload(&file, 0).map(drop).map_err(|error| error.at(MARKER))
+    let read = |format| Framing::new(MARKER, format).payload(&file, 0).map(drop);
+    read(FORMER_FORMAT).or_else(|_| read(FORMAT)).map_err(|error| error.at(MARKER))
 }
 
 /// Marks the store durably. Each start does, since a marker that can be read may not be synced yet.

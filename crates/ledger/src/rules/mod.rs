@@ -109,6 +109,9 @@ pub(crate) enum Command {
         retraction: Retraction,
     },
     Erase(TableId, ErasureStep),
+    /// Ends the rules of format 3. Replicas replay the log from different checkpoints, so a command
+    /// of that format must keep its old effect wherever it comes before this one.
+    Upgrade,
 }
 
 /// A command that would do harm if it took effect twice.
@@ -169,20 +172,22 @@ pub(crate) struct State {
     /// The last snapshot that made records useless, by a drop, an expiry or a seal.
     pub last_discard: Snapshot,
     /// How many tables and views were ever made: the next one's id.
-    names_made: u32,
+    pub names_made: u32,
     /// Nodes that left for good.
-    retired: Arc<BTreeSet<NodeId>>,
-    answers: Arc<VecDeque<Answer>>,
+    pub retired: Arc<BTreeSet<NodeId>>,
+    pub answers: Arc<VecDeque<Answer>>,
     /// The newest snapshot with a change that `answers` no longer holds.
-    forgotten: Snapshot,
-    seals: BTreeMap<TableId, Arc<TableSeals>>,
+    pub forgotten: Snapshot,
+    pub seals: BTreeMap<TableId, Arc<TableSeals>>,
     pub offsets: BTreeMap<TableId, Offsets>,
     /// Of the tables from which anything was ever removed.
     pub removals: BTreeMap<TableId, Arc<Removals>>,
+    /// Whether [`Command::Upgrade`] has been applied.
+    pub is_upgraded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Answer {
+pub(crate) struct Answer {
     nonce: u64,
     at: Snapshot,
     result: Result<Done>,
@@ -228,6 +233,7 @@ impl State {
             }
             Command::Expire(table, now) => self.expire(at, table, now),
             Command::Purge(table, now) => self.purge(at, table, now),
+            Command::Upgrade => self.is_upgraded = true,
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
         Ok(Ok(Done::Changed(at)))

@@ -46,6 +46,7 @@ impl Story {
     fn new() -> Self {
         let mut story = Self::default();
         story.apply(Command::Found(founding_layout(&members(9, 3)).unwrap().into())).unwrap();
+        story.state.is_upgraded = true;
         story.change(create()).unwrap();
         story.change(Change::OpenWriter(NodeId(0))).unwrap();
         story

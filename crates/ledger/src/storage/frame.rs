@@ -10,8 +10,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result};
 
-const FORMAT: u8 = 3;
-/// That of version 0.1. Only its checkpoints are laid out otherwise.
+/// The earlier formats have fewer kinds of command, and their checkpoints are laid out otherwise.
+const FORMAT: u8 = 4;
+/// See [`super::format3`].
+pub(super) const FORMAT_3: u8 = 3;
+/// That of version 0.1.
 pub(super) const LEGACY_FORMAT: u8 = 2;
 const HEADER_BYTES: usize = 12;
 
@@ -30,9 +33,21 @@ pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     [&length[..], &crc32c(&length).to_le_bytes(), &crc32c(&body).to_le_bytes(), &body].concat()
 }
 
-/// The value of every frame that is whole. Fails only on a format that a later version wrote.
+/// The value in a frame whose checksum is true. If it cannot be read, another version wrote it.
+pub(super) fn value<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(unknown_layout()),
+    }
+}
+
+pub(super) fn unknown_layout() -> Error {
+    Error::new(Code::Unsupported, "the ledger on disk is laid out in a way that I do not know")
+}
+
+/// The value of every frame that is whole. Fails only on what another version wrote.
 pub(super) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>> {
-    Ok(bodies(bytes)?.into_iter().filter_map(|(_, value)| decode(value).ok()).collect())
+    bodies(bytes)?.into_iter().map(|(_, body)| value(body)).collect()
 }
 
 /// The format and the encoded value of every frame that is whole.
@@ -40,7 +55,7 @@ pub(super) fn bodies(mut bytes: &[u8]) -> Result<Vec<(u8, &[u8])>> {
     let mut bodies = Vec::new();
     while !bytes.is_empty() {
         match first_body(bytes) {
-            Some(body @ [format @ (LEGACY_FORMAT | FORMAT), value @ ..]) => {
+            Some(body @ [format @ LEGACY_FORMAT..=FORMAT, value @ ..]) => {
                 bodies.push((*format, value));
                 bytes = &bytes[HEADER_BYTES + body.len()..];
             }

@@ -9,19 +9,15 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_model::{
-    Catalog, Error, Floor, Removals, Result, Shard, Snapshot, Span, Table, TableId, TableSpec,
-    View, ViewId,
+    Error, Floor, Result, Shard, Snapshot, Span, TableId, TableSpec, View, ViewId,
 };
 
-use super::{Head, Index, Writes, decode, encode, lsm_index::blame};
-use crate::{
-    consensus::{LogId, Membership},
-    rules::{Offsets, TableSeals},
-};
+use super::{Head, Index, Writes, encode, format3, frame, lsm_index::blame};
+use crate::consensus::{LogId, Membership};
 
 const PAGE_PAIRS: usize = 8192;
 
-/// A checkpoint up to the end of its catalog. The rest of its state is laid out as ours is.
+/// A checkpoint up to the end of its catalog. The rest of its state is laid out as in format 3.
 #[derive(Deserialize)]
 struct Beginning {
     generation: u64,
@@ -33,23 +29,22 @@ struct Beginning {
 }
 
 /// The generation of a checkpoint's index, and its head.
-pub(super) fn head(bytes: &[u8]) -> Option<(u64, Head)> {
-    let (old, rest) = postcard::take_from_bytes::<Beginning>(bytes).ok()?;
+pub(super) fn head(bytes: &[u8]) -> Result<(u64, Head)> {
+    let (old, rest) =
+        postcard::take_from_bytes::<Beginning>(bytes).map_err(|_| frame::unknown_layout())?;
     let tables = old.tables.into_values().map(|(id, created, spec, floor)| {
-        (id, Arc::new(Table { floor, ..Table::new(id, created, spec) }))
+        let history = format3::History::default();
+        (id, format3::Table { id, created, spec, floor, losses: Vec::new(), history })
     });
-    let catalog = Catalog {
-        uncommitted: BTreeMap::new(),
+    let catalog = format3::Catalog {
         version: old.catalog_version,
         tables: tables.collect(),
         views: old.views,
-        ..Catalog::default()
+        ..format3::Catalog::default()
     };
     let beginning = encode(&(old.generation, old.applied, old.membership, catalog));
-    let seals = encode(&BTreeMap::<TableId, TableSeals>::new());
-    let offsets = encode(&BTreeMap::<TableId, Offsets>::new());
-    let removals = encode(&BTreeMap::<TableId, Removals>::new());
-    decode(&[&beginning, rest, &seals, &offsets, &removals].concat()).ok()
+    let no_seals_offsets_or_removals = encode(&[(); 3].map(|()| BTreeMap::<TableId, ()>::new()));
+    format3::head(&[&beginning, rest, &no_seals_offsets_or_removals].concat())
 }
 
 /// Version 0.1 kept no cohorts for a table without a retention, which can now be given one.

@@ -5,9 +5,11 @@
 //! - `head`: all the rest of the state as of the last checkpoint, and which index goes with it.
 //!
 //! Every part is checksummed. What cannot be read is treated as never written, which makes a
-//! damaged disk an old disk; the rule for returning voters makes that safe.
+//! damaged disk an old disk; the rule for returning voters makes that safe. What has a true checksum
+//! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
 mod epochs;
+mod format3;
 pub(crate) mod frame;
 mod identities;
 mod index;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
-use super::{Index, decode, frame, index, legacy, records::Additions, sweep::Sweeper};
+use super::{Index, decode, format3, frame, index, legacy, records::Additions, sweep::Sweeper};
 use crate::{
     Storage,
     consensus::{Answers, LogEntry, LogId, Membership},
@@ -114,8 +114,9 @@ impl Replica {
     pub fn load(&self) -> Result<Option<View>> {
         let file = frame::read(&self.host, &self.head_path())?;
         let opened = match frame::bodies(&file)?.pop() {
-            Some((frame::LEGACY_FORMAT, body)) => legacy::head(body).map(|it| self.convert(it)),
-            Some((_, body)) => decode(body).ok().map(|it| self.open_view(it)),
+            Some((frame::LEGACY_FORMAT, body)) => Some(self.convert(legacy::head(body)?)),
+            Some((frame::FORMAT_3, body)) => Some(self.open_view(format3::head(body)?)),
+            Some((_, body)) => Some(self.open_view(frame::value(body)?)),
             None => None,
         };
         let checked = opened.map(|view| view.and_then(|it| Ok((it.index.synced_through()?, it))));

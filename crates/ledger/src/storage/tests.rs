@@ -3,8 +3,8 @@
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::{Code, NodeId};
 
-use super::{Salvage, frame, salvage::Run};
-use crate::consensus::{Ballot, LogEntry, LogId};
+use super::{Head, Replica, Salvage, frame, salvage::Run};
+use crate::{Storage, consensus::{Ballot, LogEntry, LogId}};
 
 fn id((term, index): (u64, u64)) -> LogId {
     LogId::new(Ballot { term, node_id: NodeId(0) }, index)
@@ -49,8 +49,18 @@ fn entries_after_a_spoilt_frame_are_not_joined_to_those_it_overwrote() {
 
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
-    let (length, body) = (1_u32.to_le_bytes(), [4]);
+    let (length, body) = (1_u32.to_le_bytes(), [5]);
     let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
     let bytes = [&length[..], &sums.concat(), &body].concat();
     assert_eq!(frame::unseal::<()>(&bytes).unwrap_err().code, Code::Unsupported);
+}
+
+#[test]
+fn a_sound_checkpoint_that_does_not_decode_is_refused_and_not_taken_for_missing() {
+    let host = Host::new(MemoryMachine::new(0));
+    let replica = Replica::new(host.clone(), Storage::Plain, "l".into());
+    for head in [frame::seal(&7_u8), frame::seal(&(7_u64, Head::default(), "one more field"))] {
+        host.replace("l/head", &head).unwrap();
+        assert_eq!(replica.load().err().map(|error| error.code), Some(Code::Unsupported));
+    }
 }

@@ -1,7 +1,7 @@
 //! A real cluster on free ports, which is gone when the test is, however the test ends.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     process::{Command, Output, Stdio},
@@ -129,8 +129,17 @@ pub fn raw_text(to: SocketAddr, request: &str, then_hang_up: bool) -> (u16, Stri
     (head[9..12].parse().unwrap(), body.into())
 }
 
+/// Returns from a `SIGSTOP` only once the process has stopped. Its threads work on until the one
+/// that got the signal is scheduled.
 pub fn signal(pid: u32, signal: Signal) {
     kill(Pid::from_raw(pid as i32), signal).unwrap();
+    if signal == Signal::SIGSTOP {
+        eventually("every thread has stopped", || {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            let mut stats = threads.flat_map(|it| fs::read_to_string(it.path().join("stat")));
+            stats.all(|stat| stat.rsplit_once(") ").is_some_and(|it| it.1.starts_with('T')))
+        });
+    }
 }
 
 pub fn is_listening(address: SocketAddr) -> bool {

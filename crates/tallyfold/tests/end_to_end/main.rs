@@ -21,4 +21,5 @@ mod scopes;
 mod sealing;
 mod security;
 mod shell;
+mod upgrade;
 mod verify;

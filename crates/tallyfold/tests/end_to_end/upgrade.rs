@@ -1,0 +1,56 @@
+//! A folder whose ledger is in format 3 gives the replies that the version which wrote it gave.
+
+use std::{fs, process::Command};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, raw_text};
+
+/// `write.py` there says what the folder holds.
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/golden-3");
+/// Its deletions must go on waiting, and its dropped tables stay, whenever this test runs.
+const SETTINGS: [&str; 2] = ["epoch_batches=4", "erase_within_ms=3153600000000"];
+
+/// A request's method, path and body, and its reply's status and body.
+type Exchange = (String, String, String, u16, String);
+
+/// The values of a reply, less what differs from one asking to the next.
+fn essence(body: &str) -> Vec<Value> {
+    let values = body.lines().filter(|line| line.starts_with('{'));
+    let values = values.map(|line| serde_json::from_str::<Value>(line).expect(line));
+    let essence = |value: Value| match value.get("columns") {
+        Some(_) => json!([value["rows"], value["complete"], value["given_up"]]),
+        None => value.pointer("/error/code").unwrap_or(&value).clone(),
+    };
+    values.map(essence).collect()
+}
+
+#[tokio::test]
+async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_retries() {
+    let cluster = Cluster::with_settings(1, &SETTINGS);
+    let data = cluster.node(0).data_dir;
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/data")).arg(&data).status();
+    assert!(copied.unwrap().success());
+
+    let exchanges = fs::read(format!("{GOLDEN}/replies.json")).unwrap();
+    let exchanges: Vec<Exchange> = serde_json::from_slice(&exchanges).unwrap();
+    for dropped in ["dropped1", "dropped2"] {
+        cluster.local.up().unwrap();
+        for (method, path, body, status, reply) in &exchanges {
+            let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
+            let request = format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
+            let (given_status, given) = raw_text(cluster.node(0).http, &request, false);
+            assert_eq!((given_status, essence(&given)), (*status, essence(reply)), "{request}");
+        }
+        cluster.ask(&format!("UNDROP TABLE {dropped}")).await;
+        assert_eq!(cluster.rows(&format!("SELECT sum(n) FROM {dropped}")).await, json!([[102]]));
+        // This has the ledger make a checkpoint in today's format.
+        cluster.ask(&format!("DROP TABLE {dropped} PURGE")).await;
+        let head = fs::read_dir(data.join("ledger")).unwrap().flatten();
+        let head = head.map(|it| it.path().join("head")).find(|it| it.exists()).unwrap();
+        eventually("it is converted", || fs::read(&head).unwrap()[12] == 4);
+        cluster.local.command(&["down"]).unwrap();
+    }
+}
