@@ -4,7 +4,10 @@ use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::{Code, NodeId};
 
 use super::{Head, Replica, Salvage, frame, salvage::Run};
-use crate::{Storage, consensus::{Ballot, LogEntry, LogId}};
+use crate::{
+    Storage,
+    consensus::{Ballot, LogEntry, LogId},
+};
 
 fn id((term, index): (u64, u64)) -> LogId {
     LogId::new(Ballot { term, node_id: NodeId(0) }, index)

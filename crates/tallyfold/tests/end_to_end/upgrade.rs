@@ -40,7 +40,8 @@ async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_ret
         cluster.local.up().unwrap();
         for (method, path, body, status, reply) in &exchanges {
             let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
-            let request = format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
+            let request =
+                format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
             let (given_status, given) = raw_text(cluster.node(0).http, &request, false);
             assert_eq!((given_status, essence(&given)), (*status, essence(reply)), "{request}");
         }
