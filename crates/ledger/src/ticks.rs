@@ -27,10 +27,14 @@ use crate::{
     metronome::Metronome,
     node::Node,
     rules::Command,
+    storage::encoded_bytes,
 };
 
 const MOST_WAITING: usize = 16_384;
 const MOST_COMMANDS_PER_TICK: usize = 1024;
+/// A tick takes no further request once it has this much, so that none is too large for a message.
+const FULL_TICK_BYTES: usize = 4 << 20;
+const LARGEST_REQUEST_BYTES: usize = 64 << 20;
 const MOST_TICKS_IN_FLIGHT: usize = 32;
 /// A tick is sent again when it has taken twice as long as the last of its kind. The first may yet be
 /// answered, so slow disks make the ledger slow, where giving up on it would stop the ledger.
@@ -168,6 +172,10 @@ impl Node {
     }
 
     async fn submit_in(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
+        if encoded_bytes(&commands) > LARGEST_REQUEST_BYTES {
+            let message = format!("the ledger takes up to {LARGEST_REQUEST_BYTES} bytes at once");
+            return Err(Error::new(Code::TooLarge, message));
+        }
         let _waiting = self.ticks.waiting.try_acquire().map_err(|_| overloaded())?;
         loop {
             if let Some(refusal) = self.cluster.refusal.get() {
@@ -182,6 +190,8 @@ impl Node {
                     let successor = leaders.wait_for(|leader| leader.is_some() && *leader != tried);
                     let _ = timeout(RETRY_PAUSE, successor).await;
                 }
+                // An earlier try may have taken effect, so this must not pass for a refusal.
+                Err(error) if !error.code.is_retryable() => return Err(unavailable(error)),
                 reply => return reply,
             }
         }
@@ -245,15 +255,8 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         }
         let overlaps = in_flight.available_permits() < MOST_TICKS_IN_FLIGHT;
         let Ok(permit) = in_flight.clone().acquire_owned().await else { return };
-        let (mut commands, mut jobs) = (first.commands.len(), vec![first]);
-        while commands < MOST_COMMANDS_PER_TICK
-            && let Ok(job) = queue.try_recv()
-        {
-            commands += job.commands.len();
-            jobs.push(job);
-        }
-        jobs.retain(|job| !job.reply.is_closed());
-        was_full = commands >= MOST_COMMANDS_PER_TICK;
+        let jobs;
+        (jobs, was_full) = fill_tick(first, &mut queue);
 
         // A cluster of one sends no bytes, and has none to save.
         let is_crowded =
@@ -265,6 +268,22 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
             drop(permit);
         });
     }
+}
+
+/// Takes the jobs of one tick, and says whether they fill it.
+fn fill_tick(first: Job, queue: &mut mpsc::Receiver<Job>) -> (Vec<Job>, bool) {
+    let waiting = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
+    let mut jobs = Vec::new();
+    let (mut commands, mut bytes) = (0, 0);
+    for job in waiting.filter(|job| !job.reply.is_closed()) {
+        commands += job.commands.len();
+        bytes += encoded_bytes(&job.commands);
+        jobs.push(job);
+        if commands >= MOST_COMMANDS_PER_TICK || bytes >= FULL_TICK_BYTES {
+            return (jobs, true);
+        }
+    }
+    (jobs, false)
 }
 
 async fn carry_out(node: &Node, mut jobs: Vec<Job>) {

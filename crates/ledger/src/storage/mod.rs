@@ -28,7 +28,7 @@ mod sweep;
 mod tests;
 mod timeline;
 
-pub(crate) use frame::{decode, encode};
+pub(crate) use frame::{decode, encode, encoded_bytes};
 use identities::Identities;
 pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;

@@ -209,3 +209,24 @@ async fn a_log_of_few_large_entries_is_purged_by_its_bytes() {
     cluster.restart_from(2, old_disk).await;
     cluster.check(0..3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_commands_share_no_tick_that_is_too_large_to_send() {
+    const SUBMIT: u8 = 6;
+    let cluster = Cluster::new(1, 3, 3, |_| {}).await;
+    let ledger = cluster.ledger((cluster.leader(0).await + 1) % 3);
+    let largest = Arc::new(Mutex::new(0));
+    let noted = largest.clone();
+    cluster.network.set_meddler(move |method, body| {
+        let mut largest = noted.lock().unwrap();
+        *largest = if method.id == SUBMIT { body.len().max(*largest) } else { *largest };
+        body
+    });
+    let revoke = |_| async {
+        let answer = ledger.revoke_token("x".repeat(1 << 20)).await;
+        answer.unwrap_err().code
+    };
+    let codes = soon(join_all((0..12).map(revoke))).await;
+    assert!(codes.iter().all(|&code| code == Code::BadRequest), "{codes:?}");
+    assert!(*largest.lock().unwrap() < 6 << 20);
+}
