@@ -2,9 +2,18 @@
 //!
 //! Founding draws an id that is stamped on every message, so that two clusters never mix. A node
 //! with an empty disk takes the id that its seeds have, and keeps it as the name of a file, where no
-//! flipped bit of data can reach it.
+//! flipped bit of data can reach it. There are two such files, so that a node which cannot find its
+//! ledger still knows whose rows it holds.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,6 +29,8 @@ use tokio::{
 use crate::Config;
 
 const FOLDER: &str = "ledger";
+/// What a node remembers of its cluster apart from the ledger itself.
+pub(crate) const WITNESS_FOLDER: &str = "witness";
 const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 const SEEK_PAUSE: Duration = Duration::from_millis(200);
@@ -31,6 +42,30 @@ impl ClusterId {
     /// Where a replica keeps its files.
     pub fn folder(self) -> String {
         format!("{FOLDER}/{:08x}", self.0)
+    }
+
+    /// The cluster that a node's folder belongs to. Blocks.
+    fn load(host: &Host) -> Result<Option<Self>> {
+        let names = [host.list(FOLDER)?, host.list(WITNESS_FOLDER)?].concat();
+        let id_in = |name: &String| u32::from_str_radix(name.strip_suffix(".member")?, 16).ok();
+        let ids = Vec::from_iter(names.iter().filter_map(id_in));
+        if let [one, .., other] = Vec::from_iter(BTreeSet::from_iter(&ids))[..] {
+            let message = format!("this node's data is of two clusters, {one:08x} and {other:08x}");
+            return Err(Error::new(Code::AlreadyExists, message));
+        }
+        if let [id] = ids[..] {
+            // A node with a full disk must still start, and the next start tries again.
+            let _ = Self(id).save(host);
+        }
+        Ok(ids.first().copied().map(Self))
+    }
+
+    fn save(self, host: &Host) -> Result<()> {
+        for folder in [WITNESS_FOLDER, FOLDER] {
+            host.create(&format!("{folder}/{:08x}.member", self.0))?;
+            host.sync_folder(folder)?;
+        }
+        Ok(())
     }
 }
 
@@ -110,6 +145,9 @@ pub(crate) struct Cluster {
     pub net: Net,
     pub me: Member,
     seeds: Vec<String>,
+    has_rows: bool,
+    /// Whether the cluster has called this node a member since it started.
+    has_joined: AtomicBool,
     pub id: SetOnce<ClusterId>,
     adopting: AsyncMutex<()>,
     replicas: Mutex<BTreeMap<NodeId, Member>>,
@@ -120,8 +158,8 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub async fn open(config: &Config, host: Host, net: Net) -> Result<Arc<Self>> {
         let disk = host.clone();
-        let names = host.io(move || disk.list(FOLDER)).await?;
-        let id_in = |name: &String| u32::from_str_radix(name.strip_suffix(".member")?, 16).ok();
+        let id = host.io(move || ClusterId::load(&disk)).await?;
+        id.inspect(|id| net.belong_to(id.0));
         let (me, mut seeds) = (config.me.clone(), config.seeds.clone());
         seeds.retain(|seed| *seed != me.peer);
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
@@ -130,7 +168,9 @@ impl Cluster {
             net,
             me,
             seeds,
-            id: SetOnce::new_with(names.iter().find_map(id_in).map(ClusterId)),
+            has_rows: config.has_rows,
+            has_joined: AtomicBool::new(false),
+            id: SetOnce::new_with(id),
             adopting: AsyncMutex::default(),
             replicas: Mutex::new(own.into_iter().collect()),
             refusal: SetOnce::new(),
@@ -145,6 +185,10 @@ impl Cluster {
                 if let Some(card) = offer {
                     cluster.adopt(&card).await?;
                 }
+                if cluster.has_rows && !cluster.id.initialized() {
+                    let message = "its folder has rows, so it founds no cluster: put back its `ledger`, or give it seeds or an empty folder";
+                    return Err(Error::new(Code::AlreadyExists, message).at(cluster.me.id));
+                }
                 Ok(cluster.id.get().map(|&id| Card { id, replicas: cluster.replicas() }))
             }
         });
@@ -154,9 +198,10 @@ impl Cluster {
     pub async fn adopt(&self, card: &Card) -> Result<()> {
         let _alone = self.adopting.lock().await;
         if self.id.get().is_none() {
-            let (host, path) = (self.host.clone(), format!("{}.member", card.id.folder()));
-            self.host.io(move || host.create(&path).and_then(|_| host.sync_folder(FOLDER))).await?;
-            let _ = self.id.set(card.id);
+            let (host, id) = (self.host.clone(), card.id);
+            self.host.io(move || id.save(&host)).await?;
+            self.net.belong_to(id.0);
+            let _ = self.id.set(id);
         }
         self.check(card.id)?;
         self.hear_of(&card.replicas);
@@ -190,6 +235,8 @@ impl Cluster {
     pub async fn ask_seeds(&self) {
         let ask = |seed: &String| self.net.call_address(seed, &Hello(None), HELLO_TIMEOUT);
         let answers = join_all(self.seeds.iter().map(ask)).await;
+        let is_foreign = |error: &&Error| error.code == Code::AlreadyExists;
+        let foreign = answers.iter().filter_map(|it| it.as_ref().err()).filter(is_foreign).count();
         let mut cards: Vec<Card> = answers.into_iter().flatten().flatten().collect();
         let ids: Vec<_> = cards.iter().map(|card| card.id).collect();
         cards.sort_by_key(|card| Reverse(ids.iter().filter(|&&id| id == card.id).count()));
@@ -199,12 +246,26 @@ impl Cluster {
             }
         }
         if let Some(ours) = self.id.get()
-            && ids.iter().filter(|&id| id != ours).count() > self.seeds.len() / 2
+            && foreign > self.seeds.len() / 2
+            && !self.has_company().await
         {
             let message =
                 format!("this node's data is of cluster {:08x}, and its seeds are not", ours.0);
             self.refuse(Error::new(Code::AlreadyExists, message));
         }
+    }
+
+    /// Whether this node's own cluster is there. A seed that has lost its disk may have founded another.
+    async fn has_company(&self) -> bool {
+        let mut others = self.replicas();
+        others.retain(|replica| replica.id != self.me.id);
+        let ask = |replica: &Member| self.net.call(replica.id, &Hello(None), JOIN_TIMEOUT);
+        self.has_joined()
+            || join_all(others.iter().map(ask)).await.iter().any(|it| matches!(it, Ok(Some(_))))
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.has_joined.load(Relaxed)
     }
 
     /// Asks each known replica in turn to make this node a member. Says whether one has.
@@ -228,6 +289,7 @@ impl Cluster {
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }
+        self.has_joined.fetch_or(joined.is_ok(), Relaxed);
         joined
     }
 

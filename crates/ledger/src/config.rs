@@ -11,6 +11,8 @@ pub struct Config {
     pub me: Member,
     /// Addresses of some nodes of the cluster, by which a node with an empty disk finds it.
     pub seeds: Vec<String>,
+    /// Whether the folder has rows of some cluster. Another would take them for garbage.
+    pub has_rows: bool,
     /// How long requests gather before they are sent, while there are many. A longer tick means
     /// fewer bytes and later answers.
     pub tick: Duration,
@@ -46,6 +48,7 @@ impl Config {
         Self {
             me,
             seeds,
+            has_rows: false,
             tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),

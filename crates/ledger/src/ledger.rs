@@ -79,6 +79,7 @@ impl Ledger {
                 Ok(Some(_)) => {
                     Err(Error::new(Code::AlreadyExists, format!("{id} is in a cluster")))
                 }
+                Err(error) if error.code == Code::AlreadyExists => Err(error),
                 Err(error) => Err(Error::unavailable(error.message).at(id)),
             }
         };
@@ -486,10 +487,15 @@ impl Ledger {
 
     async fn admit(&self, member: Member) -> Result<()> {
         self.newest().await?;
-        if !self.0.state(|state| state.has_member(&member))? {
-            self.once(Change::Join(member)).await?;
+        if self.0.state(|state| state.has_member(&member))? {
+            return Ok(());
         }
-        Ok(())
+        let Config { me, seeds, .. } = &self.0.config;
+        if seeds.is_empty() && member.id != me.id && self.layout().members.len() == 1 {
+            let message = "it has no `seeds`, and would found another cluster if it lost its disk: start it with the voters' addresses as its seeds, and then add nodes";
+            return Err(Error::new(Code::AlreadyExists, message).at(me.id));
+        }
+        self.once(Change::Join(member)).await.map(drop)
     }
 
     async fn change(&self, change: Change) -> Result<Snapshot> {

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Member, NodeId, Result};
+use tallyfold_model::{Code, Error, Member, NodeId, Result};
+use tokio::sync::SetOnce;
 
 use crate::{
     Method, Purpose, Traffic,
@@ -52,6 +53,8 @@ pub(crate) struct Endpoint {
     pub id: NodeId,
     pub site: Arc<str>,
     pub host: Host,
+    /// The number of its cluster, once it belongs to one.
+    pub cluster_id: SetOnce<u32>,
     pub traffic: Mutex<Traffic>,
     pub addresses: RwLock<BTreeMap<NodeId, Arc<str>>>,
     handlers: RwLock<BTreeMap<u8, (Method, Handler)>>,
@@ -63,6 +66,7 @@ impl Endpoint {
             id: me.id,
             site: me.site.as_str().into(),
             host,
+            cluster_id: SetOnce::new(),
             traffic: Mutex::default(),
             addresses: RwLock::default(),
             handlers: RwLock::default(),
@@ -73,6 +77,17 @@ impl Endpoint {
             std::future::pending().await
         });
         endpoint
+    }
+
+    /// Fails with `AlreadyExists` if another node belongs to another cluster than this one does.
+    pub fn check_cluster(&self, theirs: Option<u32>) -> Result<()> {
+        match (self.cluster_id.get(), theirs) {
+            (Some(&ours), Some(theirs)) if ours != theirs => {
+                let message = format!("the other node is of cluster {theirs:08x}, not {ours:08x}");
+                Err(Error::new(Code::AlreadyExists, message))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn register(&self, method: Method, handler: Handler) {

@@ -262,6 +262,15 @@ impl Transport for Plug {
                 .filter(|life| to.node.is_none_or(|node| node == life.endpoint.id))
                 .filter(|_| !self.life.has_ended())
                 .ok_or_else(|| Error::unavailable("connection refused"))?;
+            if let Err(error) =
+                self.life.endpoint.check_cluster(callee.endpoint.cluster_id.get().copied())
+            {
+                return Err(if to.node.is_some() {
+                    Error::unavailable(error.message)
+                } else {
+                    error
+                });
+            }
             self.network.count(
                 &self.life.endpoint,
                 &callee.endpoint,

@@ -37,6 +37,11 @@ impl Net {
         self.endpoint.id
     }
 
+    /// Exchanges nothing with nodes of any other cluster from now on. Only the first call counts.
+    pub fn belong_to(&self, cluster_id: u32) {
+        let _ = self.endpoint.cluster_id.set(cluster_id);
+    }
+
     /// Notes where a node is to be found.
     pub fn learn(&self, member: &Member) {
         self.endpoint.addresses.write().insert(member.id, member.peer.as_str().into());
@@ -119,6 +124,7 @@ impl Net {
     }
 
     /// Asks whichever node listens at `address`: for a node that so far knows only its seeds.
+    /// `AlreadyExists` if that node belongs to another cluster.
     pub fn call_address<R: Request>(
         &self,
         address: &str,

@@ -81,7 +81,9 @@ pub struct Node {
 impl Node {
     /// Opens the disk and starts every role, without waiting for any other node.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
-        let Config { ledger: ledger_config, storage, store, ingest, query, planner } = config;
+        let Config { ledger: mut ledger_config, storage, store, ingest, query, planner } = config;
+        let disk = host.clone();
+        ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
         let (planner, memory) = (Arc::new(planner), Memory::new(&query));
         let mut node = Self {

@@ -44,6 +44,7 @@ pub use erasure::Erasure;
 pub use holdings::Status;
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
+pub use recovery::has_shards;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
 pub use shipping::{Arrival, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store, StoreConfig};

@@ -40,6 +40,14 @@ fn parse_folder(name: &str) -> Option<(u64, Shard)> {
     Some((numbers.next()?.parse().ok()?, Shard { table, partition }))
 }
 
+/// Whether the disk has the folder of any shard. Blocks.
+pub fn has_shards(host: &tallyfold_host::Host) -> Result<bool> {
+    let is_shard = |name: &String| {
+        parse_folder(name).is_none_or(|(generation, _)| generation != format::MARKER_GENERATION)
+    };
+    Ok(host.list(ROOT)?.iter().any(is_shard))
+}
+
 /// A shard that was found on the disk.
 pub struct Recovered {
     folder: Arc<Folder>,

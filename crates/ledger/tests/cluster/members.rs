@@ -95,3 +95,44 @@ async fn five_voters_less_one_that_retires_can_still_lose_a_site() {
     cluster.save(1, 0..5).await;
     cluster.check([1, 2]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_its_ledger_founds_no_other_cluster() {
+    let mut cluster = Cluster::new(8, 1, 1, |_| {}).await;
+    let mut disk = cluster.nodes[&0].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("ledger/"));
+    cluster.restart_from(0, disk).await;
+    let refusal = cluster.ledger(0).init(vec![member(0, 1)]).await.unwrap_err();
+    assert_eq!(refusal.code, Code::AlreadyExists);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_seeds_admits_no_other() {
+    let mut cluster = Cluster::new(9, 1, 1, |config| config.seeds.clear()).await;
+    cluster.add(1, member(1, 3), |_| {}).await;
+    assert!(soon(cluster.ledger(1).refused()).await.message.contains("seeds"));
+    cluster.save(0, 0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_has_founded_another_cluster_does_not_stop_this_one() {
+    let mut cluster = Cluster::new(10, 5, 5, |config| config.seeds.truncate(1)).await;
+    cluster.save(1, 0..3).await;
+    cluster.nodes.get_mut(&0).unwrap().config.seeds.clear();
+    cluster.restart_from(0, Default::default()).await;
+    cluster.ledger(0).init(vec![member(0, 5)]).await.unwrap();
+    for i in 1..5 {
+        cluster.restart(i).await;
+    }
+    never(cluster.ledger(1).refused()).await;
+    cluster.check(1..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cluster_is_founded_over_rows() {
+    let founders: Vec<_> = (0..2).map(|i| member(i, 1)).collect();
+    let tune = |config: &mut Config| config.has_rows = config.me.id == NodeId(1);
+    let cluster = Cluster::unfounded(1, founders.clone(), tune).await;
+    let refusal = cluster.ledger(0).init(founders).await.unwrap_err();
+    assert!(refusal.message.contains("n1: its folder has rows"), "{refusal}");
+}

@@ -1,7 +1,8 @@
 //! The first thing that each side says: its version, its cluster and its name.
 //!
 //! Addresses are reused, so no request is sent before the other side's hello shows it to be the
-//! node that was meant.
+//! node that was meant. Names are reused too, so it also has the number that its cluster drew when it
+//! was founded. A node that has none yet knows nothing, and hangs up on everybody when it gets one.
 
 use std::io::Result;
 
@@ -19,6 +20,7 @@ const VERSION: u8 = 7;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub cluster: String,
+    pub cluster_id: Option<u32>,
     pub node: NodeId,
     pub site: String,
     /// Counts up with each connection of the sender's, and wraps around.
@@ -65,8 +67,13 @@ mod tests {
 
     #[test]
     fn a_mutated_hello_is_refused_unless_it_names_our_cluster() {
-        let ours =
-            Hello { cluster: "ours".into(), node: NodeId(300), site: "north".into(), serial: 0 };
+        let ours = Hello {
+            cluster: "ours".into(),
+            cluster_id: Some(7),
+            node: NodeId(300),
+            site: "north".into(),
+            serial: 0,
+        };
         let body = encode(&ours).unwrap();
         let say = |body: &[u8]| [&MAGIC[..], &[VERSION], &Packets::default().seal(body)].concat();
         let hear = |said: Vec<u8>| {

@@ -62,6 +62,8 @@ struct Link {
     dialled_by: NodeId,
     /// The serial in that node's hello.
     serial: u8,
+    /// The cluster that this node belonged to when the link was made.
+    cluster_id: Option<u32>,
     /// When it opened, or while it has not, when it was dialled.
     since: Instant,
     /// The other node's site and the socket, once the hellos are done.
@@ -86,6 +88,8 @@ struct Greeted {
     site: Arc<str>,
     /// That of the end which dialled.
     serial: u8,
+    /// Whether this node said that it belongs to no cluster.
+    is_provisional: bool,
 }
 
 impl Pool {
@@ -97,7 +101,14 @@ impl Pool {
     ) -> Arc<Self> {
         let site = endpoint.site.to_string();
         let pool = Arc::new(Self {
-            hello: Hello { cluster: cluster.into(), node: endpoint.id, site, serial: 0 }.into(),
+            hello: Hello {
+                cluster: cluster.into(),
+                cluster_id: None,
+                node: endpoint.id,
+                site,
+                serial: 0,
+            }
+            .into(),
             endpoint,
             tls,
             inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
@@ -143,10 +154,13 @@ impl Pool {
             };
             let ours = self.next_hello();
             let (theirs, sent_bytes) = ours.exchange(&mut stream).await?;
+            let is_ours = self.endpoint.check_cluster(theirs.cluster_id);
+            is_ours.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
             let serial = if is_dialling { ours.serial } else { theirs.serial };
             let site = theirs.site.into();
             self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
-            Ok(Greeted { stream, gauge, peer: theirs.node, site, serial })
+            let is_provisional = ours.cluster_id.is_none();
+            Ok(Greeted { stream, gauge, peer: theirs.node, site, serial, is_provisional })
         };
         timeout(OPENING, greeting).await?
     }
@@ -154,11 +168,28 @@ impl Pool {
     fn next_hello(&self) -> Hello {
         let mut hello = self.hello.lock();
         hello.serial = hello.serial.wrapping_add(1);
-        hello.clone()
+        Hello { cluster_id: self.cluster_id(), ..hello.clone() }
+    }
+
+    fn cluster_id(&self) -> Option<u32> {
+        self.endpoint.cluster_id.get().copied()
     }
 
     fn add(&self, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
-        add_link(self.links.lock().entry(peer).or_default(), peer, dialled_by)
+        self.add_link(self.links.lock().entry(peer).or_default(), peer, dialled_by)
+    }
+
+    fn add_link(&self, links: &mut Vec<Link>, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
+        let connection = Connection::new(peer);
+        links.push(Link {
+            connection: connection.clone(),
+            dialled_by,
+            serial: 0,
+            cluster_id: self.cluster_id(),
+            since: Instant::now(),
+            open: None,
+        });
+        connection
     }
 
     /// The best connection to a node, dialled now if there is none that has not stalled.
@@ -167,12 +198,14 @@ impl Pool {
             let (now, mut links) = (Instant::now(), self.links.lock());
             let links = links.entry(peer).or_default();
             // Of several, both ends choose the same, or they could share no packets. The rest idle out.
-            let usable = links.iter().filter(|link| !link.is_stalled(now));
+            let usable = links
+                .iter()
+                .filter(|link| !link.is_stalled(now) && link.cluster_id == self.cluster_id());
             let rank = |link: &&Link| (link.open.is_none(), link.dialled_by, link.serial);
             if let Some(best) = usable.min_by_key(rank) {
                 return best.connection.clone();
             }
-            add_link(links, peer, self.endpoint.id)
+            self.add_link(links, peer, self.endpoint.id)
         };
         let (pool, dialled) = (self.clone(), connection.clone());
         self.endpoint.host.spawn(async move {
@@ -192,7 +225,7 @@ impl Pool {
         let greeted = self.greet(socket::connect(address), End::Dialling).await;
         let greeted = greeted.map_err(|error| {
             self.complain(address, &error);
-            Error::unavailable(error.to_string())
+            error.downcast().unwrap_or_else(|error| Error::unavailable(error.to_string()))
         })?;
         let (pool, peer) = (self.clone(), greeted.peer);
         let connection = self.add(peer, self.endpoint.id);
@@ -202,7 +235,7 @@ impl Pool {
 
     /// Runs a connection to its end.
     async fn carry(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
-        let Greeted { mut stream, gauge, site, serial, .. } = greeted;
+        let Greeted { mut stream, gauge, site, serial, is_provisional, .. } = greeted;
         let now = Instant::now();
         connection.session.lock().pulse.heard(now);
         for link in self.links.lock().get_mut(&connection.peer).into_iter().flatten() {
@@ -215,6 +248,9 @@ impl Pool {
         }
         let inbox = Inbox::new(self.inbox_budget.clone());
         let why = tokio::select! { biased;
+            _ = self.endpoint.cluster_id.wait(), if is_provisional => {
+                io::Error::other("this node has joined a cluster, and must greet the others anew")
+            }
             why = connection.run(&mut stream, gauge, &self.endpoint, &site, inbox) => why,
             why = self.watch(&connection, gauge) => why,
         };
@@ -289,13 +325,6 @@ impl Pool {
             _ => why.to_string(),
         }));
     }
-}
-
-fn add_link(links: &mut Vec<Link>, peer: NodeId, dialled_by: NodeId) -> Arc<Connection> {
-    let connection = Connection::new(peer);
-    let since = Instant::now();
-    links.push(Link { connection: connection.clone(), dialled_by, serial: 0, since, open: None });
-    connection
 }
 
 impl Transport for Arc<Pool> {

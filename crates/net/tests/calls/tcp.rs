@@ -202,3 +202,18 @@ async fn a_long_poll_on_a_healthy_link_sends_nothing() {
     tokio::time::sleep(Duration::from_millis(1500)).await;
     assert_eq!(a.net.traffic().total_bytes(), before);
 }
+
+#[tokio::test]
+async fn nodes_of_two_clusters_with_one_name_exchange_nothing() {
+    let (a, b) = pair().await;
+    b.net.learn(&a.me);
+    a.net.belong_to(1);
+    echo(&a.net, 1).await.unwrap();
+    b.net.belong_to(2);
+    for _ in 0..3 {
+        assert_eq!(echo(&a.net, 1).await.unwrap_err().code, Code::Unavailable);
+        assert_eq!(echo(&b.net, 0).await.unwrap_err().code, Code::Unavailable);
+    }
+    let seed = a.net.call_address(&b.me.peer, &Echo("hello".into()), LONG).await;
+    assert_eq!(seed.unwrap_err().code, Code::AlreadyExists);
+}
