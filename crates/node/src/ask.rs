@@ -22,7 +22,7 @@ pub(crate) const MOST_OF_SYSTEM: usize = 256;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
-const QUICK_PIECE_BYTES: usize = 1 << 20;
+pub(crate) const QUICK_PIECE_BYTES: usize = 1 << 20;
 
 /// An answer's rows in some format, piece by piece. Those that the result cache keeps come as one
 /// piece, and are written once for all the clients that name this format.

@@ -3,25 +3,29 @@
 //! The rows come before the closing fields, and those are written only once the rows have ended
 //! well. An answer that breaks off is therefore never valid JSON.
 
+mod sliced;
 pub(crate) mod value;
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream::{self, BoxStream}};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tallyfold_host::aside;
 use tallyfold_ledger::{Epoch, Lost};
 use tallyfold_model::{
     Amount, ClusterKey, ColumnType, Entry, Extent, KeySet, Loss, PartitionId, Result, Snapshot,
     Table,
 };
-use tallyfold_query::{Answer, Edge, Missing, Stats};
-use tallyfold_sql::{Accuracy, OutputColumn};
+use tallyfold_query::{Answer, CachedRows, Edge, Missing, Stats};
+use tallyfold_sql::{Accuracy, OutputColumn, batch_bytes};
 use tallyfold_summary::Bound;
-use tokio::time::Instant;
+use tokio::{task::yield_now, time::Instant};
 
-use crate::encoded;
+use self::sliced::SlicedRows;
+use crate::{ask::{QUICK_PIECE_BYTES, in_pieces}, encoded};
 
 /// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
 pub fn answer(
@@ -43,9 +47,9 @@ pub fn answer(
     } = answer;
     let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
     let mut is_first = true;
-    let rows = encoded(rows, cached, "json".into(), value::rows).map_ok(move |rows| {
-        let has_spare_comma = rows.count() > 0 && std::mem::take(&mut is_first);
-        rows.all().slice(usize::from(has_spare_comma)..)
+    let rows = written(rows, cached).map_ok(move |bytes| {
+        let has_spare_comma = !bytes.is_empty() && std::mem::take(&mut is_first);
+        bytes.slice(usize::from(has_spare_comma)..)
     });
     let closing = async move {
         let closing = Closing {
@@ -65,6 +69,24 @@ pub fn answer(
         let was_going_well = std::mem::replace(going_well, piece.is_ok());
         std::future::ready(was_going_well.then_some(piece))
     })
+}
+
+/// Each row as a comma and an array.
+fn written(
+    rows: BoxStream<'static, Result<RecordBatch>>,
+    cached: Option<CachedRows>,
+) -> BoxStream<'static, Result<Bytes>> {
+    if cached.is_some() {
+        return encoded(rows, cached, "json".into(), value::rows).map_ok(|it| it.all()).boxed();
+    }
+    let write = |piece: RecordBatch| async move {
+        if batch_bytes(&piece) <= QUICK_PIECE_BYTES {
+            return Ok(stream::iter([Ok(value::rows(&piece)?.all())]).left_stream());
+        }
+        let slices = aside(true, async { SlicedRows::of(&piece) }).await?;
+        Ok(stream::iter(slices).then(|slice| yield_now().map(|()| Ok(slice))).right_stream())
+    };
+    in_pieces(rows).and_then(write).try_flatten().boxed()
 }
 
 /// The fields that follow the rows.

@@ -1,7 +1,7 @@
 //! Statements that ask for too much. How soon they end is measured by `tallyfold bench --greedy`.
 #![cfg(target_os = "linux")]
 
-use std::{io::Write, net::TcpStream, path::Path};
+use std::{io::{Read, Write}, net::TcpStream, path::Path};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -214,4 +214,23 @@ async fn assert_ends_well(cluster: &Cluster, sql: &str, name: &str) {
         assert_ne!(refusal.code, "internal", "{name}");
     }
     assert!(!has_ended(cluster.node(0).pid), "{name}");
+}
+
+#[test]
+fn a_row_that_swells_as_json_is_written_only_as_fast_as_it_is_read() {
+    let cluster = small(1);
+    let node = cluster.node(0);
+    let peak_kib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        peak.parse::<usize>().unwrap()
+    };
+    let body = json!({"sql": "SELECT repeat(chr(1), 20000000)", "timeout_ms": 600_000}).to_string();
+    let before_kib = peak_kib();
+    let mut client = TcpStream::connect(node.http).unwrap();
+    write!(client, "POST /v1/query HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let mut status = [0; 12];
+    client.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+    assert!(peak_kib() - before_kib < 120_000_000 >> 10, "all of its JSON was in memory");
 }
