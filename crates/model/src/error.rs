@@ -16,6 +16,9 @@ pub struct Error {
 }
 
 impl Error {
+    /// What a read-only transaction is told if it tries to write.
+    pub const READ_ONLY: &str = "cannot execute this statement in a read-only transaction";
+
     /// What a client is told when its gateway cannot learn the newest snapshot.
     pub const NO_LEDGER: &str = "no majority of the ledger answered this gateway in time";
 
@@ -37,6 +40,15 @@ impl Error {
     /// A commit was sent to the ledger, and no answer came.
     pub fn in_doubt(cause: impl std::fmt::Display) -> Self {
         Self::new(Code::InDoubt, format!("the transaction may yet commit, as a whole: {cause}"))
+    }
+
+    /// The error of a commit that has been sent to the ledger. Only a refusal says how that ended.
+    pub fn at_commit(self) -> Self {
+        match self.code {
+            Code::SerializationFailure => self,
+            code if code.is_retryable() || code == Code::Internal => Self::in_doubt(self.message),
+            _ => self,
+        }
     }
 
     /// A query has panicked. It runs a client's expressions, and must not stop the node.

@@ -12,6 +12,7 @@ use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, Question, Stats};
 use tallyfold_sql::{
     LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
+    with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -97,7 +98,12 @@ impl Front {
         let so_far =
             || Arc::new(RowsSoFar { writes: writes.clone(), intake: self.intake.clone() }) as _;
         let own_rows = (!writes.is_empty()).then(so_far);
-        let question = Question { transaction: Some(writes.steps().clone()), own_rows, ..question };
+        let mut question =
+            Question { transaction: Some(writes.steps().clone()), own_rows, ..question };
+        if let Some(began_micros) = question.began_micros.as_ref().and_then(|it| it.get()) {
+            let since_micros = self.host.wall_clock_micros().saturating_sub(*began_micros);
+            question.sql = with_statement_time(question.sql, since_micros.max(0))?;
+        }
         self.answer(Some(writes), question, caller).await
     }
 
@@ -240,6 +246,8 @@ impl Front {
         let tables = move || system::tables(status.as_ref(), &erasures, &running, now_micros);
         let system =
             System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };
-        self.sandboxed.plan_system(&question.sql, &catalog, &system, now_micros).await
+        self.sandboxed
+            .plan_system(&question.sql, &catalog, &system, question.now_micros(now_micros))
+            .await
     }
 }

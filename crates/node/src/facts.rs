@@ -46,6 +46,7 @@ impl Facts {
             Fact::Snapshot => self.snapshot.to_string(),
             Fact::Complete => self.missing.is_empty().to_string(),
             Fact::Missing => Value::from_iter(self.missing.iter().map(json::gap)).to_string(),
+            Fact::GivenUp => Value::from(&self.given_up[..]).to_string(),
             Fact::Bounds => match self.columns.iter().filter_map(bound).collect::<Vec<_>>() {
                 none if none.is_empty() => "exact".into(),
                 bounds => bounds.join("; "),
@@ -64,7 +65,7 @@ impl Facts {
             ("missing", self.text(Fact::Missing)),
         ];
         if !self.given_up.is_empty() {
-            named.push(("given_up", Value::from(&self.given_up[..]).to_string()));
+            named.push(("given_up", self.text(Fact::GivenUp)));
         }
         named
     }

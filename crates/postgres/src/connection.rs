@@ -44,6 +44,8 @@ impl Connection {
         let (mut is_between_requests, mut skips_to_sync) = (true, false);
         loop {
             let has_unread_rows = !self.portals.is_empty() || self.session.has_cursors();
+            let is_in_transaction = self.session.is_in_transaction();
+            let idle_timeout = self.session.settings.idle_timeout();
             tokio::select! {
                 biased;
                 readable = self.link.readable() => readable?,
@@ -53,16 +55,21 @@ impl Connection {
                 () = tokio::time::sleep(IDLE_WITH_PORTAL), if has_unread_rows => {
                     return Err(Report::error("25P03", "a result was left unread for too long"));
                 }
+                () = tokio::time::sleep(idle_timeout), if is_in_transaction => {
+                    let message = "terminating connection due to idle-in-transaction timeout";
+                    return Err(Report::error("25P03", message));
+                }
             }
             if is_between_requests {
                 self.session.cancel.forget();
             }
-            let message = self.link.receive().await?;
+            let (message, checked) = self.link.receive().await?;
             is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             let outcome = match message {
                 Frontend::Terminate(_) => return Ok(()),
                 // The client sent these before it heard of the error.
                 _ if skips_to_sync && !matches!(message, Frontend::Sync(_)) => continue,
+                _ if checked.is_err() => checked,
                 // A library may panic on a client's SQL. That must cost one statement, and not the session.
                 request => (AssertUnwindSafe(self.serve_aside(request)).catch_unwind().await)
                     .unwrap_or_else(|_| Err(Error::met_a_bug().into())),

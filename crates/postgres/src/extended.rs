@@ -63,7 +63,8 @@ impl Connection {
         }
         match &statements(&sql).map_err(|error| Report::located(error, &sql, &sql))?[..] {
             [] => sql.clear(),
-            [only] => sql.truncate(only.end),
+            // What comes before the statement stays, since errors count their positions from there.
+            [only] => sql = sql[..only.start].replace(';', " ") + &sql[only.clone()],
             _ => return Err(Report::error("42601", "prepare one statement at a time")),
         }
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);

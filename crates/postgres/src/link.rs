@@ -109,7 +109,7 @@ impl Link {
                 self.open_copy_message().await?;
                 continue;
             }
-            match self.receive().await? {
+            match self.receive().await?.0 {
                 Frontend::CopyDone(_) => return Ok(CopyInput::Done),
                 Frontend::CopyFail(fail) => {
                     return Err(Report::error(
@@ -139,12 +139,14 @@ impl Link {
         bytes
     }
 
-    pub async fn receive(&mut self) -> Result<Frontend> {
+    /// The next message, and the error that it must get if its text is not UTF-8.
+    pub async fn receive(&mut self) -> Result<(Frontend, Result<()>)> {
         let slow = |_| Report::violation(format!("a message took over {ARRIVAL:?} to arrive"));
         let mut frame = timeout(ARRIVAL, self.frame(1, MOST_BYTES)).await.map_err(slow)??;
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
-        decode(&mut frame, &context)
+        let checked = check_texts(&frame);
+        Ok((decode(&mut frame, &context)?, checked))
     }
 
     /// Returns if the client goes away. What it sends meanwhile is kept, as far as there is room.
@@ -215,6 +217,18 @@ impl Link {
         };
         timeout(Duration::from_secs(1), farewell).await.ok();
     }
+}
+
+/// The library would put other characters in the place of bad bytes.
+fn check_texts(frame: &[u8]) -> Result<()> {
+    let count = match frame[0] {
+        b'Q' => 1,
+        b'P' | b'B' => 2,
+        _ => 0,
+    };
+    let mut texts = frame[1 + size_of::<u32>()..].split(|&byte| byte == 0).take(count);
+    let refusal = |_| Report::error("22021", "invalid byte sequence for encoding \"UTF8\"");
+    texts.try_for_each(|text| str::from_utf8(text).map(drop)).map_err(refusal)
 }
 
 fn decode(frame: &mut BytesMut, context: &DecodeContext) -> Result<Frontend> {

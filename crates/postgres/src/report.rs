@@ -94,6 +94,7 @@ impl From<Error> for Report {
             Code::Expired => "72000",
             Code::TooLarge => "54000",
             Code::Unauthenticated => "28P01",
+            Code::Forbidden if says(Error::READ_ONLY) => "25006",
             Code::Forbidden => "42501",
             Code::WouldGoBackwards | Code::SerializationFailure => "40001",
             Code::InDoubt => "08007",

@@ -135,6 +135,11 @@ impl Rows {
         if let Some(notice) = self.notice.take() {
             link.send(notice.into()).await?;
         }
+        // A statement without rows is done, and may have committed. It is too late to cancel it.
+        if let (Tag::Fixed(tag), []) = (&self.tag, &self.columns[..]) {
+            let complete = Backend::CommandComplete(CommandComplete::new(tag.clone()));
+            return link.send(complete).await.map(|()| false);
+        }
         if let Some((batches, cached)) = self.source.take() {
             let are_binary = formats.are_binary(self.columns.len())?;
             let format = format!("postgres {:?}", formats.0).into();
@@ -203,5 +208,20 @@ impl Cancel {
             }
             outcome = work => Ok(outcome),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_cancel_does_not_fail_a_statement_that_has_committed() {
+        let (socket, _client) = tokio::io::duplex(1024);
+        let cancel = Cancel::default();
+        cancel.request();
+        let mut link = Link::new(socket);
+        let sent = Rows::none("COMMIT").send(&mut link, &cancel, &Formats::TEXT, usize::MAX).await;
+        assert!(sent.is_ok(), "{sent:?}");
     }
 }

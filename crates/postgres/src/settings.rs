@@ -1,6 +1,7 @@
 //! A session's settings. A few change its questions; the rest exist because drivers set or read them.
 //!
 //! A name that is not listed is refused: a misspelt `as_of` would otherwise answer another question.
+//! So is a value that is not carried out. A warning would not do, since drivers hide it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,6 +15,7 @@ use crate::{
 };
 
 const MOST_VALUE_BYTES: usize = 1024;
+const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 
 /// Those that keep what they are set to, with their defaults.
 const FREE: &[(&str, &str)] = &[
@@ -28,7 +30,7 @@ const FREE: &[(&str, &str)] = &[
     ("transaction_read_only", "off"),
     ("default_transaction_isolation", "read committed"),
     ("transaction_isolation", "read committed"),
-    ("idle_in_transaction_session_timeout", "0"),
+    (IDLE_TIMEOUT, "0"),
     ("lock_timeout", "0"),
     ("jit", "off"),
 ];
@@ -81,14 +83,11 @@ impl Settings {
         values.insert("backend_pid", pid.to_string());
         parameters.remove("database");
         // JDBC sends the zone of its machine unasked. The reply tells it that the zone is UTC.
-        parameters.retain(|name, _| !name.eq_ignore_ascii_case("TimeZone"));
-        for option in parameters.remove("options").unwrap_or_default().split_whitespace() {
-            let option = option.trim_start_matches("--").trim_start_matches("-c");
-            parameters
-                .extend(option.split_once('=').map(|(name, value)| (name.into(), value.into())));
-        }
+        // Other drivers send `timezone`, and only if their user has asked for it.
+        parameters.remove("TimeZone");
+        let options = options(&parameters.remove("options").unwrap_or_default())?;
         let mut settings = Self { initial: values.clone(), values, hidden: Values::new() };
-        for (name, value) in &parameters {
+        for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(&parameters) {
             settings.set(&[name, "=", value])?;
         }
         settings.initial = settings.values.clone();
@@ -113,8 +112,8 @@ impl Settings {
         question(&self.values, sql)
     }
 
-    /// Runs the words that follow `SET`. A setting that cannot change says so in a warning.
-    pub fn set(&mut self, words: &[&str]) -> Result<Option<Report>> {
+    /// Runs the words that follow `SET`.
+    pub fn set(&mut self, words: &[&str]) -> Result<()> {
         let (is_local, words) = match words {
             [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
             _ => (false, words),
@@ -125,21 +124,23 @@ impl Settings {
             _ => return Err(Report::error("42601", "write SET name = value")),
         };
         let value = if value == ["default"] { self.initial[name].clone() } else { value.concat() };
-        // A warning would not do: the client would go on to take our days for those of its zone.
-        if name == "TimeZone" && !NAMES_OF_UTC.contains(&value.to_lowercase().as_str()) {
-            let advice = "TimeZone is always UTC here; use AT TIME ZONE in the query";
-            return Err(Report::error("0A000", advice));
-        }
         if !FREE.iter().any(|free| free.0 == name) {
-            let stays = &self.values[name];
-            let is_same =
-                name == "TimeZone" || stays.to_lowercase().starts_with(&value.to_lowercase());
-            return Ok(
-                (!is_same).then(|| Report::warning(format!("{name} is always {stays} here")))
-            );
+            let own = &self.values[name];
+            let advice = if name == "TimeZone" { "; use AT TIME ZONE in the query" } else { "" };
+            let refusal = || Report::error("0A000", format!("{name} is always {own} here{advice}"));
+            let is_same = *own == value || means_the_same(name, own, &value);
+            return is_same.then_some(()).ok_or_else(refusal);
         }
         if value.len() > MOST_VALUE_BYTES {
             return Err(Report::error("54000", format!("the value of {name} is too long")));
+        }
+        if name == "extra_float_digits" && !["1", "2", "3"].contains(&value.as_str()) {
+            let message = "extra_float_digits takes 1 to 3: a double is never rounded here";
+            return Err(Report::error("0A000", message));
+        }
+        if name == IDLE_TIMEOUT && duration(&value.to_lowercase()).is_none() {
+            let message = format!("{name} takes milliseconds, or a time like '5s'");
+            return Err(Report::error("22023", message));
         }
         let is_switch = name == "cache" || name.ends_with("read_only");
         let value = if is_switch { on_or_off(name, &value)? } else { value };
@@ -156,7 +157,7 @@ impl Settings {
         } else {
             self.hidden.remove(name);
         }
-        Ok(None)
+        Ok(())
     }
 
     /// The transaction keeps its modes.
@@ -172,6 +173,11 @@ impl Settings {
 
     pub fn is_read_only(&self) -> bool {
         self.values["transaction_read_only"] == "on"
+    }
+
+    /// How long the session may idle within a transaction.
+    pub fn idle_timeout(&self) -> Duration {
+        duration(&self.values[IDLE_TIMEOUT].to_lowercase()).expect("it was checked when it was set")
     }
 
     pub fn looks_back(&self) -> bool {
@@ -209,6 +215,40 @@ impl Settings {
     }
 }
 
+/// The settings in a greeting's `options`. A backslash keeps a space within its word.
+fn options(text: &str) -> Result<Vec<(String, String)>> {
+    let text = text.replace(r"\ ", "\0");
+    let setting = |word: &str| {
+        let word = word.replace('\0', " ");
+        let (name, value) = word.split_once('=').ok_or_else(|| {
+            Report::error("42601", format!("an option is written -c name=value, not \"{word}\""))
+        })?;
+        let name = name.trim_start_matches("--").trim_start_matches("-c");
+        Ok((name.replace('-', "_"), value.into()))
+    };
+    text.split_whitespace().filter(|&word| word != "-c").map(setting).collect()
+}
+
+/// Whether a fixed setting would do with this value what it does with its own.
+fn means_the_same(name: &str, own: &str, value: &str) -> bool {
+    let value = value.to_lowercase();
+    let items = Vec::from_iter(value.split(',').map(|item| item.trim().trim_matches(['"', '\''])));
+    let all_among = |known: &[&str]| items.iter().all(|item| known.contains(item));
+    match name {
+        "TimeZone" => all_among(&NAMES_OF_UTC),
+        // PostgreSQL converts nothing for a client in `SQL_ASCII` either.
+        "client_encoding" => all_among(&["utf8", "utf-8", "utf_8", "unicode", "sql_ascii"]),
+        // The order matters only to forms of a date that are refused anyway.
+        "DateStyle" => all_among(&["iso", "mdy", "dmy", "ymd", "us", "european"]),
+        // A schema that does not exist is passed over. These two do, and are never searched.
+        "search_path" => {
+            items.contains(&"public")
+                && !items.iter().any(|item| ["system", "information_schema"].contains(item))
+        }
+        _ => own.to_lowercase() == value || on_or_off(name, &value).is_ok_and(|it| it == own),
+    }
+}
+
 fn question(values: &Values, sql: &str) -> Result<Question> {
     let value = |name| values[name].to_lowercase();
     let bad = |name, takes| {
@@ -230,7 +270,8 @@ fn question(values: &Values, sql: &str) -> Result<Question> {
     let timeout =
         timeout.ok_or_else(|| bad("statement_timeout", "milliseconds, or a time like '5s'"))?;
     let cache = values["cache"] == "on";
-    Ok(Question { as_of, on_unreachable, timeout, cache, ..Question::new(sql) })
+    let is_read_only = values["transaction_read_only"] == "on";
+    Ok(Question { as_of, on_unreachable, timeout, cache, is_read_only, ..Question::new(sql) })
 }
 
 fn on_or_off(name: &str, value: &str) -> Result<String> {

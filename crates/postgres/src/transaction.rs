@@ -5,7 +5,10 @@
 //! [`Writes`] and the session's settings, so a savepoint is a copy of both.
 //! This module does no I/O: the session does the committing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Snapshot, Table, TableId};
@@ -32,6 +35,8 @@ pub struct Transaction {
     pub pinned: Option<Snapshot>,
     /// The tables that it has read at that snapshot. A rollback to a savepoint does not forget them.
     pub tables_read: BTreeMap<TableId, Arc<Table>>,
+    /// What `now()` stands for, once a statement has run.
+    pub began_micros: Arc<OnceLock<i64>>,
     /// How many statements the gateway has run in it.
     pub statements_run: usize,
     /// The last of those statements that made a write.
@@ -58,6 +63,7 @@ impl Transaction {
             writes: Default::default(),
             pinned: None,
             tables_read: BTreeMap::new(),
+            began_micros: Arc::default(),
             statements_run: 0,
             last_write: None,
             settings_before: settings.clone(),

@@ -158,6 +158,7 @@ fn refusal(Error { code, message }: Error) -> Failure {
     let status = match code {
         Code::Conflict => 409,
         Code::Overloaded => 429,
+        Code::InDoubt => 500,
         _ if code.is_retryable() => 503,
         _ => 400,
     };

@@ -100,8 +100,8 @@ pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, locate, parameter_count, query_keyword, quoted, quoted_name, statements,
-    token_places, words,
+    LONG_TEXT_BYTES, bind, locate, mentions, parameter_count, query_keyword, quoted, quoted_name,
+    statements, token_places, with_statement_time, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

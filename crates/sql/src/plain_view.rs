@@ -3,7 +3,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use datafusion::{error::Result, sql::sqlparser::ast};
+use datafusion::{
+    error::Result,
+    sql::sqlparser::{
+        ast,
+        tokenizer::{Span, Token},
+    },
+};
 use tallyfold_model::{Catalog, PlainView, ViewId};
 
 use crate::{
@@ -12,6 +18,7 @@ use crate::{
     error::{bad_sql, unsupported},
     planner::typed,
     syntax::{self, name_of, shown_name},
+    text::STATEMENT_TIME,
 };
 
 /// Checks that the view could be read now, and that its columns have different names.
@@ -27,6 +34,10 @@ pub(crate) fn create(
     }
     let name = relation_name(&create.name)?;
     let mut select = syntax::sql_of(&create.query);
+
+    if words_of(&select)?.contains(STATEMENT_TIME) {
+        return Err(unsupported(format!("a view cannot use \"{STATEMENT_TIME}\"; use now()")));
+    }
 
     // The query is planned with the view in place, so that a cycle among views shows.
     let mut with_view = catalog.clone();
@@ -58,4 +69,13 @@ pub(crate) fn create(
         or_replace: create.or_replace,
         if_not_exists: create.if_not_exists,
     })
+}
+
+/// All the names and keywords in a text.
+fn words_of(select: &str) -> Result<BTreeSet<String>> {
+    let word = |token: Token| match token {
+        Token::Word(word) => Some(name_of(&word.into_ident(Span::empty()))),
+        _ => None,
+    };
+    Ok(syntax::tokenize(select)?.into_iter().filter_map(|it| word(it.token)).collect())
 }

@@ -14,6 +14,8 @@ use crate::{error_of, syntax};
 pub const LONG_TEXT_BYTES: usize = 16 << 10;
 /// More than any statement has that a connection runs by itself, such as `SET`.
 const MOST_WORDS: usize = 2048;
+/// The one reading of the clock that moves within a transaction.
+pub(crate) const STATEMENT_TIME: &str = "statement_timestamp";
 
 /// The tokens other than spaces and comments, and the bytes that each is made of.
 pub(crate) fn tokens(sql: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
@@ -126,6 +128,34 @@ pub fn bind(sql: &str, expressions: &[String]) -> Result<String> {
         }
     }
     Ok(bound + &sql[copied..])
+}
+
+/// The text of a statement that comes so long after its transaction began, which is what `now()`
+/// gives. Each `statement_timestamp()` in it is given its value as an argument.
+pub fn with_statement_time(sql: String, since_micros: i64) -> Result<String> {
+    // What `CREATE` keeps must not hold the time of one statement.
+    if !mentions(&sql, STATEMENT_TIME) || words(&sql)?.first().is_some_and(|verb| verb == "create")
+    {
+        return Ok(sql);
+    }
+    let tokens = Vec::from_iter(tokens(&sql)?);
+    let (mut timed, mut copied) = (String::new(), 0);
+    for call in tokens.windows(3) {
+        if let [(Token::Word(name), _), (Token::LParen, _), (Token::RParen, closing)] = call
+            && name.value.eq_ignore_ascii_case(STATEMENT_TIME)
+        {
+            timed += &sql[copied..closing.start];
+            timed += &format!("now() + INTERVAL '{since_micros} microseconds'");
+            copied = closing.start;
+        }
+    }
+    Ok(timed + &sql[copied..])
+}
+
+/// Whether a text has this word, if only in a constant or a comment. This needs no tokens.
+pub fn mentions(sql: &str, word: &str) -> bool {
+    let mut words = sql.as_bytes().split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+    words.any(|found| found.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// An error's message without its place, and how many characters of `original` lie before that

@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream::{self, BoxStream}};
+use futures::{
+    FutureExt, Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tallyfold_host::aside;
@@ -25,7 +28,10 @@ use tallyfold_summary::Bound;
 use tokio::{task::yield_now, time::Instant};
 
 use self::sliced::SlicedRows;
-use crate::{ask::{QUICK_PIECE_BYTES, in_pieces}, encoded};
+use crate::{
+    ask::{QUICK_PIECE_BYTES, in_pieces},
+    encoded,
+};
 
 /// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
 pub fn answer(

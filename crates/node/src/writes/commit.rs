@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
-use tallyfold_model::{Code, Error, Result, Snapshot};
+use tallyfold_model::{Code, Result, Snapshot};
 use tallyfold_query::{Question, authorize_step};
 
 use super::{PendingRows, Writes};
@@ -29,10 +29,7 @@ impl Front {
                         return Err(error);
                     }
                 }
-                Err(error) if error.code.is_retryable() || error.code == Code::Internal => {
-                    return Err(Error::in_doubt(error.message));
-                }
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.at_commit()),
             }
         }
     }

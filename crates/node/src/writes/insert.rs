@@ -29,6 +29,7 @@ const QUICK_BYTES: usize = 64 << 10;
 impl Front {
     /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
     pub async fn table_to_write(&self, name: &str, question: &Question) -> Result<Arc<Table>> {
+        question.require_writable()?;
         question.rights.require(Right::Write)?;
         let committed = before(question.deadline(), self.catalog()).await?;
         table_to_write(&*question.catalog(committed)?, name).cloned()

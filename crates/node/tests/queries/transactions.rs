@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("staged_rows_follow_their_partition", || moved().boxed_local()),
     ("staged_rows_are_copied_again_or_the_commit_fails", || wiped().boxed_local()),
     ("a_dropped_table_is_kept_for_its_grace_period", || purged().boxed_local()),
+    ("a_lone_change_that_may_yet_commit_is_not_called_retryable", || hurried().boxed_local()),
 ];
 
 /// So many nodes that the replicas of some partitions are no gateways.
@@ -119,5 +120,23 @@ async fn purged() -> Result<()> {
     let late = cluster.ask("UNDROP TABLE t", None).await;
     ensure!(late.is_err_and(|error| error.code == Code::UnknownTable));
     ensure!(shard_bytes() < bytes_before / 4, "{} bytes", shard_bytes());
+    Ok(())
+}
+
+/// The timeouts rise through the time that a commit takes.
+async fn hurried() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let mut were_in_doubt = 0;
+    for timeout_ms in (0..200).step_by(5) {
+        let sql = format!("CREATE TABLE t{timeout_ms} (n INT)");
+        let question =
+            Question { timeout: Duration::from_millis(timeout_ms), ..Question::new(sql) };
+        let Err(error) = cluster.put(question).await else { continue };
+        sleep(Duration::from_secs(1)).await;
+        let exists = cluster.ask(&format!("SELECT n FROM t{timeout_ms}"), None).await.is_ok();
+        ensure!(error.code == Code::InDoubt || !exists, "it took effect after {error}");
+        were_in_doubt += u32::from(exists);
+    }
+    ensure!(were_in_doubt > 0, "no timeout fell within a commit");
     Ok(())
 }

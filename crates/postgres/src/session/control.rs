@@ -19,6 +19,11 @@ impl Session {
         self.transaction.status
     }
 
+    /// Whether it has begun a transaction, or has written in one that no Sync has ended yet.
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_explicit() || !self.transaction.writes.is_empty()
+    }
+
     /// Commits the transaction if it is implicit. The request that it began in has ended well.
     pub async fn end_request(&mut self, link: &mut Link) -> Result<()> {
         if self.transaction.is_explicit() {
@@ -68,10 +73,10 @@ impl Session {
     }
 
     /// Runs the words that follow `SET`.
-    pub(super) fn set(&mut self, words: &[&str]) -> Result<Option<Report>> {
+    pub(super) fn set(&mut self, words: &[&str]) -> Result<()> {
         let was_read_only = self.settings.is_read_only();
         let isolation = self.settings.isolation();
-        let warning = self.settings.set(words)?;
+        self.settings.set(words)?;
         if isolation != self.settings.isolation() && self.transaction.is_under_way() {
             let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
             return Err(Report::error("25001", message));
@@ -80,7 +85,7 @@ impl Session {
             let message = "transaction read-write mode must be set before any query";
             return Err(Report::error("25001", message));
         }
-        Ok(warning)
+        Ok(())
     }
 
     /// `prefix` is what the names of the settings begin with.
@@ -130,6 +135,8 @@ impl Session {
         self.transaction.status = TransactionStatus::Idle;
         if !self.transaction.writes.is_empty() {
             self.commit_writes(link, lone_write).await?;
+            // A cancel was too late for the commit, and its error would say that nothing took effect.
+            self.cancel.forget();
         }
         self.transaction = Transaction::implicit(&mut self.settings);
         Ok(())

@@ -30,7 +30,6 @@ impl Session {
         columns: &[String],
         options: CopyOptions,
     ) -> Result<u64> {
-        self.require_writable("COPY FROM")?;
         let question = self.question(sql).await?;
         let front = &self.door.front;
         let table = self.cancel.or(link, front.table_to_write(table, &question)).await??;

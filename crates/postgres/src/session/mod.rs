@@ -26,7 +26,7 @@ use crate::{
 };
 
 const PROTOCOL: &str = "postgres";
-/// The first words of the statements that a read-only transaction refuses.
+/// The first words of the statements that write.
 const WRITING_VERBS: &[&str] =
     &["insert", "delete", "truncate", "create", "alter", "drop", "undrop"];
 
@@ -108,19 +108,17 @@ impl Session {
         }
         let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
         if is_write {
-            self.require_writable(&tag_of(&words))?;
             self.transaction.last_write = Some(sql.into());
         }
         let (answer, notice) = self.ask(link, sql, original).await?;
-        Ok(match (answer.rows_affected, tag_of(&words)) {
-            _ if !answer.columns.is_empty() => {
-                Rows::of(answer.columns, answer.rows, answer.cached).with(notice)
-            }
+        let rows = match (answer.rows_affected, tag_of(&words)) {
+            _ if !answer.columns.is_empty() => Rows::of(answer.columns, answer.rows, answer.cached),
             // The zero stands where PostgreSQL once had the new row's oid.
             (Some(count), tag) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
             (Some(count), tag) => Rows::none(&format!("{tag} {count}")),
             (None, tag) => Rows::none(&tag),
-        })
+        };
+        Ok(rows.with(notice))
     }
 
     /// Boxed, since [`Self::run`] calls it.
@@ -140,7 +138,8 @@ impl Session {
         original: &str,
     ) -> Result<(Answer, Option<Report>)> {
         let is_looping = self.cadence.note_query();
-        let question = Question { is_looping, ..self.question(sql).await? };
+        let began_micros = Some(self.transaction.began_micros.clone());
+        let question = Question { is_looping, began_micros, ..self.question(sql).await? };
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
         let asking = cancel.or(link, door.front.ask_in(&mut transaction.writes, question, caller));
@@ -154,22 +153,13 @@ impl Session {
             self.transaction.pinned.get_or_insert(answer.snapshot);
             self.transaction.tables_read.extend(answer.tables.iter().map(|it| (it.id, it.clone())));
         }
-        if answer.columns.is_empty() {
-            return Ok((answer, None));
-        }
-        let is_wanted =
-            |it: &Report| it.severity == Severity::Warning || self.settings.wants_notices();
+        let has_rows = !answer.columns.is_empty();
+        let is_wanted = |it: &Report| {
+            it.severity == Severity::Warning || has_rows && self.settings.wants_notices()
+        };
         let notice = facts.as_ref().map(notice).filter(is_wanted);
-        self.last = facts.or(self.last.take());
+        self.last = facts.filter(|_| has_rows).or(self.last.take());
         Ok((answer, notice))
-    }
-
-    fn require_writable(&self, statement: &str) -> Result<()> {
-        if self.settings.is_read_only() {
-            let message = format!("cannot execute {statement} in a read-only transaction");
-            return Err(Report::error("25006", message));
-        }
-        Ok(())
     }
 
     /// The columns that [`Self::run`] would give.
@@ -221,7 +211,7 @@ impl Session {
     /// `None` if the statement is for the gateway.
     fn command(&mut self, words: &[&str]) -> Result<Option<Rows>> {
         Ok(Some(match words {
-            ["set", rest @ ..] => Rows::none("SET").with(self.set(rest)?),
+            ["set", rest @ ..] => self.set(rest).map(|()| Rows::none("SET"))?,
             ["reset", "all"] => {
                 self.settings.reset_all();
                 Rows::none("RESET")
@@ -257,7 +247,10 @@ impl Session {
             }
             ["fetch", rest @ ..] => self.fetch(rest)?,
             ["close", name] => self.close_cursor(name)?,
-            [word @ ("discard" | "unlisten"), _, ..] => Rows::none(&word.to_uppercase()),
+            // A session has none of these.
+            ["discard", "plans" | "sequences" | "temp" | "temporary"] | ["unlisten", _] => {
+                Rows::none(&words[0].to_uppercase())
+            }
             _ => return Ok(None),
         }))
     }
@@ -289,6 +282,10 @@ fn notice(facts: &Facts) -> Report {
     let mut bounds = facts.text(Fact::Bounds);
     bounds.extend(facts.given_up().map(|amount| format!("; {amount} have been given up")));
     match facts.shortfall() {
+        None if facts.given_up().is_some() => Report {
+            detail: Some(facts.text(Fact::GivenUp)),
+            ..Report::warning(format!("snapshot {snapshot}, complete; {bounds}"))
+        },
         None => Report::new(
             Severity::Notice,
             "00000",

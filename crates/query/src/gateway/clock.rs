@@ -2,7 +2,8 @@
 //!
 //! It only has to lie between a statement's arrival and its answer. So the statements that wait for
 //! the ledger together share one reading of the clock. Those with the same text then have the same
-//! plan, even if their window slides, and one run answers them all.
+//! plan, even if their window slides, and one run answers them all. The later statements of a
+//! transaction keep the reading of its first.
 
 use parking_lot::Mutex;
 use tallyfold_host::Host;

@@ -3,30 +3,11 @@
 use std::time::Duration;
 
 use tallyfold_ledger::{AlterTable, Step};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sql::Statement;
 
-use super::{Question, Shared};
-
-impl Shared {
-    /// Gives the snapshot after the statement, and its step if that is left to the client's transaction.
-    pub(super) async fn run_ddl(
-        &self,
-        statement: &Statement,
-        catalog: &Catalog,
-        question: &Question,
-    ) -> Result<(Snapshot, Option<Step>)> {
-        match step_of(statement, catalog, self.ledger.undrop_grace())? {
-            Some(step) if question.transaction.is_none() => {
-                Ok((self.ledger.transact(step.into()).await?, None))
-            }
-            step => Ok((self.ledger.applied().max(catalog.version), step)),
-        }
-    }
-}
-
 /// What a statement does to this catalog. `IF EXISTS` and `IF NOT EXISTS` may make that nothing.
-fn step_of(
+pub fn step_of(
     statement: &Statement,
     catalog: &Catalog,
     undrop_grace: Duration,

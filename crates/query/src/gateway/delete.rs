@@ -13,7 +13,7 @@ use super::{Answer, statement::Statement};
 use crate::predicate::{mismatch, predicate_of};
 
 pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> Result<Answer> {
-    let Statement { gateway, question, catalog, session, stats, .. } = statement;
+    let Statement { question, catalog, session, stats, .. } = statement;
     let table = &catalog.tables[&table];
     let name = table.spec.name.clone();
     let earlier = question.transaction.clone().unwrap_or_default();
@@ -36,18 +36,15 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
     }
     let tables = Vec::from_iter(count.is_some().then(|| table.clone()));
     // Taken before the count, since a transaction may hold its commit to this snapshot.
-    let mut snapshot = statement.newest();
+    let snapshot = statement.newest();
     let (removal, rows_affected) = match count {
         Some(count) => count_rows(statement, table, &count, &earlier).await?,
         None => (Removal::Rows(None), None),
     };
-    let mut uncommitted = match removal {
+    let uncommitted = match removal {
         Removal::Nothing => None,
         Removal::Rows(predicate) => Some(Step::Delete { id: table.id, name, predicate }),
     };
-    if let Some(step) = uncommitted.take_if(|_| question.transaction.is_none()) {
-        snapshot = gateway.ledger.transact(step.into()).await?;
-    }
     let answer = Answer::without_rows(snapshot, session.to_string(), stats.clone());
     Ok(Answer { uncommitted, rows_affected, tables, ..answer })
 }

@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Table, Uncommitted};
 use tallyfold_sql::{PlannedQuery, encode_rows};
 
@@ -46,9 +47,12 @@ impl Statement<'_> {
         };
         let first_tables = query.fragments.iter().map(|fragment| fragment.table);
         let mut catalog = None;
+        let unwritten = Transaction::default();
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
             let table = &self.catalog.tables[&id];
             let name = &table.spec.name;
+            // A look back shows that snapshot's rows, with NULL in the columns that were added since.
+            let transaction = if self.question.as_of.is_some() { &unwritten } else { transaction };
             let is_truncated = transaction.deletions(id).any(|predicate| predicate.is_none());
             if !is_truncated && transaction.deletions(id).next().is_some() {
                 let message =
@@ -57,7 +61,10 @@ impl Statement<'_> {
             }
             let committed_width = (!is_truncated).then(|| self.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
-                let rows = encode_rows(&own_rows.of(table).await?)?;
+                let rows = encode_rows(&match transaction.has_inserted(id) {
+                    true => own_rows.of(table).await?,
+                    false => RecordBatch::new_empty(table.spec.arrow_schema()),
+                })?;
                 let catalog = catalog.get_or_insert_with(|| Catalog::clone(&self.catalog));
                 catalog.uncommitted.insert(id, Arc::new(Uncommitted { committed_width, rows }));
             }

@@ -1,6 +1,9 @@
 //! What a client asks and is told, whatever protocol carries it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
@@ -42,6 +45,10 @@ pub struct Question {
     pub rights: Rights,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
     pub transaction: Option<Transaction>,
+    /// What `now()` stands for throughout that transaction. Its first statement sets it.
+    pub began_micros: Option<Arc<OnceLock<i64>>>,
+    /// Whether that transaction must change nothing.
+    pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
     pub own_rows: Option<Arc<dyn OwnRows>>,
 }
@@ -60,6 +67,17 @@ impl Question {
             None => committed,
         };
         Ok(self.rights.visible(catalog))
+    }
+
+    /// What `now()` stands for, if this is the time.
+    pub fn now_micros(&self, clock_micros: i64) -> i64 {
+        self.began_micros.as_ref().map_or(clock_micros, |began| *began.get_or_init(|| clock_micros))
+    }
+
+    /// Fails if it is part of a read-only transaction.
+    pub fn require_writable(&self) -> Result<()> {
+        let refusal = || Error::new(Code::Forbidden, Error::READ_ONLY);
+        (!self.is_read_only).then_some(()).ok_or_else(refusal)
     }
 
     pub(crate) fn may_cache(&self) -> bool {
@@ -85,6 +103,8 @@ impl Question {
             is_looping: false,
             rights: Rights::ALL,
             transaction: None,
+            began_micros: None,
+            is_read_only: false,
             own_rows: None,
         }
     }

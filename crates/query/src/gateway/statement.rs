@@ -4,6 +4,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::{
@@ -94,7 +95,7 @@ impl<'a> Statement<'a> {
         }
         Ok(Self {
             required: heard.max(catalog.version).max(session.snapshot),
-            now_micros: gateway.clock.read_since(arrival, &gateway.tree.host),
+            now_micros: question.now_micros(gateway.clock.read_since(arrival, &gateway.tree.host)),
             gateway,
             question,
             session,
@@ -137,13 +138,16 @@ impl<'a> Statement<'a> {
         let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.question.cache);
         let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
         let planned = outcome.map_err(|_| self.question.too_late())??;
+        if matches!(planned, Planned::Change(_)) {
+            self.question.require_writable()?;
+        }
         authorize(&self.question.rights, &planned)?;
         Ok(planned)
     }
 
     pub async fn execute(mut self, planned: Planned) -> Result<Answer> {
         let session = self.session.clone();
-        let answer = match planned {
+        let mut answer = match planned {
             Planned::Query(query) => return self.run(&query).await,
             Planned::Explain(query, explanation) => {
                 let run = self.start(&query)?;
@@ -160,14 +164,25 @@ impl<'a> Statement<'a> {
                 deleting.await.map_err(|_| self.question.too_late())??
             }
             Planned::Change(change) => {
-                let changing = self.gateway.run_ddl(&change, &self.catalog, self.question);
-                let outcome = timeout_at(self.deadline, Box::pin(changing)).await;
-                let (snapshot, uncommitted) = outcome.map_err(|_| self.question.too_late())??;
+                let grace = self.gateway.ledger.undrop_grace();
+                let uncommitted = super::ddl::step_of(&change, &self.catalog, grace)?;
                 let stats = self.stats.clone();
-                Answer { uncommitted, ..Answer::without_rows(snapshot, session.to_string(), stats) }
+                Answer {
+                    uncommitted,
+                    ..Answer::without_rows(self.newest(), session.to_string(), stats)
+                }
             }
         };
+        if let Some(step) = answer.uncommitted.take_if(|_| self.question.transaction.is_none()) {
+            answer.snapshot = Box::pin(self.commit(step.into())).await?;
+        }
         Ok(self.hand_over(answer))
+    }
+
+    /// Commits a change that is a transaction by itself. After any error but `InDoubt`, it never will.
+    async fn commit(&self, change: Transaction) -> Result<Snapshot> {
+        let outcome = timeout_at(self.deadline, self.gateway.ledger.transact(change)).await;
+        outcome.unwrap_or_else(|_| Err(self.question.too_late())).map_err(Error::at_commit)
     }
 
     /// Answers a query from the tables, at the newest snapshot.

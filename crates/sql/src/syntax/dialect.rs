@@ -111,6 +111,10 @@ fn check_query(query: &Query) -> Result<()> {
     if query.with.as_ref().is_some_and(|with| with.recursive) {
         return Err(unsupported("WITH \"RECURSIVE\" is not supported"));
     }
+    if !query.locks.is_empty() {
+        let advice = "use BEGIN ISOLATION LEVEL SERIALIZABLE, and try again after 40001";
+        return Err(unsupported(format!("\"FOR\" cannot lock rows here; {advice}")));
+    }
     let mut bodies = vec![&*query.body];
     while let Some(body) = bodies.pop() {
         match body {
@@ -226,9 +230,17 @@ fn respell(expr: Expr) -> Result<Expr> {
             return Err(unsupported("\"SIMILAR\" TO is not supported; use LIKE or ~"));
         }
         Expr::Tuple(values) => call("struct", values),
+        Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
         Expr::Function(function) => Expr::Function(checked(function)?),
         other => other,
     })
+}
+
+/// The value that [`crate::with_statement_time`] has put into a call.
+fn statement_time(function: &ast::Function) -> Option<&Expr> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(time))] = &list.args[..] else { return None };
+    (parts_of(&function.name).last()? == crate::text::STATEMENT_TIME).then_some(time)
 }
 
 /// Whether the step picks from an array. A text in brackets names a field of a record.

@@ -58,15 +58,18 @@ pub enum Fact {
     Missing,
     /// What its columns promise.
     Bounds,
+    /// What has been given up of its tables.
+    GivenUp,
 }
 
 impl Fact {
     /// Each, with the function that gives it and that function's type.
-    pub const ALL: [(Self, &str, &str); 4] = [
+    pub const ALL: [(Self, &str, &str); 5] = [
         (Self::Snapshot, "tallyfold_snapshot", "BIGINT"),
         (Self::Complete, "tallyfold_complete", "BOOLEAN"),
         (Self::Missing, "tallyfold_missing", "TEXT"),
         (Self::Bounds, "tallyfold_bounds", "TEXT"),
+        (Self::GivenUp, "tallyfold_given_up", "TEXT"),
     ];
 }
 

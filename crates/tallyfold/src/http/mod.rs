@@ -19,6 +19,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use axum::{
     RequestExt, Router,
     extract::{MatchedPath, RawPathParams, Request, State},
+    http::Method,
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post, put},
@@ -103,6 +104,11 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
         let table = parameters.iter().flatten().find(|&(name, _)| name == "table");
         let table = table.map(|(_, table)| table);
         match access::admit(&app, &method, route, table, request.headers()).await {
+            Ok(_) if has_unknown_parameters(&method, route, uri.query()) => {
+                let why =
+                    Failure::new(Code::BadRequest, format!("{method} {route} takes no parameters"));
+                return body::decline(request, why).await.into_response();
+            }
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
@@ -117,6 +123,18 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
     };
     app.metrics.observe(route, response.status(), began.elapsed());
     response
+}
+
+/// A parameter that is ignored would make a request do what was not asked. The handlers that take
+/// some are listed here, and refuse all others by themselves.
+fn has_unknown_parameters(method: &Method, route: &str, query: Option<&str>) -> bool {
+    let takes_some = matches!(
+        (method.as_str(), route),
+        ("GET", "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets")
+            | ("GET" | "PUT", "/v1/tables/{table}/batches/{producer}/{seq}")
+            | ("PUT", "/v1/restore/{table}/{producer}/{seq}")
+    );
+    route.starts_with("/v1/") && !takes_some && query.is_some_and(|query| !query.is_empty())
 }
 
 /// `otherwise` says what it means if the time runs out.

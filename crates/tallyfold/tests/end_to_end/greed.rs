@@ -1,7 +1,11 @@
 //! Statements that ask for too much. How soon they end is measured by `tallyfold bench --greedy`.
 #![cfg(target_os = "linux")]
 
-use std::{io::{Read, Write}, net::TcpStream, path::Path};
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    path::Path,
+};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -228,7 +232,8 @@ fn a_row_that_swells_as_json_is_written_only_as_fast_as_it_is_read() {
     let body = json!({"sql": "SELECT repeat(chr(1), 20000000)", "timeout_ms": 600_000}).to_string();
     let before_kib = peak_kib();
     let mut client = TcpStream::connect(node.http).unwrap();
-    write!(client, "POST /v1/query HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    write!(client, "POST /v1/query HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+        .unwrap();
     let mut status = [0; 12];
     client.read_exact(&mut status).unwrap();
     assert_eq!(&status, b"HTTP/1.1 200");

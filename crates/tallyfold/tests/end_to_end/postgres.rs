@@ -1,5 +1,6 @@
 //! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
 
+mod sessions;
 mod transactions;
 
 use std::{
@@ -23,7 +24,7 @@ const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 200000) a, genera
 /// Its last row fails, after megabytes of others.
 const BREAKS: &str = "SELECT repeat('x', 100), 1 / (n - 50000) FROM generate_series(1, 50000) n";
 
-struct Client<S> {
+pub struct Client<S> {
     socket: S,
     key: Vec<u8>,
 }
@@ -33,7 +34,7 @@ impl Client<TcpStream> {
         Self { socket: TcpStream::connect(cluster.node(0).pg).unwrap(), key: Vec::new() }
     }
 
-    fn ready(cluster: &Cluster) -> Self {
+    pub fn ready(cluster: &Cluster) -> Self {
         Self::ready_at(cluster, 0)
     }
 
@@ -87,7 +88,7 @@ impl<S: Read + Write> Client<S> {
         heard.join(" ")
     }
 
-    fn ask(&mut self, sql: &str) -> String {
+    pub fn ask(&mut self, sql: &str) -> String {
         self.say(b'Q', format!("{sql}\0")).hear()
     }
 }

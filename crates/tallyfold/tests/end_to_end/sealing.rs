@@ -79,4 +79,11 @@ async fn lost_batches_are_listed_and_given_up_only_when_their_number_is_confirme
     let shown = text(&cluster.run(&["sql"], b"SELECT sum(n) FROM t").stdout);
     assert!(shown.contains("without 10 rows that were lost and given up"), "{shown}");
     assert!(!cluster.put(0, 3, &csv(3)).await.unwrap().duplicate);
+
+    // No setting hides the warning, and a statement without rows gets it too.
+    let mut client = crate::postgres::Client::ready(&cluster);
+    client.ask("SET client_min_messages = warning; CREATE TABLE totals (n BIGINT)");
+    assert_eq!(client.ask("SELECT count(*) FROM t"), "T N 2 C Z");
+    assert_eq!(client.ask("INSERT INTO totals SELECT count(*) FROM t"), "N C Z");
+    assert!(client.ask("SELECT tallyfold_given_up() FROM t").contains(r#""batches":"#));
 }

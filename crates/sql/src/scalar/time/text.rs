@@ -15,7 +15,7 @@ use crate::scalar::Evaluated;
 /// The parts of `2027-01-31 23:30:00.5+01`.
 struct Written {
     midnight: i64,
-    time_of_day: i64,
+    time_of_day: Option<i64>,
     zone: Option<Zone>,
 }
 
@@ -23,16 +23,20 @@ impl Written {
     fn parse(text: &str) -> Option<Self> {
         let before_christ = text.strip_suffix(" BC").or_else(|| text.strip_suffix(" bc"));
         let text = before_christ.unwrap_or(text);
-        let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
-        let (time_of_day, zone) = match rest.trim_start() {
-            "" => (0, None),
-            rest => time_and_zone(rest)?,
+        let (date, rest) = text.split_at(text.find([' ', 'T', 't', '+']).unwrap_or(text.len()));
+        let (time_of_day, zone) = match rest.strip_prefix(['T', 't']).unwrap_or(rest).trim_start() {
+            "" => (None, None),
+            // JDBC sends a date with its zone.
+            zone if !rest.starts_with(['T', 't']) && !zone.starts_with(char::is_numeric) => {
+                (None, time_and_zone(&format!("00:00 {zone}"))?.1)
+            }
+            rest => time_and_zone(rest).map(|(time, zone)| (Some(time), zone))?,
         };
         Some(Self { midnight: midnight(date, before_christ.is_some())?, time_of_day, zone })
     }
 
     fn wall_clock(&self) -> Option<i64> {
-        calendar::timestamp((self.midnight + self.time_of_day).into()).ok()
+        calendar::timestamp((self.midnight + self.time_of_day.unwrap_or(0)).into()).ok()
     }
 }
 
@@ -56,7 +60,7 @@ pub(crate) fn parse_date(text: &str) -> Option<i32> {
 /// A `TIME`. A date and a zone are ignored.
 pub(crate) fn parse_time(text: &str) -> Option<i64> {
     match Written::parse(text) {
-        Some(written) if text.contains(':') => Some(written.time_of_day),
+        Some(written) if text.contains(':') => written.time_of_day,
         _ => Some(time_and_zone(text)?.0),
     }
 }

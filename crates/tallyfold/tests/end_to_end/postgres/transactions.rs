@@ -13,13 +13,13 @@ const NAMES: &str = "SELECT relname FROM pg_class WHERE relkind IN ('r', 'm') OR
 
 /// Sends each text as one message, and checks what comes back.
 #[track_caller]
-fn expect(client: &mut Client<TcpStream>, script: &[(&str, &str)]) {
+pub fn expect(client: &mut Client<TcpStream>, script: &[(&str, &str)]) {
     for (sql, heard) in script {
         assert_eq!(client.ask(sql), *heard, "{sql}");
     }
 }
 
-async fn with_one_row(nodes: usize) -> Cluster {
+pub async fn with_one_row(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes);
     cluster.ask("CREATE TABLE t (n INT)").await;
     cluster.put(0, 0, "n\n7\n").await.unwrap();

@@ -3,7 +3,10 @@
 use super::{Promise, Verdict, removals::is_refused_as};
 use crate::{
     client::{Answer, Failure, OnUnreachable},
-    faults::history::{Ask, Call, Expect, Fault, History, Visit, replies},
+    faults::{
+        history::Correction,
+        history::{Ask, Call, Expect, Fault, History, Visit, replies},
+    },
 };
 
 /// Checks every failure, and the service during every fault.
@@ -23,7 +26,12 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     // Whether a conflict or an erased snapshot is rightly refused depends on the removals.
     for call in history.corrections.iter().filter(|call| !is_refused_as(call, "conflict")) {
-        complain("a correction", call.visit, unexcused(history, call));
+        // A `DELETE` is not safe to repeat, so it says that it is in doubt where the others say 503.
+        let is_in_doubt =
+            matches!(call.sent, Correction::Delete(_)) && is_refused_as(call, "in_doubt");
+        let fault =
+            unexcused(history, call).filter(|_| !is_in_doubt || !may_fail(history, call.visit));
+        complain("a correction", call.visit, fault);
     }
     for call in history.corrected_asks.iter().filter(|call| !is_refused_as(call, "expired")) {
         complain("a query", call.visit, unexcused(history, call));
