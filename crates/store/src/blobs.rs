@@ -15,6 +15,9 @@ use tallyfold_host::Host;
 use tallyfold_model::{Error, Result};
 use tokio_util::sync::CancellationToken;
 
+/// The folder of blobs within a shard's.
+pub const SUMMARIES: &str = "summaries";
+
 /// A folder of blobs. Cheap to clone.
 #[derive(Clone)]
 pub struct Blobs {
@@ -34,7 +37,7 @@ impl Blobs {
     }
 
     pub(crate) fn of_shard(host: Host, shard_folder: &str, removed: CancellationToken) -> Self {
-        Self { host, folder: format!("{shard_folder}/summaries"), removed }
+        Self { host, folder: format!("{shard_folder}/{SUMMARIES}"), removed }
     }
 
     /// Whether the shard has been removed. If it comes back, it has another folder.

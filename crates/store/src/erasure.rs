@@ -6,18 +6,15 @@
 //! 1. Older batches that are still in the log are flushed.
 //! 2. Each older segment is searched. One that has removed rows is compacted, and searched again.
 //! 3. Replaced files are deleted, and the log is rewritten without its dead copies.
-//! 4. The name of a file, the *mark*, records how far the folder is clean.
+//! 4. The name of a file, the [mark](crate::mark), records how far the folder is clean.
 //!
 //! The ledger forgets a removal once every worker has its mark. So from then on nothing may enter a
-//! folder that is less clean than the mark says, which [`Erasure`] sees to. An operator may still copy
-//! old files in, so the mark lists the segments that it vouches for, and is void beside any other.
+//! folder that is less clean than the mark says, which [`Erasure`] sees to.
+//!
+//! A pass cannot end while an older batch is lacking, since that may yet arrive with removed rows.
+//! Meanwhile it erases what is there: it trims the copies in the log that it cannot flush.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io::ErrorKind,
-    ops::ControlFlow,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::Reader;
@@ -27,18 +24,11 @@ use crate::{
     Wanted,
     batch::{Batch, Position},
     folder::Folder,
-    holdings::Holdings,
-    log::{self, Place},
+    log::Place,
     removed::Removed,
-    segment::{Outline, Segment},
-    shipping::INCOMING_SUFFIX,
+    segment::Segment,
     source::Source,
 };
-
-/// The snapshot is in the name, where no flipped bit of data can reach it.
-const MARK_PREFIX: &str = "erased-";
-/// The contents are [fingerprints](Outline::fingerprint).
-const FINGERPRINT_BYTES: usize = size_of::<u64>();
 
 /// How far a copy of a shard has been erased. Whoever asks another for rows sends its own along.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,15 +60,6 @@ impl Erasure {
     }
 }
 
-/// The highest mark among the names of some files.
-pub fn last_mark(paths: &[String]) -> Snapshot {
-    paths.iter().filter_map(|path| mark_in(path)).max().unwrap_or_default()
-}
-
-fn mark_in(path: &str) -> Option<Snapshot> {
-    path.rsplit_once(MARK_PREFIX)?.1.parse().ok().map(Snapshot)
-}
-
 impl Folder {
     /// Searches segments until one has to be written anew, or none is left.
     pub fn vet_for_erasure(self: &Arc<Self>) -> Result<()> {
@@ -89,6 +70,31 @@ impl Folder {
             if !is_clean {
                 break;
             }
+        }
+        self.trim_log()
+    }
+
+    /// Puts trimmed copies in the place of those that a pass which is held up cannot flush.
+    fn trim_log(&self) -> Result<()> {
+        let untrimmed = self.holdings.lock().untrimmed_in_log();
+        for (batch, place) in untrimmed {
+            let holdings = self.holdings.lock();
+            let name = holdings.copy_name(&batch.id);
+            let through = batch.id.snapshot;
+            let span = Span { after: Snapshot(through.0.saturating_sub(1)), through };
+            let removed = holdings.removed_from(span, holdings.erasure_goal());
+            drop(holdings);
+            let copy = self.read_committed(&batch, &place)?;
+            let rows = removed.rows_left(&batch, &copy)?;
+            if (rows as usize) < Reader::new(&copy).row_count()? {
+                let trimmed = match rows {
+                    0 => removed.empty_copy()?,
+                    _ => removed.trimmed_copy(&batch, &copy)?,
+                };
+                self.append(&[(name, trimmed)])?;
+                self.holdings.lock().rewrites_ordered += 1;
+            }
+            self.holdings.lock().note_trimmed(&batch);
         }
         Ok(())
     }
@@ -130,63 +136,4 @@ impl Folder {
         }
         Ok(rows_left)
     }
-
-    /// Makes the mark catch up with the account. The trash must just have been emptied, and the
-    /// caller must hold the lock of [`Self::span_in_compaction`].
-    pub fn mark_erased(self: &Arc<Self>) -> Result<()> {
-        let holdings = self.holdings.lock();
-        let clean = holdings.erasure().clean;
-        if clean <= holdings.erasure.marked || !holdings.trash.is_empty() {
-            return Ok(());
-        }
-        let fingerprints = fingerprints_before(clean, &holdings);
-        let contents = Vec::from_iter(fingerprints.flat_map(u64::to_le_bytes));
-        drop(holdings);
-        self.tidy_log(true)?;
-        let host = &self.around.host;
-        let paths = host.list(&self.path)?.into_iter().map(|name| format!("{}/{name}", self.path));
-        let (marks, others): (Vec<_>, Vec<_>) = paths.partition(|path| path.contains(MARK_PREFIX));
-        let mut incoming = others.iter().filter(|path| path.ends_with(INCOMING_SUFFIX));
-        incoming.try_for_each(|path| self.delete(path))?;
-        self.sync_names()?;
-        let mark = self.mark_path(clean);
-        host.replace(&mark, &contents)?;
-        self.holdings.lock().erasure.marked = clean;
-        marks.iter().filter(|&path| *path != mark).try_for_each(|path| self.delete(path))
-    }
-
-    /// Adds a new segment to the mark's list, which must be done before it gets its name. The caller
-    /// must hold the lock of [`Self::span_in_compaction`].
-    pub fn vouch_for(&self, outline: &Outline) -> Result<()> {
-        let marked = self.holdings.lock().erasure.marked;
-        if marked <= outline.span.after {
-            return Ok(());
-        }
-        let mark = match self.around.host.open(&self.mark_path(marked)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            mark => mark?,
-        };
-        let end = mark.size()?.next_multiple_of(FINGERPRINT_BYTES as u64);
-        mark.write_at(end, &outline.fingerprint().to_le_bytes())?;
-        Ok(mark.sync()?)
-    }
-
-    /// Whether a mark lists all the segments that could have rows which it says are gone.
-    pub fn are_vouched_for(&self, marked: Snapshot, holdings: &Holdings) -> Result<bool> {
-        if marked == Snapshot::EMPTY {
-            return Ok(true);
-        }
-        let contents = log::read_whole(&*self.around.host.open(&self.mark_path(marked))?)?;
-        let listed = contents.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let listed = BTreeSet::from_iter(listed);
-        Ok(fingerprints_before(marked, holdings).all(|it| listed.contains(&it)))
-    }
-
-    fn mark_path(&self, marked: Snapshot) -> String {
-        format!("{}/{MARK_PREFIX}{marked}", self.path)
-    }
-}
-
-fn fingerprints_before(marked: Snapshot, holdings: &Holdings) -> impl Iterator<Item = u64> {
-    holdings.segments(Span::through(marked)).map(|segment| segment.outline.fingerprint())
 }

@@ -43,7 +43,10 @@ pub struct Surroundings {
 pub struct Folder {
     pub around: Arc<Surroundings>,
     pub shard: Shard,
+    /// Where new files are made.
     pub path: String,
+    /// Other folders of the shard that the start has found, whose files count like any others.
+    pub former_paths: Vec<String>,
     /// Held through an fsync, so only blocking jobs may take it, and before `holdings`.
     pub log: Mutex<Log>,
     /// Never held through I/O.
@@ -64,18 +67,39 @@ pub struct Selected {
 }
 
 impl Folder {
-    pub fn new(around: Arc<Surroundings>, shard: Shard, path: String) -> Self {
+    pub fn new(
+        around: Arc<Surroundings>,
+        shard: Shard,
+        path: String,
+        former_paths: Vec<String>,
+    ) -> Self {
         Self {
             around,
             shard,
             log: Mutex::new(Log::new(&path)),
             path,
+            former_paths,
             holdings: Mutex::default(),
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
             may_need_upkeep: Notify::new(),
             removed: CancellationToken::new(),
         }
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.former_paths.iter().chain([&self.path])
+    }
+
+    /// The paths of all the shard's files.
+    pub fn files(&self) -> Result<Vec<String>> {
+        let mut files = Vec::new();
+        for folder in self.paths() {
+            files.extend(
+                self.around.host.list(folder)?.iter().map(|name| format!("{folder}/{name}")),
+            );
+        }
+        Ok(files)
     }
 
     /// Makes copies durable, and takes along the entries that are not yet written.
@@ -237,27 +261,23 @@ impl Folder {
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {
         let bytes = place.read();
         if bytes.is_none() {
-            self.report(&place.file.path, |holdings| {
-                if holdings.copies().get(&name) == Some(place) {
-                    holdings.drop_copy(name);
-                }
-            });
+            self.report(&place.file.path, |holdings| holdings.set_copy_aside(name, place));
         }
         bytes
     }
 
-    /// Gives up a segment whose file or index is gone, and returns the error for its reader.
+    /// Sets aside a segment whose file or index cannot be read, and returns the error for its reader.
     pub fn lose(&self, segment: &Arc<Segment>) -> Error {
         if !self.holdings.lock().is_current(segment) {
             return self.overtaken();
         }
-        self.report(&segment.path, |holdings| holdings.lose(segment));
+        self.report(&segment.path, |holdings| holdings.set_aside(segment));
         self.damaged()
     }
 
-    /// Reads all of a segment, and reports what is damaged.
-    pub fn check_segment(&self, segment: &Arc<Segment>) {
-        let Ok(open) = segment.open(&self.around.host) else { return };
+    /// Reads all of a segment, and reports what is damaged. Says whether it got as far as trying.
+    pub fn check_segment(&self, segment: &Arc<Segment>) -> bool {
+        let Ok(open) = segment.open(&self.around.host) else { return false };
         match open.and_then(|open| open.check()) {
             None => drop(self.lose(segment)),
             Some((true, lost)) => {
@@ -265,6 +285,7 @@ impl Folder {
             }
             Some((false, _)) => {}
         }
+        true
     }
 
     /// Reads every copy in the log, reports what is damaged, and says how many bytes that was.
@@ -285,7 +306,7 @@ impl Folder {
 
     fn report(&self, path: &str, note: impl FnOnce(&mut Holdings)) {
         if !self.removed.is_cancelled() {
-            tracing::warn!(path, "a file is damaged or gone");
+            tracing::warn!(path, "a file is damaged, unreadable or gone");
             note(&mut self.holdings.lock());
             self.around.damage_found.notify_one();
             self.may_need_upkeep.notify_one();

@@ -11,6 +11,8 @@
 //! are then flushed to immutable `segment`s, which `compaction` merges in tiers. `holdings` is the
 //! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
 //!
+//! No file is deleted on a doubt. One that fails a read is set aside, and `review` tries it again.
+//!
 //! Rows that the ledger has `removed` are left out of every scan, until `erasure` has rewritten their files.
 //!
 //! This crate must not know about the network: others bring it entries, missing copies, and the
@@ -27,10 +29,13 @@ mod holdings;
 mod legacy;
 mod log;
 mod lull;
+mod mark;
 mod morsels;
+mod parity;
 mod reader;
 mod recovery;
 mod removed;
+mod review;
 mod segment;
 mod selection;
 mod shipping;

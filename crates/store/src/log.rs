@@ -5,7 +5,7 @@
 //! or a sync fails: after a failed fsync the kernel may have dropped the pages and report success
 //! the next time, so the log moves on to a new file.
 
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
@@ -63,6 +63,12 @@ impl Place {
             Record::Listing(_) => None,
         }
     }
+
+    /// Whether the disk refuses to give the bytes, which may be sound for all that is known.
+    pub fn is_refused(&self) -> bool {
+        let read = self.file.file.read_at(self.offset, self.length as usize);
+        read.is_err_and(|error| error.kind() != ErrorKind::UnexpectedEof)
+    }
 }
 
 enum Record<'a> {
@@ -105,23 +111,54 @@ impl<'a> Record<'a> {
     }
 }
 
-/// All of a file, with zeros where it cannot be read.
-pub fn read_whole(file: &dyn File) -> Result<Vec<u8>> {
+/// All of a file, with zeros where it cannot be read, and whether there is no such place.
+pub fn read_whole(file: &dyn File) -> Result<(Vec<u8>, bool)> {
     let mut bytes = vec![0; file.size()? as usize];
+    let mut is_complete = true;
     for (index, piece) in bytes.chunks_mut(PIECE_BYTES).enumerate() {
-        if let Ok(read) = file.read_at((index * PIECE_BYTES) as u64, piece.len()) {
-            piece.copy_from_slice(&read);
+        match file.read_at((index * PIECE_BYTES) as u64, piece.len()) {
+            Ok(read) => piece.copy_from_slice(&read),
+            Err(_) => is_complete = false,
         }
     }
-    Ok(bytes)
+    Ok((bytes, is_complete))
 }
 
-/// All that is sound in the files of earlier lives.
+/// All that is sound in a file of an earlier life.
 #[derive(Default)]
 pub struct Salvage {
     pub copies: Vec<(CopyName, Place)>,
     pub listings: Vec<Listing>,
     pub bytes: u64,
+    /// How many of its bytes are in no sound record.
+    pub skipped_bytes: usize,
+    /// Whether the disk refused to give some of those.
+    pub is_partly_unread: bool,
+}
+
+impl Salvage {
+    pub fn of(file: &Arc<LogFile>) -> Result<Self> {
+        let framing = Framing::new(&file.path, FORMAT);
+        let (bytes, is_complete) = read_whole(&*file.file)?;
+        let mut salvage =
+            Self { bytes: bytes.len() as u64, is_partly_unread: !is_complete, ..Self::default() };
+        let mut at = 0;
+        while at < bytes.len() {
+            let found = framing.payload(&bytes[at..], at as u64).map_err(|e| e.at(&file.path))?;
+            let length = found.map_or(1, |payload| OVERHEAD_BYTES + payload.len());
+            match found.and_then(|payload| Record::read(payload).ok()) {
+                Some(Record::Copy(name, _)) => {
+                    let place =
+                        Place { file: file.clone(), offset: at as u64, length: length as u32 };
+                    salvage.copies.push((name, place));
+                }
+                Some(Record::Listing(listing)) => salvage.listings.push(listing),
+                None => salvage.skipped_bytes += length,
+            }
+            at += length;
+        }
+        Ok(salvage)
+    }
 }
 
 pub struct Log {
@@ -137,37 +174,19 @@ impl Log {
     }
 
     /// Takes in a file of an earlier life.
-    pub fn recover(&mut self, host: &Host, path: String, salvage: &mut Salvage) -> Result<()> {
+    pub fn recover(&mut self, host: &Host, path: String) -> Result<Salvage> {
         let file = Arc::new(LogFile { file: host.open(&path)?, path });
         // A killed process leaves writes that can be read but are not yet durable. Should the sync
         // fail, they are still good to answer from, and `put` never acknowledges on their word.
         if let Err(error) = file.file.sync() {
             tracing::warn!(path = file.path, %error, "a log file cannot be synced");
         }
-        let framing = Framing::new(&file.path, FORMAT);
-        let bytes = read_whole(&*file.file)?;
-        let size = bytes.len();
-        let (mut at, mut skipped) = (0, 0);
-        while at < size {
-            let found = framing.payload(&bytes[at..], at as u64).map_err(|e| e.at(&file.path))?;
-            let length = found.map_or(1, |payload| OVERHEAD_BYTES + payload.len());
-            match found.and_then(|payload| Record::read(payload).ok()) {
-                Some(Record::Copy(name, _)) => {
-                    let place =
-                        Place { file: file.clone(), offset: at as u64, length: length as u32 };
-                    salvage.copies.push((name, place));
-                }
-                Some(Record::Listing(listing)) => salvage.listings.push(listing),
-                None => skipped += length,
-            }
-            at += length;
+        let salvage = Salvage::of(&file)?;
+        if let bytes @ 1.. = salvage.skipped_bytes {
+            tracing::warn!(path = file.path, bytes, "skipped torn, damaged or unreadable records");
         }
-        if skipped > 0 {
-            tracing::warn!(path = file.path, bytes = skipped, "skipped torn or damaged records");
-        }
-        salvage.bytes += size as u64;
         self.files.push(file);
-        Ok(())
+        Ok(salvage)
     }
 
     /// Appends records, and says where the copies lie. If there are any, all is synced.

@@ -4,6 +4,9 @@
 //! the log vouches for its own span of snapshots, and the cursor stops at the first span for which
 //! nothing does. The ledger supplies the rest. Of a segment only the outline is read, which is a few
 //! hundred bytes however much it holds.
+//!
+//! Nothing that may have the only copy of a batch is deleted here. A segment that cannot be read,
+//! overlaps another or has missed an erasure is set aside, and so is a log with bad records.
 
 use std::{
     cmp::Reverse,
@@ -13,22 +16,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use tallyfold_model::{PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_host::Host;
+use tallyfold_model::{PartitionId, Result, Shard, TableId};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
-    erasure,
+    blobs::SUMMARIES,
     folder::{Folder, Surroundings},
-    format, legacy,
-    log::{self, Salvage},
-    segment::{self, OpenSegment, Segment},
-    shipping::INCOMING_SUFFIX,
+    format, legacy, log, mark, parity,
+    segment::{self, OpenSegment, Segment, SegmentWriter},
     upkeep::do_chores,
 };
 
 pub const ROOT: &str = "shards";
 
-/// A shard that is removed and comes back gets a new folder, since the old may still be going.
+/// A shard that is removed and comes back gets a new folder, since the old may still be going. A
+/// start cannot tell such a remnant from a folder that an operator has put back, so it takes in both.
 pub fn folder_path(shard: Shard, generation: u64) -> String {
     format!("{ROOT}/{}-{}-{generation}", shard.table, shard.partition)
 }
@@ -88,16 +91,15 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
         around.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
     found.retain(|&(generation, _)| generation != format::MARKER_GENERATION);
     found.sort_unstable();
-    let mut newest = BTreeMap::new();
+    let mut paths = BTreeMap::<Shard, Vec<String>>::new();
     for &(generation, shard) in &found {
-        if let Some(removed) = newest.insert(shard, folder_path(shard, generation)) {
-            // Should this fail, the next start tries again.
-            let _ = around.host.remove(&removed);
-        }
+        paths.entry(shard).or_default().push(folder_path(shard, generation));
     }
-    let folders = newest
-        .into_iter()
-        .map(|(shard, path)| Arc::new(Folder::new(around.clone(), shard, path)).recover());
+    let folders = paths.into_iter().map(|(shard, mut former)| {
+        let path = former.pop().expect("a shard was found by a folder");
+        former.retain(|path| !delete_if_spent(&around.host, path));
+        Arc::new(Folder::new(around.clone(), shard, path, former)).recover()
+    });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
     match marked {
         Err(error) if folders.iter().any(|it| !it.legacy_paths.is_empty()) => return Err(error),
@@ -108,49 +110,83 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
     Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
 }
 
+/// Deletes from a shard's former folder what can be had again, and the folder if that is all it has.
+fn delete_if_spent(host: &Host, folder: &str) -> bool {
+    let Ok(names) = host.list(folder) else { return false };
+    // Should any of this fail, the next start tries again.
+    let _ = host.remove(&format!("{folder}/{SUMMARIES}"));
+    let has_rows = |name: &String| name.ends_with(log::SUFFIX) || name.contains(segment::SUFFIX);
+    !names.iter().any(has_rows) && host.remove(folder).is_ok()
+}
+
 impl Folder {
     fn recover(self: Arc<Self>) -> Result<Recovered> {
         let host = &self.around.host;
-        let paths = host.list(&self.path)?.into_iter().map(|name| format!("{}/{name}", self.path));
-        let (logs, others): (Vec<_>, Vec<_>) = paths.partition(|path| path.ends_with(log::SUFFIX));
-        let (mut salvage, log_files) = (Salvage::default(), logs.len() as u64);
+        let (logs, others): (Vec<_>, Vec<_>) =
+            self.files()?.into_iter().partition(|path| path.ends_with(log::SUFFIX));
+        let mut listings = Vec::new();
+        let mut log_bytes = 0;
         for path in logs {
-            self.log.lock().recover(host, path, &mut salvage)?;
+            let salvage = self.log.lock().recover(host, path.clone())?;
+            let mut holdings = self.holdings.lock();
+            salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
+            listings.extend(salvage.listings);
+            log_bytes += salvage.bytes + self.around.config.clutter_bytes();
+            if salvage.skipped_bytes > 0 {
+                let doubt = holdings.aside.logs.entry(path).or_default();
+                doubt.is_partly_unread = salvage.is_partly_unread;
+            }
         }
         // What this life says that it holds must outlast a power loss, as far as the disk allows.
-        if let Err(error) = host.sync_folder(&self.path) {
+        if let Err(error) = self.sync_names() {
             tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
         }
+        let marked = mark::last_mark(&others);
+        let vouchers = self.vouchers(marked);
         let mut holdings = self.holdings.lock();
-        let marked = erasure::last_mark(&others);
         holdings.erasure.restore(marked);
-        salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
-        let clutter_bytes = log_files * self.around.config.clutter_bytes();
-        holdings.dead_bytes = salvage.bytes - holdings.live_bytes() + clutter_bytes;
+        holdings.dead_bytes = log_bytes - holdings.live_bytes();
 
         let mut segments = Vec::new();
         let mut legacy_paths = Vec::new();
-        // A file that was being shipped here is left for its transfer to go on with.
-        let is_ours = |it: &String| it.contains(segment::SUFFIX) && !it.ends_with(INCOMING_SUFFIX);
-        for path in others.into_iter().filter(is_ours) {
-            if !path.ends_with(segment::SUFFIX) {
-                holdings.trash.push(path);
-            } else if let Some(open) = OpenSegment::open(host, &path)? {
-                let twins = twins(&open, holdings.copies().keys());
-                segments.push((open.has_its_length(), Segment::new(path, open.outline), twins));
-            } else if self.is_legacy(&path)? {
-                legacy_paths.push(path);
-            } else {
-                holdings.trash.push(path);
+        let paths =
+            Vec::from_iter(others.iter().filter_map(|it| Some((it, Segment::span_of(it)?))));
+        for &(path, span) in &paths {
+            match OpenSegment::open(host, path)? {
+                Some(open) if vouchers.cover(&open.outline) => {
+                    let twins = twins(&open, holdings.copies().keys());
+                    let has_its_length = open.has_its_length();
+                    segments.push((
+                        has_its_length,
+                        Segment::new(path.clone(), open.outline),
+                        twins,
+                    ));
+                }
+                None if self.is_legacy(path)? => legacy_paths.push(path.clone()),
+                _ => {
+                    tracing::warn!(
+                        path,
+                        "a segment is unreadable or has missed an erasure, and is set aside"
+                    );
+                    holdings.aside.add(path.clone(), span);
+                }
             }
         }
-        legacy_paths.sort_by_key(|path| first_snapshot(path));
+        // A draft has never stood for the files that it was made from. A file that was being shipped
+        // here is left for its transfer to go on with.
+        let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
+        let is_remnant = |path: &&String| {
+            path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
+                || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
+        };
+        holdings.trash.extend(others.iter().filter(is_remnant).cloned());
+        legacy_paths.sort_by_key(|path| Segment::span_of(path));
         segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
         let mut suspects = Vec::new();
         for (has_its_length, segment, twins) in segments {
             let span = segment.span();
             if holdings.segments(span).next().is_some() {
-                holdings.trash.push(segment.path);
+                holdings.aside.add(segment.path, span);
                 continue;
             }
             holdings.settle(segment);
@@ -159,13 +195,9 @@ impl Folder {
                 suspects.extend(holdings.segment_at(span.through).map(|s| (s.clone(), twins)));
             }
         }
-        if !self.are_vouched_for(marked, &holdings)? {
-            tracing::warn!(path = self.path, "a segment is older than the folder's last erasure");
-            holdings.erasure.restore(Snapshot::EMPTY);
-        }
-        salvage.listings.sort_by_key(|listing| listing.span);
+        listings.sort_by_key(|listing| listing.span);
         let mut listings_ahead = Vec::new();
-        for listing in salvage.listings {
+        for listing in listings {
             if !legacy_paths.is_empty() && listing.span.after > holdings.cursor() {
                 listings_ahead.push(listing.clone());
             }
@@ -181,22 +213,35 @@ impl Folder {
                 twins.into_iter().for_each(|name| holdings.drop_copy(name));
             }
         }
+        if let Err(error) = self.mend_mark() {
+            tracing::warn!(path = self.path, %error, "the mark of an erasure cannot be written");
+        }
         self.may_need_upkeep.notify_one();
         Ok(Recovered { folder: self, legacy_paths, listings_ahead })
     }
 
     fn is_legacy(&self, path: &str) -> Result<bool> {
-        Ok(legacy::index(path, &log::read_whole(&*self.around.host.open(path)?)?).is_some())
+        Ok(legacy::index(path, &log::read_whole(&*self.around.host.open(path)?)?.0).is_some())
     }
 
     fn move_to_log(&self, path: &str) -> Result<()> {
         // If the log still had all its batches, a flush may have taken its name since the start.
-        let file = match self.around.host.open(path) {
+        let (file, is_read) = match self.around.host.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            file => Bytes::from(log::read_whole(&*file?)?),
+            file => log::read_whole(&*file?)?,
         };
-        let Some(index) = legacy::index(path, &file) else { return Ok(()) };
+        let file = Bytes::from(file);
+        let Some(index) = legacy::index(path, &file) else {
+            let mut holdings = self.holdings.lock();
+            // Unless a flush has taken its name, it has ceased to be readable.
+            if let Some(span) = Segment::span_of(path).filter(|&it| !holdings.holds(it)) {
+                holdings.aside.add(path.into(), span);
+            }
+            return Ok(());
+        };
         let (listing, mut copies) = legacy::read(index, &file)?;
+        let span = listing.span;
+        let is_complete = is_read && copies.len() == listing.batches.len();
         // An earlier try may have flushed them already.
         let mut holdings = self.holdings.lock();
         let is_stored = |it: &&Batch| holdings.segment_at(it.id.snapshot).is_some();
@@ -206,7 +251,11 @@ impl Folder {
         holdings.learn(listing);
         drop(holdings);
         self.append(&copies)?;
-        self.delete(path)
+        if is_complete {
+            return self.delete(path);
+        }
+        self.holdings.lock().aside.add(path.into(), span);
+        Ok(())
     }
 }
 
@@ -217,9 +266,4 @@ fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> 
     let contents = (!likely.is_empty()).then(|| open.contents()).flatten();
     let batches = contents.iter().flat_map(|contents| &contents.listing.batches);
     batches.map(|batch| batch.id.copy_name()).filter(|name| likely.contains(name)).collect()
-}
-
-/// The snapshot after which a segment begins, as its name says.
-fn first_snapshot(path: &str) -> Option<u64> {
-    path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
 }

@@ -40,8 +40,6 @@ pub struct RemovalNews {
     pub schema: SchemaRef,
     /// It is called on the threads that scan.
     pub compile: CompilePredicate,
-    /// Whether the shard has other holders.
-    pub has_peers: bool,
 }
 
 /// A `DELETE` with a predicate, as one shard applies it.
@@ -142,12 +140,13 @@ impl Filter {
 /// For each row, whether a test is true of it.
 ///
 /// A `DELETE` fails if its predicate fails on a row, but it cannot try the rows that are saved while
-/// it commits. Such a row stays, since it must not make every later scan fail.
+/// it commits. Such a row stays, since it must not make every later scan fail. A failure that is not
+/// the fault of a value says nothing about the row, and fails the read.
 fn holds(test: &Expression, columns: &[ArrayRef], rows: usize) -> Result<BooleanArray> {
     match test.apply(columns.to_vec(), rows) {
         Ok(truths) if truths.null_count() == 0 => Ok(truths.as_boolean().clone()),
         Ok(truths) => Ok(prep_null_mask_filter(truths.as_boolean())),
-        Err(error) if error.code.is_retryable() || error.code == Code::TooLarge => Err(error),
+        Err(error) if !matches!(error.code, Code::BadValue | Code::Overflow) => Err(error),
         Err(_) if rows <= 1 => Ok(vec![false; rows].into()),
         Err(_) => {
             let part = |first, rows| {

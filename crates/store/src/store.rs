@@ -51,6 +51,8 @@ pub struct StoreConfig {
     pub log_slack_bytes: u64,
     /// A segment from another replica is received and synced in chunks of this size.
     pub shipping_chunk_bytes: u64,
+    /// Whether each segment has parity beside it, from which small flaws are mended without a peer.
+    pub keeps_parity: bool,
 }
 
 impl StoreConfig {
@@ -85,6 +87,7 @@ impl Default for StoreConfig {
             blocks_at_once: 4,
             log_slack_bytes: 64 << 10,
             shipping_chunk_bytes: 1 << 20,
+            keeps_parity: true,
         }
     }
 }
@@ -216,7 +219,7 @@ impl Store {
     }
 
     /// Takes in a table's removals, which must be no older than the entries that are followed next.
-    /// Says whether a new erasure has been ordered.
+    /// Says whether there is an erasure of which the shard has not heard since the start.
     pub fn remove_rows(&self, shard: Shard, news: RemovalNews) -> bool {
         let folder = self.make(shard).folder;
         let must_erase = folder.holdings.lock().learn_removals(news);
@@ -251,7 +254,7 @@ impl Store {
 
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, |holdings| holdings.erasure.on_disk()).unwrap_or_default()
+        self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()
     }
 
     /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
@@ -279,6 +282,11 @@ impl Store {
     /// How a shard stands, if it is here.
     pub fn status(&self, shard: Shard) -> Option<Status> {
         self.inspect(shard, Holdings::status)
+    }
+
+    /// How many of a shard's files cannot be read in full, or have missed an erasure, and are kept.
+    pub fn files_set_aside(&self, shard: Shard) -> u64 {
+        self.inspect(shard, |holdings| holdings.aside.files() as u64).unwrap_or_default()
     }
 
     /// The committed batches of which there is no good copy here, oldest first.
@@ -348,6 +356,7 @@ impl Store {
         let check = move || match segment {
             Some(segment) => {
                 folder.check_segment(&segment);
+                folder.check_parity(&segment);
                 segment.outline.size_bytes
             }
             None => {
@@ -435,7 +444,7 @@ impl Store {
         let open = open.entry(shard).or_insert_with(|| {
             *last_generation += 1;
             let path = folder_path(shard, *last_generation);
-            OpenShard::start(Folder::new(self.around.clone(), shard, path).into())
+            OpenShard::start(Folder::new(self.around.clone(), shard, path, Vec::new()).into())
         });
         open.clone()
     }

@@ -2,7 +2,7 @@
 //!
 //! The order of steps is what makes a crash harmless. A segment is durable, name and all, before the
 //! account forgets the copies in it, or the segments that it replaces. A log file is removed only
-//! once the account names no copy in it.
+//! once the account names no copy in it, and has not set it aside.
 
 use std::{
     collections::HashSet,
@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use tallyfold_host::File;
 use tallyfold_model::{Floor, Result, Snapshot, Span};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -22,7 +23,9 @@ use crate::{
     folder::{Folder, Surroundings},
     log::LogFile,
     lull::Lull,
-    segment::{Segment, SegmentWriter},
+    parity,
+    review::Pace,
+    segment::{Outline, Segment, SegmentWriter},
 };
 
 /// A busy shard looks for chores this often, and an idle one never.
@@ -43,7 +46,7 @@ pub async fn serve(folder: Arc<Folder>, puts: mpsc::UnboundedReceiver<Put>) {
     tokio::join!(biased; save(&folder, puts), keep_up(&folder));
     let host = folder.around.host.clone();
     let deleted = host.io(move || {
-        folder.delete(&folder.path).map_err(|error| error.at(&folder.path))?;
+        folder.paths().try_for_each(|path| folder.delete(path).map_err(|error| error.at(path)))?;
         Result::<()>::Ok(folder.around.host.sync_folder(crate::recovery::ROOT)?)
     });
     if let Err(error) = deleted.await {
@@ -74,6 +77,7 @@ async fn keep_up(folder: &Arc<Folder>) {
     };
     let (mut was_failing, mut lull) = (false, Lull::default());
     let mut config = staggered(folder);
+    let mut pace = Pace::default();
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.holdings.lock().changed(Snapshot(u64::MAX));
         let is_quiet = lull.step(commit, || folder.around.host.random());
@@ -81,7 +85,8 @@ async fn keep_up(folder: &Arc<Folder>) {
             true => config = staggered(folder),
             false => folder.may_need_upkeep.notify_one(),
         }
-        let outcome = do_chores(folder, &mut config, is_quiet).await;
+        let reviewed = pace.review(folder).await;
+        let outcome = do_chores(folder, &mut config, is_quiet).await.and(reviewed);
         if let Err(error) = &outcome {
             if !was_failing {
                 tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
@@ -139,14 +144,18 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     *claim = Some(span);
     drop(claim);
 
+    let clean = folder.holdings.lock().erasure().clean;
     let writer = write_units(folder, span, floor).await;
 
     let mut claim = folder.span_in_compaction.lock().await;
     *claim = None;
     let folder = folder.clone();
     let put_to_use = move || {
-        let written = writer.and_then(|it| it.finish(|outline| folder.vouch_for(outline)));
-        folder.install(written.inspect_err(|_| folder.abandon(span))?);
+        let prepare = |path: &str, outline: &Outline, file: &dyn File| {
+            folder.prepare_name(path, outline, file, clean)
+        };
+        let written = writer.and_then(|it| it.finish(prepare));
+        folder.install(written.inspect_err(|_| folder.abandon(span))?, clean);
         Ok(true)
     };
     host.io(put_to_use).await
@@ -181,28 +190,51 @@ impl Folder {
         if !trash.is_empty() {
             // What took their place may have been left by a killed process, with no durable name.
             self.sync_names()?;
-            trash.iter().try_for_each(|path| self.delete(path))?;
+            for path in &trash {
+                let parity = parity::path_of(path).filter(|_| self.around.config.keeps_parity);
+                parity.iter().chain([path]).try_for_each(|it| self.delete(it))?;
+            }
             self.sync_names()?;
             self.holdings.lock().trash.drain(..trash.len());
         }
         self.mark_erased()
     }
 
-    fn install(&self, segment: Segment) {
+    /// Does what must be durable before a new segment gets its name. It was made from rows that were
+    /// `clean` so far, and is refused if the folder has since claimed to be cleaner.
+    pub fn prepare_name(
+        &self,
+        path: &str,
+        outline: &Outline,
+        file: &dyn File,
+        clean: Snapshot,
+    ) -> Result<()> {
+        if self.holdings.lock().erasure().clean != clean {
+            return Err(self.overtaken());
+        }
+        self.vouch_for(outline)?;
+        self.write_parity(path, outline, file)
+    }
+
+    fn install(&self, segment: Segment, clean: Snapshot) {
         let is_flush = self.holdings.lock().segments(segment.span()).next().is_none();
         let Surroundings { flushed_bytes, rewritten_bytes, .. } = &*self.around;
         let written_bytes = if is_flush { flushed_bytes } else { rewritten_bytes };
         written_bytes.fetch_add(segment.outline.size_bytes, Relaxed);
-        self.put_to_use(segment);
+        self.put_to_use(segment, clean);
     }
 
-    /// Lets a durable segment take the place of all that is in its span.
-    pub fn put_to_use(&self, segment: Segment) {
+    /// Lets a durable segment take the place of all that is in its span, if it is as `clean` as the folder.
+    pub fn put_to_use(&self, segment: Segment, clean: Snapshot) {
         let replaced: Vec<_> = self.holdings.lock().segments(segment.span()).cloned().collect();
         replaced.iter().for_each(|old| old.keep_open(&self.around.host));
         let mut holdings = self.holdings.lock();
         holdings.trash.retain(|path| *path != segment.path);
-        holdings.settle(segment);
+        if holdings.erasure().clean == clean {
+            holdings.settle(segment);
+        } else {
+            holdings.aside.add(segment.path.clone(), segment.span());
+        }
         self.advanced.notify_waiters();
     }
 
@@ -213,7 +245,8 @@ impl Folder {
         // Should this fail too, the next try or the next start removes it.
         let _ = self.delete(&SegmentWriter::draft_path(&path));
         let mut holdings = self.holdings.lock();
-        if holdings.segment_at(span.through).is_none_or(|segment| segment.path != path) {
+        let is_in_use = holdings.segment_at(span.through).is_some_and(|it| it.path == path);
+        if !is_in_use && !holdings.aside.segments.contains_key(&path) {
             holdings.trash.push(path);
         }
     }
@@ -227,6 +260,7 @@ impl Folder {
         let mut holdings = self.holdings.lock();
         let live: HashSet<_> = holdings.copies().values().map(|it| Arc::as_ptr(&it.file)).collect();
         dead.retain(|(file, _)| !live.contains(&Arc::as_ptr(file)));
+        dead.retain(|(file, _)| !holdings.aside.logs.contains_key(&file.path));
         if dead.is_empty() {
             return Ok(());
         }
@@ -254,19 +288,21 @@ impl Folder {
     /// rest to a new file.
     pub fn tidy_log(self: &Arc<Self>, must_rewrite: bool) -> Result<()> {
         self.delete_dead_log_files()?;
-        let (live_bytes, dead_bytes) = {
+        let (live_bytes, dead_bytes, is_ordered) = {
             let holdings = self.holdings.lock();
-            (holdings.live_bytes(), holdings.dead_bytes)
+            let is_ordered = holdings.rewrites_done < holdings.rewrites_ordered;
+            (holdings.live_bytes(), holdings.dead_bytes, is_ordered)
         };
+        let must_rewrite = must_rewrite || is_ordered;
         if !must_rewrite && dead_bytes < self.around.config.log_slack_bytes.max(live_bytes / 2) {
             return self.append(&[]);
         }
         // A killed process may have left a segment whose name is not yet durable.
         self.sync_names()?;
-        let (old_files, live) = {
+        let (old_files, live, ordered) = {
             let (mut log, mut holdings) = (self.log.lock(), self.holdings.lock());
             holdings.recorded = Snapshot::EMPTY;
-            (log.seal(), holdings.copies().clone())
+            (log.seal(), holdings.copies().clone(), holdings.rewrites_ordered)
         };
         let mut live = live.into_iter().peekable();
         let mut moved = self.append(&[]);
@@ -280,12 +316,22 @@ impl Folder {
         }
         // On a full disk nothing can be moved, but files that are wholly dead can still go.
         for file in old_files {
-            if !self.holdings.lock().copies().values().any(|place| Arc::ptr_eq(&place.file, &file))
-            {
+            let holdings = self.holdings.lock();
+            let is_needed = holdings.aside.logs.contains_key(&file.path)
+                || holdings.copies().values().any(|place| Arc::ptr_eq(&place.file, &file));
+            drop(holdings);
+            if !is_needed {
                 self.delete_log_file(&file)?;
             }
         }
-        moved.inspect(|()| self.holdings.lock().dead_bytes = 0)
+        moved?;
+        if is_ordered {
+            self.sync_names()?;
+        }
+        let mut holdings = self.holdings.lock();
+        holdings.dead_bytes = 0;
+        holdings.rewrites_done = ordered;
+        Ok(())
     }
 
     pub fn delete(&self, path: &str) -> Result<()> {
@@ -293,7 +339,7 @@ impl Folder {
     }
 
     pub fn sync_names(&self) -> Result<()> {
-        unless_gone(self.around.host.sync_folder(&self.path))
+        self.paths().try_for_each(|path| unless_gone(self.around.host.sync_folder(path)))
     }
 }
 

@@ -46,6 +46,7 @@ struct State {
     read_bytes: u64,
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
+    unreadable: Option<String>,
     steps_left: Option<u64>,
     steps_before_error: Option<u64>,
 }
@@ -65,6 +66,7 @@ impl MemoryMachine {
             read_bytes: 0,
             open_files: Vec::new(),
             syncs_fail: false,
+            unreadable: None,
             steps_left: None,
             steps_before_error: None,
         };
@@ -158,6 +160,11 @@ impl MemoryMachine {
     /// can still be read, but no later sync saves them.
     pub fn fail_syncs(&self, fail: bool) {
         self.state.lock().syncs_fail = fail;
+    }
+
+    /// Makes every read fail in the files that have this in their paths, or all reads work again.
+    pub fn fail_reads(&self, part: Option<&str>) {
+        self.state.lock().unreadable = part.map(String::from);
     }
 
     /// Makes each job in the disk's lane take so much longer.
@@ -278,6 +285,12 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut state, file) = (self.machine.alive()?, self.inode.lock());
+        if let Some(part) = &state.unreadable
+            && let mut names = state.volume.names.iter()
+            && names.any(|(path, inode)| path.contains(part) && Arc::ptr_eq(inode, &self.inode))
+        {
+            return Err(io_failure());
+        }
         state.read_bytes += if file.durable.is_empty() { 0 } else { length as u64 };
         let bytes = file.seen.get(offset as usize..).and_then(|rest| rest.get(..length));
         bytes.map(Bytes::copy_from_slice).ok_or_else(|| ErrorKind::UnexpectedEof.into())

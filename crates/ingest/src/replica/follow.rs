@@ -44,10 +44,8 @@ impl Replica {
                     self.bases.forget(shard);
                 }
             }
-            if let Some(fences) = &fences {
-                self.store.collect(through, |attempt| fences.covers(attempt));
-            }
             let fences = fences.unwrap_or_else(|| self.view.borrow().fences.clone());
+            self.store.collect(through, |attempt| fences.covers(attempt));
             let view = View { through, catalog, layout, cursor: cursor.clone(), fences };
             self.view.send_replace(view);
             self.start_repairs();
@@ -76,13 +74,10 @@ impl Replica {
         self.store.expire(shard, table.floor);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
         let Some(removals) = self.follower.removals(table.id) else { return };
-        let layout = self.follower.layout();
-        let holders = layout.partitions.get(&shard.partition).map_or(0, |it| it.holders().count());
         let news = RemovalNews {
             removals,
             schema: table.spec.arrow_schema(),
             compile: compiler_for(&self.compiler, table),
-            has_peers: holders > 1,
         };
         if self.store.remove_rows(shard, news) {
             // A chain of deltas remembers series that have stopped, and would store them again.

@@ -60,6 +60,9 @@ impl Replica {
             };
         }
         self.repairing.lock().remove(&shard);
+        // Stale copies were kept for as long as their batches were lacking.
+        let view = self.view.borrow();
+        self.store.collect(view.through, |attempt| view.fences.covers(attempt));
     }
 }
 

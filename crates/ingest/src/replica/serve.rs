@@ -142,7 +142,10 @@ impl Replica {
             let lacking = duties.iter().map(|&(id, through)| self.lacking(id, through));
             let lacking: Vec<_> = lacking.collect();
             if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
-                return Ok(Report { lacking, is_disk_failing: self.is_disk_failing() });
+                let shards = self.store.shards().into_iter();
+                let files_set_aside = shards.map(|it| self.store.files_set_aside(it)).sum();
+                let is_disk_failing = self.is_disk_failing();
+                return Ok(Report { lacking, is_disk_failing, files_set_aside });
             }
             sleep(Probe::GRACE / 10).await;
         }

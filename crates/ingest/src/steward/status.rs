@@ -39,6 +39,9 @@ pub struct NodeStatus {
     pub caught_up: bool,
     /// Whether its disk refused the last copy.
     pub disk_failing: bool,
+    /// How many of its files cannot be read, or have missed an erasure, and are kept until their
+    /// batches are held again.
+    pub files_set_aside: u64,
     /// Whether it is on its way out.
     pub retiring: bool,
 }
@@ -101,6 +104,7 @@ impl NodeStatus {
                 !it.is_ledger_behind && it.lacking.values().all(|&lacking| lacking == Some(0))
             }),
             disk_failing: answer.is_some_and(|it| it.is_disk_failing),
+            files_set_aside: answer.map_or(0, |it| it.files_set_aside),
             retiring: member.retiring,
         }
     }

@@ -29,6 +29,7 @@ pub struct Report {
     /// or has yet to check its disk.
     pub lacking: Vec<Option<u64>>,
     pub is_disk_failing: bool,
+    pub files_set_aside: u64,
 }
 
 impl Request for Probe {
@@ -57,6 +58,7 @@ pub struct Answer {
     /// For each partition that the node is a replica of.
     pub lacking: BTreeMap<PartitionId, Option<u64>>,
     pub is_disk_failing: bool,
+    pub files_set_aside: u64,
     pub is_ledger_behind: bool,
 }
 
@@ -114,6 +116,7 @@ async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
     Some(Answer {
         lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
+        files_set_aside: report.as_ref().map_or(0, |report| report.files_set_aside),
         is_ledger_behind: has_recovered == Some(false),
     })
 }

@@ -5,13 +5,18 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyfold_model::{Snapshot, Span};
 
 use super::Holdings;
-use crate::{Erasure, Wanted, batch::CopyName, segment::Segment};
+use crate::{
+    Erasure, Wanted,
+    batch::{Batch, CopyName, Position},
+    log::Place,
+    segment::Segment,
+};
 
 #[derive(Default)]
 pub struct ErasureState {
     /// See [`Erasure::clean`].
     clean: Snapshot,
-    /// The same of all the shard's rows on the disk, in use or not. A file's name records it.
+    /// The same of all the shard's files but those that are set aside. A file's name records it.
     pub marked: Snapshot,
     /// The same of its summaries.
     pub summaries: Snapshot,
@@ -27,16 +32,14 @@ struct Pass {
     vetted: BTreeSet<Snapshot>,
     /// The copies that were uncommitted when it began. They may be failed attempts at removed batches.
     uncommitted: BTreeSet<CopyName>,
+    /// The batches that it has trimmed in the log, while a lacking one kept it from ending.
+    trimmed: BTreeSet<Position>,
 }
 
 impl ErasureState {
     pub fn restore(&mut self, marked: Snapshot) {
         self.clean = marked;
         self.marked = marked;
-    }
-
-    pub fn on_disk(&self) -> Snapshot {
-        self.marked.min(self.summaries)
     }
 
     pub(super) fn forget_segment(&mut self, end: Snapshot) {
@@ -68,38 +71,83 @@ impl Holdings {
         self.erasure.marked < self.removals.erasing()
     }
 
-    /// Deals with a folder that has missed an erasure which the ledger has forgotten, and says whether
-    /// this is one. It is new, or from an old disk. Its removed rows cannot be told from the others
-    /// any more, so all that is old enough is fetched again, unless there is nobody to fetch it from.
-    pub(super) fn catch_up_with_erasures(&mut self, has_peers: bool) -> bool {
+    /// See [`crate::Store::erased`].
+    pub fn erased_on_disk(&self) -> Snapshot {
+        let may_linger = self.aside.files() > 0
+            || !self.trash.is_empty()
+            || self.rewrites_done < self.rewrites_ordered
+            || self.stale_copies().next().is_some();
+        if may_linger { Snapshot::EMPTY } else { self.erasure.marked.min(self.erasure.summaries) }
+    }
+
+    /// Deals with a folder that has missed an erasure which the ledger has forgotten. It is new, or
+    /// from an old disk. Its removed rows cannot be told from the others any more, so all that is old
+    /// enough is set aside, and must be fetched again.
+    pub(super) fn catch_up_with_erasures(&mut self) {
         let erased = self.removals.state().erased;
         if erased <= self.erasure.clean {
-            return false;
+            return;
         }
         let old = Span::through(Snapshot(erased.0 - 1));
-        let segments = Vec::from_iter(self.segments(old).cloned());
-        let loose = Vec::from_iter(self.loose(old).map(|(batch, _)| batch.clone()));
-        if has_peers {
-            segments.iter().for_each(|segment| self.lose(segment));
-            loose.iter().for_each(|batch| self.forget(batch.id));
-        } else if !loose.is_empty() {
-            return true;
+        for segment in Vec::from_iter(self.segments(old).cloned()) {
+            self.set_aside(&segment);
         }
-        self.erasure.clean = erased;
-        self.erasure.pass = None;
+        let loose = Vec::from_iter(self.loose(old).map(|(batch, _)| batch.clone()));
+        for batch in &loose {
+            let name = self.copy_name(&batch.id);
+            self.claims.remove(&name);
+            self.unclaimed.extend(self.copies.contains_key(&name).then_some(name));
+        }
+        self.become_clean(erased);
         loose.into_iter().for_each(|batch| self.loosen(batch));
-        true
+    }
+
+    /// What the mark must list.
+    pub fn clean_fingerprints(&self) -> Vec<u64> {
+        let in_use = self.segments(Span::through(self.erasure.clean));
+        let aside = self.aside.segments.values().filter_map(|it| it.clean_fingerprint);
+        in_use.map(|segment| segment.outline.fingerprint()).chain(aside).collect()
+    }
+
+    fn become_clean(&mut self, through: Snapshot) {
+        self.erasure.clean = through;
+        self.erasure.pass = None;
+        self.aside.segments.values_mut().for_each(|segment| segment.clean_fingerprint = None);
     }
 
     /// The next segment that must be searched for removed rows. It begins a pass if one is due.
     pub fn next_unvetted(&mut self) -> Option<Arc<Segment>> {
         let goal = self.removals.erasing();
         let is_known = goal <= self.cursor.min(self.removals.complete_through());
-        if self.erasure.pass.is_none() && self.erasure.clean < goal && is_known {
+        // A pass that may never end must not keep later removals on the disk.
+        let is_due = self.erasure.pass.is_none() || self.is_pass_held_up();
+        if is_due && self.erasure_goal() < goal && is_known {
             let uncommitted = self.unclaimed.clone();
-            self.erasure.pass = Some(Pass { goal, vetted: BTreeSet::new(), uncommitted });
+            let (vetted, trimmed) = Default::default();
+            self.erasure.pass = Some(Pass { goal, vetted, uncommitted, trimmed });
+            // The dead copies of the log must go even if this pass cannot end.
+            self.rewrites_ordered += 1;
         }
         self.unvetted().find(|segment| self.is_sound(segment)).cloned()
+    }
+
+    fn is_pass_held_up(&self) -> bool {
+        self.before_goal().is_some_and(|old| self.lacking_in(old) > 0)
+    }
+
+    /// The copies that the running pass must trim where they lie, since a lacking batch may keep them
+    /// from being flushed.
+    pub fn untrimmed_in_log(&self) -> Vec<(Batch, Place)> {
+        let pass = self.erasure.pass.as_ref().filter(|_| self.is_pass_held_up());
+        let Some((pass, old)) = pass.zip(self.before_goal()) else { return Vec::new() };
+        let untrimmed = self.loose(old).filter(|it| !pass.trimmed.contains(&it.0.id.position()));
+        untrimmed.filter_map(|(batch, place)| Some((batch.clone(), place?.clone()))).collect()
+    }
+
+    pub fn note_trimmed(&mut self, batch: &Batch) {
+        if let Some(pass) = &mut self.erasure.pass {
+            pass.trimmed.insert(batch.id.position());
+        }
     }
 
     /// The snapshot through which the running pass erases.
@@ -135,8 +183,7 @@ impl Holdings {
             && self.loose(old).next().is_none()
             && pass.uncommitted.is_disjoint(&self.unclaimed)
         {
-            self.erasure.clean = pass.goal;
-            self.erasure.pass = None;
+            self.become_clean(pass.goal);
         }
     }
 

@@ -8,8 +8,9 @@
 //! Every entry up to the *cursor* is known: it is in a segment, or *loose*. A loose batch has a copy
 //! in the log or is *lacking*. A batch that is found damaged in its segment becomes loose as well,
 //! so it is fetched and served like any other until the segment has been written anew. If a whole
-//! segment is lost, and its entries with it, the cursor goes back to where it began.
+//! segment cannot be read, it is set [`aside`], and the cursor goes back to where it began.
 
+mod aside;
 mod erasure;
 mod expiry;
 mod losses;
@@ -26,7 +27,7 @@ use std::{
 use tallyfold_model::{Attempt, Floor, Loss, Snapshot, Span, WriterId};
 
 pub use self::losses::is_given_up;
-use self::{erasure::ErasureState, removals::KnownRemovals};
+use self::{aside::Aside, erasure::ErasureState, removals::KnownRemovals};
 use crate::{
     Wanted,
     batch::{Batch, CopyName, Listing, Position},
@@ -87,6 +88,13 @@ pub struct Holdings {
     pub recorded: Snapshot,
     /// Bytes of the log that a rewrite would free.
     pub dead_bytes: u64,
+    /// How often it was found that the log must be rewritten, however little that frees, and how many
+    /// of those times the disk reflects.
+    pub rewrites_ordered: u64,
+    pub rewrites_done: u64,
+    pub aside: Aside,
+    /// The segments whose parity is missing or damaged, by the ends of their spans.
+    pub without_parity: BTreeSet<Snapshot>,
     /// Files that must go before another segment is written.
     pub trash: Vec<String>,
 }
@@ -266,14 +274,18 @@ impl Holdings {
 
     /// Drops the copies that can never be committed, and says whether there were any. An attempt
     /// that was fenced by `as_of` may have been committed just before, so all entries up to then
-    /// must be known.
+    /// must be known. A copy of a lacking batch stays even if it does not count, as it may be the last.
     pub fn collect(&mut self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) -> bool {
         if self.cursor < as_of {
             return false;
         }
-        let fenced: Vec<_> =
-            self.unclaimed.iter().filter(|name| is_fenced(name.0)).copied().collect();
+        let is_garbage = |name: &&CopyName| is_fenced(name.0) && self.awaited(name.0).is_none();
+        let fenced = Vec::from_iter(self.unclaimed.iter().filter(is_garbage).copied());
         fenced.iter().for_each(|&name| self.drop_copy(name));
+        // Garbage may have erased rows, as when it is the late retry of a batch that has lost some.
+        if !fenced.is_empty() && self.erasure.marked > Snapshot::EMPTY {
+            self.rewrites_ordered += 1;
+        }
         !fenced.is_empty()
     }
 
@@ -287,6 +299,7 @@ impl Holdings {
             self.remove_segment(&old);
             self.trash.extend((old.path != segment.path).then(|| old.path.clone()));
         }
+        self.aside.segments.remove(&segment.path);
         self.doubt_if_touched(&segment);
         self.segments.insert(segment.span().through, Arc::new(segment));
         self.pass_segments();
@@ -299,6 +312,7 @@ impl Holdings {
         self.segments.remove(&end);
         self.worn.remove(&end);
         self.doubtful.remove(&end);
+        self.without_parity.remove(&end);
         self.erasure.forget_segment(end);
     }
 
@@ -325,15 +339,6 @@ impl Holdings {
         if self.is_current(segment) {
             self.worn.insert(segment.span().through);
             damaged.into_iter().for_each(|batch| self.loosen(batch));
-        }
-    }
-
-    pub fn lose(&mut self, segment: &Arc<Segment>) {
-        if self.is_current(segment) {
-            self.remove_segment(segment);
-            self.trash.push(segment.path.clone());
-            self.cursor = self.cursor.min(segment.span().after);
-            self.recorded = self.recorded.min(self.cursor);
         }
     }
 }

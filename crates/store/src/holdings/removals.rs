@@ -83,17 +83,16 @@ impl KnownRemovals {
 }
 
 impl Holdings {
-    /// Says whether a new erasure has been ordered.
+    /// Says whether there is an erasure of which this life had not heard.
     pub fn learn_removals(&mut self, news: RemovalNews) -> bool {
         self.removals.schema = Some(news.schema.clone());
         if news.removals.version <= self.removals.state.version {
             return false;
         }
-        let erasing_before = self.removals.erasing().max(self.erasure().clean);
-        let has_peers = news.has_peers;
+        let erasing_before = self.removals.erasing();
         self.removals.update(news);
-        let is_stale = self.catch_up_with_erasures(has_peers);
-        is_stale || erasing_before < self.removals.erasing()
+        self.catch_up_with_erasures();
+        erasing_before < self.removals.erasing()
     }
 
     /// The removals through `as_of` of rows that the batches of a span may still have on this disk.

@@ -55,6 +55,15 @@ impl Segment {
         format!("{folder}/{}-{}{SUFFIX}", span.after, span.through)
     }
 
+    /// The span that the name of a file says.
+    pub fn span_of(path: &str) -> Option<Span> {
+        let (after, through) = path.rsplit_once('/')?.1.strip_suffix(SUFFIX)?.split_once('-')?;
+        Some(Span {
+            after: Snapshot(after.parse().ok()?),
+            through: Snapshot(through.parse().ok()?),
+        })
+    }
+
     pub fn span(&self) -> Span {
         self.outline.span
     }

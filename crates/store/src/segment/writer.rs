@@ -94,7 +94,10 @@ impl SegmentWriter {
     }
 
     /// Makes the segment durable under its name. All units must have been appended.
-    pub fn finish(mut self, before_naming: impl FnOnce(&Outline) -> Result<()>) -> Result<Segment> {
+    pub fn finish(
+        mut self,
+        before_naming: impl FnOnce(&str, &Outline, &dyn File) -> Result<()>,
+    ) -> Result<Segment> {
         let framing = index::framing(&self.path);
         let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
         self.pending.extend_from_slice(&key_index);
@@ -113,7 +116,7 @@ impl SegmentWriter {
         }
         self.draft.write_at(self.written_bytes, &self.pending)?;
         self.draft.sync()?;
-        before_naming(&self.index.outline)?;
+        before_naming(&self.path, &self.index.outline, &*self.draft)?;
         self.host.rename(&Self::draft_path(&self.path), &self.path)?;
         self.host.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
         Ok(Segment::new(self.path, self.index.outline))

@@ -4,7 +4,7 @@
 //! in the file is in doubt, and the next try begins with that one. The rename is the step that makes
 //! the file count, and from there on all is as after a compaction.
 
-use std::{ops::Range, sync::Arc};
+use std::{io::ErrorKind, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_host::File;
@@ -154,15 +154,21 @@ impl Checked {
         // A file in the trash may overlap this one, and a restart might keep that instead.
         folder.empty_trash()?;
         let outline = self.open.outline;
-        folder.vouch_for(&outline)?;
         let span = outline.span;
         let path = Segment::path(&folder.path, span);
         let host = &folder.around.host;
+        // A new mark deletes the files that are on their way, which is no fault of the disk.
+        let file = match host.open(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Err(folder.overtaken()),
+            file => file?,
+        };
+        let prepared = folder.prepare_name(&path, &outline, &*file, self.erasure.clean);
+        prepared.inspect_err(|_| folder.abandon(span))?;
         let renamed = host.rename(&self.path, &path).and_then(|()| host.sync_folder(&folder.path));
         renamed.inspect_err(|_| folder.abandon(span))?;
         tracing::debug!(path, "installed a shipped segment");
         let entries_bytes = outline.batches * ENTRY_BYTES;
-        folder.put_to_use(Segment::new(path, outline));
+        folder.put_to_use(Segment::new(path, outline), self.erasure.clean);
         folder.holdings.lock().dead_bytes += entries_bytes;
         folder.may_need_upkeep.notify_one();
         folder.delete_needless_incoming();

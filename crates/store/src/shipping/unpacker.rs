@@ -1,4 +1,4 @@
-//! Takes the lacking batches out of a shipped file that cannot be installed.
+//! Takes the lacking batches out of a segment's file that cannot be put to use as it is.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -14,6 +14,7 @@ use crate::{
 };
 
 /// A file's batches, a unit at a time. They are as unproven as any that a peer sends.
+#[derive(Clone)]
 pub struct Unpacker {
     folder: Arc<Folder>,
     source: Arc<Source>,
@@ -23,7 +24,7 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    pub(super) fn new(folder: &Arc<Folder>, file: &Arc<Segment>, lost: &[Batch]) -> Result<Self> {
+    pub(crate) fn new(folder: &Arc<Folder>, file: &Arc<Segment>, lost: &[Batch]) -> Result<Self> {
         Ok(Self {
             folder: folder.clone(),
             source: Source::open(folder, file)?,
@@ -35,25 +36,26 @@ impl Unpacker {
     /// The copies of the next unit's batches that the shard lacks, each named as the ledger names it.
     /// After the last unit it deletes the file and gives `None`.
     pub async fn next_copies(&mut self) -> Result<Option<Vec<(Wanted, Bytes)>>> {
-        let folder = self.folder.clone();
-        let source = self.source.clone();
-        let lost = self.lost.clone();
-        let unit = self.next_unit;
+        let job = self.clone();
         self.next_unit += 1;
-        let unpack = move || {
-            let Some(unit) = source.units()?.get(unit) else {
-                return folder.delete(&source.segment.path).map(|()| None);
-            };
-            let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch.id);
-            let mut wanted = Vec::from_iter(stored.filter(|id| !lost.contains(&id.position())));
-            let holdings = folder.holdings.lock();
-            wanted.retain(|id| holdings.is_lacking(id));
-            drop(holdings);
-            let mut found = source.fetch(&wanted)?;
-            let copies =
-                wanted.into_iter().filter_map(|id| Some((id, found.remove(&id.copy_name())?)));
-            Ok(Some(copies.collect()))
+        let unpack = move || match job.lacking_in(job.next_unit)? {
+            None => job.folder.delete(&job.source.segment.path).map(|()| None),
+            copies => Ok(copies),
         };
         self.folder.around.host.io(unpack).await
+    }
+
+    /// The same of any unit, if there is such a one. It blocks.
+    pub(crate) fn lacking_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+        let Self { folder, source, lost, .. } = self;
+        let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
+        let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch.id);
+        let mut wanted = Vec::from_iter(stored.filter(|id| !lost.contains(&id.position())));
+        let holdings = folder.holdings.lock();
+        wanted.retain(|id| holdings.is_lacking(id));
+        drop(holdings);
+        let mut found = source.fetch(&wanted)?;
+        let copies = wanted.into_iter().filter_map(|id| Some((id, found.remove(&id.copy_name())?)));
+        Ok(Some(copies.collect()))
     }
 }

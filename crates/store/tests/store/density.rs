@@ -54,8 +54,20 @@ impl Settled {
 
     fn assert_bytes_a_row(&self, budget: f64) {
         let rows: u32 = self.entries.iter().map(|entry| entry.rows).sum();
-        let each = self.machine.used_bytes() as f64 / f64::from(rows);
+        let parity_bytes = self.parity_bytes();
+        let each = (self.machine.used_bytes() - parity_bytes) as f64 / f64::from(rows);
         assert!(each <= budget, "a row takes {each:.3} B");
+    }
+
+    /// Parity has a budget of its own, for each stripe of 4 MiB that a segment has begun.
+    fn parity_bytes(&self) -> u64 {
+        let files = self.machine.image().files;
+        let sizes =
+            |suffix| files.iter().filter(move |it| it.0.ends_with(suffix)).map(|it| it.1.len());
+        let stripes: usize = sizes(".segment").map(|bytes| bytes.div_ceil(4 << 20)).sum();
+        let bytes: usize = sizes(".parity").sum();
+        assert!(bytes <= stripes * 12_500, "{stripes} stripes have {bytes} bytes of parity");
+        bytes as u64
     }
 
     /// Scans, checks that it got the right rows, and says how much of the disk it read.
@@ -82,7 +94,8 @@ impl Settled {
             rows += slice.column(0, None).and(slice.column(5, None)).unwrap().len();
         }
         assert_eq!(rows, expected);
-        (self.machine.read_bytes() - before) as f64 / self.machine.used_bytes() as f64
+        let stored_bytes = self.machine.used_bytes() - self.parity_bytes();
+        (self.machine.read_bytes() - before) as f64 / stored_bytes as f64
     }
 }
 

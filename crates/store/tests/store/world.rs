@@ -23,6 +23,7 @@ pub fn tiny() -> StoreConfig {
         block_rows: ROWS as usize,
         log_slack_bytes: 200,
         shipping_chunk_bytes: 200,
+        keeps_parity: false,
         ..StoreConfig::default()
     }
 }
@@ -33,14 +34,17 @@ pub struct Setup {
     block_rows: u64,
     tile_rows: u64,
     copy: fn(u64) -> Copy,
+    pub keeps_parity: bool,
 }
 
 /// Each batch lies in its segment as the copy that it was.
-pub const APART: Setup = Setup { block_rows: ROWS, tile_rows: ROWS, copy: Copy::new };
+pub const APART: Setup =
+    Setup { block_rows: ROWS, tile_rows: ROWS, copy: Copy::new, keeps_parity: false };
 /// Blocks of up to eight batches that share their series, with a tile for each.
-pub const PAGED: Setup = Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Copy::repeating };
+pub const PAGED: Setup =
+    Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Copy::repeating, ..APART };
 /// As that, with many batches to a tile.
-const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS, ..PAGED };
+pub const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS, ..PAGED };
 
 /// As that, with one text so long that a tile is read in several slices.
 pub const WORDY: Setup = Setup { block_rows: 1 << 20, copy: Copy::wordy, ..CROWDED };
@@ -392,8 +396,9 @@ pub fn for_seeds_and_setups(seeds: u64, story: impl AsyncFn(World)) {
 
 impl Setup {
     pub fn config(self) -> StoreConfig {
-        let Self { block_rows, tile_rows, .. } = self;
-        StoreConfig { block_rows: block_rows as usize, tile_rows: tile_rows as usize, ..tiny() }
+        let Self { block_rows, tile_rows, keeps_parity, .. } = self;
+        let (block_rows, tile_rows) = (block_rows as usize, tile_rows as usize);
+        StoreConfig { block_rows, tile_rows, keeps_parity, ..tiny() }
     }
 
     /// Runs a story for each seed, and names the seed that fails.

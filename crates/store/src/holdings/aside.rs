@@ -1,0 +1,130 @@
+//! The account of the files that are *set aside*: they do not serve, and may not be deleted.
+//!
+//! A read that fails says little about a file, and what befalls one replica may befall them all. So
+//! a file that is in doubt stays where it is, until it can be read again or its batches are held
+//! elsewhere on this disk. Nothing records this, since each start finds the same doubts anew.
+//! [`crate::review`] does the I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tallyfold_model::{Attempt, Span};
+
+use super::{Holdings, positions};
+use crate::{
+    batch::{Batch, CopyName},
+    log::Place,
+    segment::Segment,
+};
+
+/// By their paths.
+#[derive(Default)]
+pub struct Aside {
+    pub segments: BTreeMap<String, AsideSegment>,
+    pub logs: BTreeMap<String, AsideLog>,
+}
+
+#[derive(Clone, Copy)]
+pub struct AsideSegment {
+    pub span: Span,
+    /// Its fingerprint, if it is known to be as clean as the folder.
+    pub clean_fingerprint: Option<u64>,
+}
+
+/// A file of the log with records that could not be read. Its other copies go on serving.
+#[derive(Clone, Default)]
+pub struct AsideLog {
+    /// The copies that were in the account until a read of them failed.
+    pub failed: Vec<(CopyName, Place)>,
+    /// Whether the disk has yet to give some of its bytes for the first time in this life.
+    pub is_partly_unread: bool,
+    /// How often the disk has refused a read of it since.
+    pub refusals: u32,
+}
+
+impl Aside {
+    pub fn files(&self) -> usize {
+        self.segments.len() + self.logs.len()
+    }
+
+    /// Takes in a segment of which nothing is known but its span.
+    pub fn add(&mut self, path: String, span: Span) {
+        self.segments.insert(path, AsideSegment { span, clean_fingerprint: None });
+    }
+}
+
+impl Holdings {
+    /// Takes a segment out of use. Its entries go with it, so the cursor goes back.
+    pub fn set_aside(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment) {
+            self.remove_segment(segment);
+            let span = segment.span();
+            let clean_fingerprint = Some(segment.outline.fingerprint());
+            self.aside
+                .segments
+                .insert(segment.path.clone(), AsideSegment { span, clean_fingerprint });
+            self.cursor = self.cursor.min(span.after);
+            self.recorded = self.recorded.min(self.cursor);
+        }
+    }
+
+    /// Takes a copy out of use, and keeps its file.
+    pub fn set_copy_aside(&mut self, name: CopyName, place: &Place) {
+        if self.copies.get(&name) == Some(place) {
+            self.drop_copy(name);
+            let log = self.aside.logs.entry(place.file.path.clone()).or_default();
+            log.failed.push((name, place.clone()));
+        }
+    }
+
+    /// Whether every batch of a span that still counts is held.
+    pub fn holds(&self, span: Span) -> bool {
+        span.through <= self.cursor && self.lacking_in(span) == 0
+    }
+
+    /// Whether no batch is known to be missing, after the ledger has been heard.
+    pub fn is_whole(&self) -> bool {
+        self.is_fed && self.lacking.is_empty() && self.aside.segments.is_empty()
+    }
+
+    /// The segments with damaged batches for which no other copy has been found.
+    pub fn unmended(&self) -> Vec<Arc<Segment>> {
+        let worn = self.worn.iter().map(|end| &self.segments[end]);
+        worn.filter(|segment| self.lacking_in(segment.span()) > 0).cloned().collect()
+    }
+
+    /// Lets a worn segment serve its lacking batches again, but for those that are still `damaged`.
+    pub fn take_back(&mut self, segment: &Arc<Segment>, damaged: &[Batch]) {
+        if !self.is_current(segment) {
+            return;
+        }
+        let damaged = BTreeSet::from_iter(damaged.iter().map(|batch| batch.id.position()));
+        let lacking = self.lacking.range(positions(segment.span()));
+        for position in Vec::from_iter(lacking.filter(|it| !damaged.contains(it)).copied()) {
+            let batch = self.loose.remove(&position).expect("a lacking batch is loose");
+            self.forget(batch.id);
+        }
+    }
+
+    /// The name that the copy of an attempt must have, if its batch is lacking.
+    pub fn awaited(&self, attempt: Attempt) -> Option<CopyName> {
+        let mut claims = self.claims.range((attempt, [0; 16])..=(attempt, [u8::MAX; 16]));
+        let (&name, &snapshot) = claims.next()?;
+        self.lacking.contains(&(snapshot, attempt)).then_some(name)
+    }
+
+    /// The copies of lacking batches that do not count, since they have missed an erasure.
+    pub fn stale_copies(&self) -> impl Iterator<Item = (CopyName, &Place)> {
+        let stale = self.unclaimed.iter().filter(|name| self.awaited(name.0).is_some());
+        stale.map(|name| (*name, &self.copies[name]))
+    }
+
+    /// Whether there is anything for [`crate::review`] to do.
+    pub fn has_doubts(&self) -> bool {
+        self.aside.files() > 0
+            || !self.unmended().is_empty()
+            || self.stale_copies().next().is_some()
+    }
+}

@@ -1,0 +1,121 @@
+//! The *mark*: a file whose name says how far a folder has been erased.
+//!
+//! An operator may copy old files in, so the mark lists the [fingerprints](Outline::fingerprint) of the
+//! segments that it vouches for. Any other that is old enough to have removed rows is set aside. Rows
+//! thus depend on the list, so each fingerprint is there twice, and the file has a twin. A list is only
+//! ever added to, since one that cannot be read now may be sound.
+
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
+
+use tallyfold_model::{Result, Snapshot};
+
+use crate::{folder::Folder, log, segment::Outline, shipping::INCOMING_SUFFIX};
+
+/// The snapshot is in the name, where no flipped bit of data can reach it.
+const PREFIX: &str = "erased-";
+const FINGERPRINT_BYTES: usize = size_of::<u64>();
+
+/// The highest mark among the names of some files.
+pub fn last_mark(paths: &[String]) -> Snapshot {
+    paths.iter().filter_map(|path| mark_in(path)).max().unwrap_or_default()
+}
+
+fn mark_in(path: &str) -> Option<Snapshot> {
+    path.rsplit_once(PREFIX)?.1.parse().ok().map(Snapshot)
+}
+
+fn twins(folder: &str, marked: Snapshot) -> [String; 2] {
+    ["", "twin-"].map(|twin| format!("{folder}/{twin}{PREFIX}{marked}"))
+}
+
+fn contents(fingerprints: &[u64]) -> Vec<u8> {
+    fingerprints.repeat(2).into_iter().flat_map(u64::to_le_bytes).collect()
+}
+
+/// What the mark of some snapshot says, as far as it can be read.
+pub struct Vouchers {
+    clean: Snapshot,
+    listed: BTreeSet<u64>,
+}
+
+impl Vouchers {
+    /// Whether a segment is known to have no row that was removed through that snapshot. A removal
+    /// takes rows only from earlier batches.
+    pub fn cover(&self, outline: &Outline) -> bool {
+        self.clean.0.saturating_sub(1) <= outline.span.after.0
+            || self.listed.contains(&outline.fingerprint())
+    }
+}
+
+impl Folder {
+    pub fn vouchers(&self, clean: Snapshot) -> Vouchers {
+        let paths = self.paths().flat_map(|folder| twins(folder, clean));
+        Vouchers { clean, listed: paths.flat_map(|path| self.listed_in(&path)).collect() }
+    }
+
+    /// Makes the mark catch up with the account. The trash must just have been emptied, and the
+    /// caller must hold the lock of [`Self::span_in_compaction`].
+    pub fn mark_erased(self: &Arc<Self>) -> Result<()> {
+        let holdings = self.holdings.lock();
+        let clean = holdings.erasure().clean;
+        if clean <= holdings.erasure.marked || !holdings.trash.is_empty() {
+            return Ok(());
+        }
+        let contents = contents(&holdings.clean_fingerprints());
+        drop(holdings);
+        self.tidy_log(true)?;
+        let (marks, others): (Vec<_>, Vec<_>) =
+            self.files()?.into_iter().partition(|path| path.contains(PREFIX));
+        let mut incoming = others.iter().filter(|path| path.ends_with(INCOMING_SUFFIX));
+        incoming.try_for_each(|path| self.delete(path))?;
+        self.sync_names()?;
+        let new = twins(&self.path, clean);
+        new.iter().try_for_each(|path| self.around.host.replace(path, &contents))?;
+        self.holdings.lock().erasure.marked = clean;
+        marks.iter().filter(|path| !new.contains(path)).try_for_each(|path| self.delete(path))
+    }
+
+    /// Adds a new segment to the mark's list, which must be done before it gets its name. The caller
+    /// must hold the lock of [`Self::span_in_compaction`].
+    pub fn vouch_for(&self, outline: &Outline) -> Result<()> {
+        let marked = self.holdings.lock().erasure.marked;
+        if marked <= outline.span.after {
+            return Ok(());
+        }
+        let paths = twins(&self.path, marked);
+        paths.iter().try_for_each(|path| self.add_to_mark(path, &[outline.fingerprint()]))
+    }
+
+    /// Gives each twin of the mark what only the other has, at a start.
+    pub fn mend_mark(&self) -> Result<()> {
+        let (marked, all) = {
+            let holdings = self.holdings.lock();
+            (holdings.erasure.marked, holdings.clean_fingerprints())
+        };
+        for path in twins(&self.path, marked).iter().filter(|_| marked > Snapshot::EMPTY) {
+            let listed = self.listed_in(path);
+            let missing = Vec::from_iter(all.iter().copied().filter(|it| !listed.contains(it)));
+            self.add_to_mark(path, &missing)?;
+        }
+        Ok(())
+    }
+
+    fn add_to_mark(&self, path: &str, fingerprints: &[u64]) -> Result<()> {
+        let mark = match self.around.host.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let all = [&self.holdings.lock().clean_fingerprints(), fingerprints].concat();
+                return Ok(self.around.host.replace(path, &contents(&all))?);
+            }
+            mark => mark?,
+        };
+        let end = mark.size()?.next_multiple_of(FINGERPRINT_BYTES as u64);
+        mark.write_at(end, &contents(fingerprints))?;
+        Ok(mark.sync()?)
+    }
+
+    fn listed_in(&self, path: &str) -> BTreeSet<u64> {
+        let file = self.around.host.open(path).ok();
+        let (contents, _) = file.and_then(|it| log::read_whole(&*it).ok()).unwrap_or_default();
+        contents.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+    }
+}

@@ -1,0 +1,185 @@
+//! Parity, in a file beside each segment, from which a replica mends small flaws by itself.
+//!
+//! A flaw costs a segment all the batches of a tile. So flaws at different places on different
+//! replicas could leave some batch with no good copy, although each of its bytes has two.
+//!
+//! ```text
+//! file:    record | record | ...          (one for each stripe of the segment)
+//! record:  fingerprint: u64 | size of the segment: u64 | checksum of each page: u32 | sum | sum | ... | checksum: u32
+//! ```
+//!
+//! The pages of a stripe are dealt out to its groups in turn, and a *sum* is the XOR of one group. So
+//! one bad page in each group can be mended, and thus any run of as many pages as there are groups.
+//! It all takes 0.3% of a large segment. It has its segment's values, and is deleted with it.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use crc32c::crc32c;
+use tallyfold_host::File;
+use tallyfold_model::Result;
+
+use crate::{
+    folder::Folder,
+    segment::{self, OpenSegment, Outline, Segment},
+};
+
+pub const SUFFIX: &str = ".parity";
+const STRIPE_BYTES: u64 = 4 << 20;
+/// The sums of a stripe take this much, which is enough for a sector of 4 KiB wherever it begins.
+const SUMS_BYTES: usize = 8 << 10;
+/// A shorter stripe has smaller pages, and so more groups.
+const MOST_PAGES: usize = 1 << 10;
+const SMALLEST_PAGE_BYTES: usize = 256;
+const HEADER_BYTES: usize = 2 * size_of::<u64>();
+const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// Where the parity of a segment lies, unless the path is not that of a segment.
+pub fn path_of(segment: &str) -> Option<String> {
+    segment.strip_suffix(segment::SUFFIX).map(|stem| format!("{stem}{SUFFIX}"))
+}
+
+/// A stretch of a segment, and the place of its record.
+struct Stripe {
+    range: Range<u64>,
+    record_offset: u64,
+}
+
+impl Stripe {
+    fn all_of(size_bytes: u64) -> impl Iterator<Item = Self> {
+        let record_bytes = Self { range: 0..STRIPE_BYTES, record_offset: 0 }.record_bytes() as u64;
+        (0..size_bytes.div_ceil(STRIPE_BYTES)).map(move |nth| Self {
+            range: nth * STRIPE_BYTES..size_bytes.min((nth + 1).saturating_mul(STRIPE_BYTES)),
+            record_offset: nth * record_bytes,
+        })
+    }
+
+    fn bytes(&self) -> usize {
+        (self.range.end - self.range.start) as usize
+    }
+
+    fn page_bytes(&self) -> usize {
+        self.bytes().div_ceil(MOST_PAGES).next_power_of_two().max(SMALLEST_PAGE_BYTES)
+    }
+
+    fn pages(&self) -> usize {
+        self.bytes().div_ceil(self.page_bytes())
+    }
+
+    fn groups(&self) -> usize {
+        (SUMS_BYTES / self.page_bytes()).min(self.pages())
+    }
+
+    fn record_bytes(&self) -> usize {
+        HEADER_BYTES + (self.pages() + 1) * CHECKSUM_BYTES + self.groups() * self.page_bytes()
+    }
+
+    fn record(&self, header: &[u8], segment: &dyn File) -> Result<Vec<u8>> {
+        let bytes = segment.read_at(self.range.start, self.bytes())?;
+        let mut record = header.to_vec();
+        let mut sums = vec![vec![0; self.page_bytes()]; self.groups()];
+        for (nth, page) in bytes.chunks(self.page_bytes()).enumerate() {
+            record.extend(crc32c(page).to_le_bytes());
+            add(&mut sums[nth % self.groups()], page);
+        }
+        record.extend(sums.concat());
+        record.extend(crc32c(&record).to_le_bytes());
+        Ok(record)
+    }
+
+    /// The checksums and the sums, if the record is sound and of this very segment.
+    fn read_record(&self, header: &[u8], parity: &dyn File) -> Option<Bytes> {
+        let record = parity.read_at(self.record_offset, self.record_bytes()).ok()?;
+        let (body, checksum) = record.split_last_chunk()?;
+        let body = Some(body).filter(|body| crc32c(body).to_le_bytes() == *checksum)?;
+        Some(record.slice_ref(body.strip_prefix(header)?))
+    }
+
+    /// The right bytes of each bad page that is the only one in its group, with its offset.
+    fn patches(&self, record: &[u8], segment: &dyn File) -> Vec<(u64, Vec<u8>)> {
+        let (checksums, sums) = record.split_at(self.pages() * CHECKSUM_BYTES);
+        let is_sound =
+            |nth: usize, page: &[u8]| crc32c(page).to_le_bytes() == checksums.as_chunks().0[nth];
+        let page_bytes = self.page_bytes();
+        let offset = |nth: usize| self.range.start + (nth * page_bytes) as u64;
+        let length = |nth: usize| page_bytes.min(self.bytes() - nth * page_bytes);
+        let mut sums = Vec::from_iter(sums.chunks(page_bytes).map(Vec::from));
+        let mut bad = Vec::new();
+        for nth in 0..self.pages() {
+            match segment.read_at(offset(nth), length(nth)) {
+                Ok(page) if is_sound(nth, &page) => add(&mut sums[nth % self.groups()], &page),
+                _ => bad.push(nth),
+            }
+        }
+        let patch = |nth: usize| {
+            let page = &sums[nth % self.groups()][..length(nth)];
+            is_sound(nth, page).then(|| (offset(nth), page.to_vec()))
+        };
+        bad.into_iter().filter_map(patch).collect()
+    }
+}
+
+fn add(sum: &mut [u8], page: &[u8]) {
+    sum.iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
+}
+
+fn header_of(outline: &Outline) -> Vec<u8> {
+    [outline.fingerprint(), outline.size_bytes].map(u64::to_le_bytes).concat()
+}
+
+impl Folder {
+    /// Writes the parity for the segment at `path`, from a file that has or will get that name. The
+    /// caller must hold the lock of [`Self::span_in_compaction`].
+    pub fn write_parity(&self, path: &str, outline: &Outline, file: &dyn File) -> Result<()> {
+        let Some(path) = path_of(path).filter(|_| self.around.config.keeps_parity) else {
+            return Ok(());
+        };
+        let parity = self.around.host.create(&path)?;
+        for stripe in Stripe::all_of(outline.size_bytes) {
+            parity.write_at(stripe.record_offset, &stripe.record(&header_of(outline), file)?)?;
+        }
+        Ok(parity.sync()?)
+    }
+
+    /// Has a segment's parity written anew if it is missing or damaged.
+    pub fn check_parity(&self, segment: &Arc<Segment>) {
+        let Some(path) = path_of(&segment.path).filter(|_| self.around.config.keeps_parity) else {
+            return;
+        };
+        let header = header_of(&segment.outline);
+        let is_sound = self.around.host.open(&path).is_ok_and(|parity| {
+            let mut stripes = Stripe::all_of(segment.outline.size_bytes);
+            stripes.all(|stripe| stripe.read_record(&header, &*parity).is_some())
+        });
+        let mut holdings = self.holdings.lock();
+        if !is_sound && holdings.is_sound(segment) {
+            holdings.without_parity.insert(segment.span().through);
+            self.may_need_upkeep.notify_one();
+        }
+    }
+
+    /// Writes over those bad pages of a segment whose right bytes its parity proves. The caller must
+    /// hold the lock of [`Self::span_in_compaction`].
+    pub fn mend_from_parity(&self, path: &str) -> Result<()> {
+        let host = &self.around.host;
+        let Some(parity) = path_of(path).and_then(|path| host.open(&path).ok()) else {
+            return Ok(());
+        };
+        let file = host.open(path)?;
+        let header = parity.read_at(0, HEADER_BYTES)?;
+        let size_bytes = u64::from_le_bytes(header.as_chunks().0[1]);
+        let is_its_parity = match OpenSegment::open(host, path)? {
+            Some(open) => header == header_of(&open.outline),
+            None => size_bytes == file.size()?,
+        };
+        for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
+            let Some(record) = stripe.read_record(&header, &*parity) else { continue };
+            for (offset, page) in stripe.patches(&record, &*file) {
+                tracing::warn!(path, offset, "mending a page of a segment from its parity");
+                file.write_at(offset, &page)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! Settles the doubts about a shard's files, which are those that its account has set aside or worn.
+//!
+//! | a file that | is |
+//! | --- | --- |
+//! | has no batch that is not also in another, which has just been read | deleted |
+//! | can be read again, if need be with the help of its parity | put back to use |
+//! | can be read in part, or overlaps a segment in use | searched for the lacking batches |
+//! | may have rows that have been erased | kept, and used only on an operator's word |
+//!
+//! Repair from peers goes on meanwhile, and whichever is first wins. All that is here blocks, and its
+//! caller must hold the lock of [`Folder::span_in_compaction`].
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{Result, Span};
+use tokio::time::Instant;
+
+use crate::{
+    folder::Folder,
+    log::Salvage,
+    segment::{OpenSegment, Segment},
+    shipping::Unpacker,
+};
+
+/// An operator makes a file of this name in a shard's folder to have its old files count again,
+/// removed rows and all.
+const READMIT: &str = "readmit";
+/// A file of the log may have copies that are committed later, so it is not given up at once even if
+/// nothing is lacking. This many tries take at least ten minutes.
+const MOST_REFUSALS: u32 = 300;
+
+/// Keeps a disk that is damaged for good from being read all the time.
+#[derive(Default)]
+pub struct Pace {
+    next_try: Option<Instant>,
+}
+
+impl Pace {
+    const SHORTEST: Duration = Duration::from_secs(2);
+    const LONGEST: Duration = Duration::from_secs(60);
+    /// The pause after a try is so many times as long as the try.
+    const IDLE_FACTOR: u32 = 10;
+
+    /// Reviews a shard's files, and tries them again if that is due.
+    pub async fn review(&mut self, folder: &Arc<Folder>) -> Result<()> {
+        let has_work = {
+            let holdings = folder.holdings.lock();
+            holdings.has_doubts() || !holdings.without_parity.is_empty()
+        };
+        if !has_work {
+            return Ok(());
+        }
+        folder.may_need_upkeep.notify_one();
+        let _claim = folder.span_in_compaction.lock().await;
+        let began = Instant::now();
+        let is_due = self.next_try.is_none_or(|next| next <= began);
+        let job = folder.clone();
+        let reviewed = folder.around.host.io(move || job.review(is_due)).await;
+        if is_due {
+            let pause = (began.elapsed() * Self::IDLE_FACTOR).clamp(Self::SHORTEST, Self::LONGEST);
+            self.next_try = Some(Instant::now() + pause);
+        }
+        reviewed
+    }
+}
+
+impl Folder {
+    /// A file that fails does not keep the others from being tried.
+    fn review(self: &Arc<Self>, must_retry: bool) -> Result<()> {
+        let mut outcome = Ok(());
+        let aside = self.holdings.lock().aside.segments.clone();
+        for (path, _) in aside.iter().filter(|(_, it)| self.is_proven_held(it.span)) {
+            let mut holdings = self.holdings.lock();
+            holdings.aside.segments.remove(path);
+            holdings.trash.push(path.clone());
+        }
+        let logs = Vec::from_iter(self.holdings.lock().aside.logs.keys().cloned());
+        for path in logs.iter().filter(|_| must_retry) {
+            outcome = outcome.and(self.retry_log(path));
+        }
+        if must_retry {
+            let unmended = self.holdings.lock().unmended();
+            for segment in unmended {
+                outcome = outcome.and(self.retry_worn(&segment));
+            }
+            outcome = outcome.and(self.retry_aside()).and(self.write_missing_parity());
+        }
+        self.advanced.notify_waiters();
+        outcome
+    }
+
+    /// Whether all the batches of a span are held, in files that have been read just now.
+    fn is_proven_held(&self, span: Span) -> bool {
+        let holdings = self.holdings.lock();
+        if !holdings.holds(span) {
+            return false;
+        }
+        let segments = Vec::from_iter(holdings.segments(span).cloned());
+        let logged =
+            holdings.loose(span).filter_map(|(it, place)| Some((it.clone(), place?.clone())));
+        let logged = Vec::from_iter(logged);
+        drop(holdings);
+        segments.iter().all(|segment| self.check_segment(segment))
+            && logged.iter().all(|(batch, place)| self.read_committed(batch, place).is_ok())
+            && self.holdings.lock().holds(span)
+    }
+
+    fn retry_worn(&self, segment: &Arc<Segment>) -> Result<()> {
+        let mended = self.mend_from_parity(&segment.path);
+        if let Some((_, damaged)) = segment.open(&self.around.host)?.and_then(|open| open.check()) {
+            self.holdings.lock().take_back(segment, &damaged);
+        }
+        mended
+    }
+
+    fn retry_aside(self: &Arc<Self>) -> Result<()> {
+        let host = &self.around.host;
+        let order = format!("{}/{READMIT}", self.path);
+        let is_ordered = self.holdings.lock().is_fed && host.open(&order).is_ok();
+        if is_ordered {
+            tracing::warn!(
+                path = self.path,
+                "old files count again, with any rows that were removed"
+            );
+            // The mark must be up to date before it can vouch for them.
+            self.empty_trash()?;
+            self.readmit_stale_copies()?;
+        }
+        let aside = Vec::from_iter(self.holdings.lock().aside.segments.keys().cloned());
+        let tries = aside.iter().map(|path| self.retry_segment(path, is_ordered));
+        Vec::from_iter(tries).into_iter().collect::<Result<()>>()?;
+        if is_ordered { self.delete(&order) } else { Ok(()) }
+    }
+
+    fn retry_segment(self: &Arc<Self>, path: &str, is_ordered: bool) -> Result<()> {
+        let host = &self.around.host;
+        let erasure = self.holdings.lock().erasure();
+        let vouchers = self.vouchers(erasure.clean);
+        let may_count = |open: &OpenSegment| is_ordered || vouchers.cover(&open.outline);
+        let check = |open: OpenSegment| Some((open.check()?, open.outline));
+        let mut checked = match OpenSegment::open(host, path)? {
+            Some(open) if !may_count(&open) => return Ok(()),
+            open => open.and_then(check),
+        };
+        if checked.as_ref().is_none_or(|((is_damaged, _), _)| *is_damaged) {
+            // What cannot be mended may still be read in part.
+            let _ = self.mend_from_parity(path);
+            checked = OpenSegment::open(host, path)?.filter(may_count).and_then(check);
+        }
+        let Some(((is_damaged, lost), outline)) = checked else { return Ok(()) };
+        let segment = Segment::new(path.into(), outline);
+        if !is_damaged && !self.holdings.lock().is_straddled(segment.span()) {
+            if is_ordered {
+                self.vouch_for(&segment.outline)?;
+            }
+            // It may be here because the sync of its name has failed.
+            self.sync_names()?;
+            tracing::info!(path, "a segment that was set aside is in use again");
+            self.put_to_use(segment, erasure.clean);
+            return Ok(());
+        }
+        let unpacker = Unpacker::new(self, &Arc::new(segment), &lost)?;
+        for unit in 0.. {
+            let Some(copies) = unpacker.lacking_in(unit)? else { break };
+            let named =
+                copies.into_iter().map(|(it, copy)| ((it.attempt, erasure.digest_of(&it).0), copy));
+            self.append(&Vec::from_iter(named))?;
+        }
+        Ok(())
+    }
+
+    fn readmit_stale_copies(&self) -> Result<()> {
+        let stale =
+            Vec::from_iter(self.holdings.lock().stale_copies().map(|it| (it.0, it.1.clone())));
+        for ((attempt, digest), place) in stale {
+            let awaited = self.holdings.lock().awaited(attempt);
+            // An erasure changes only the first half of the digest that a copy is kept under.
+            let name = awaited.filter(|name| name.1[8..] == digest[8..]);
+            self.append(name.zip(place.read()).as_slice())?;
+        }
+        Ok(())
+    }
+
+    /// Takes in what can be read of a file of the log now, and lets it go if the rest is not needed.
+    fn retry_log(&self, path: &str) -> Result<()> {
+        let Some(doubt) = self.holdings.lock().aside.logs.get(path).cloned() else { return Ok(()) };
+        let (mut found, failed): (Vec<_>, Vec<_>) =
+            doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
+        let file = self.log.lock().files.iter().find(|file| file.path == path).cloned();
+        let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
+        let salvage = salvage.transpose()?.unwrap_or_default();
+        found.extend(salvage.copies);
+        let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.is_refused());
+
+        let mut holdings = self.holdings.lock();
+        for (name, place) in found {
+            if !holdings.copies().contains_key(&name) {
+                holdings.add_copy(name, place);
+            }
+        }
+        salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
+        let is_needless = holdings.is_whole() && (!is_refused || doubt.refusals >= MOST_REFUSALS);
+        let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };
+        // More of its copies may have failed meanwhile.
+        let later = log.failed.split_off(doubt.failed.len());
+        if is_needless && later.is_empty() {
+            holdings.aside.logs.remove(path);
+            holdings.rewrites_ordered += 1;
+        } else {
+            log.failed = [failed, later].concat();
+            log.is_partly_unread = salvage.is_partly_unread;
+            log.refusals += u32::from(is_refused);
+        }
+        Ok(())
+    }
+
+    fn write_missing_parity(&self) -> Result<()> {
+        loop {
+            let mut holdings = self.holdings.lock();
+            let Some(end) = holdings.without_parity.pop_first() else { return Ok(()) };
+            let segment = holdings.segment_at(end).filter(|it| holdings.is_sound(it)).cloned();
+            drop(holdings);
+            if let Some(Segment { path, outline, .. }) = segment.as_deref() {
+                self.write_parity(path, outline, &*self.around.host.open(path)?)?;
+            }
+        }
+    }
+}

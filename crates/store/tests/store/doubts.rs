@@ -1,0 +1,140 @@
+//! A file that is in doubt stops serving, but stays on the disk until its batches are held again.
+
+use tallyfold_host::{Disk, DiskImage};
+
+use crate::world::*;
+
+const NONE: [u64; 0] = [];
+
+/// Lets the store hear the ledger and do its chores, with no peer to fetch from.
+pub async fn go_on_alone(world: &World) {
+    for _ in 0..2 {
+        world.feed();
+        world.store.collect(world.newest, |_| true);
+        rest().await;
+    }
+}
+
+async fn assert_whole(world: &World) {
+    assert_eq!(world.lost().await, NONE);
+    assert_eq!(world.store.followed(SHARD), world.newest);
+    world.check_claims().await.unwrap();
+}
+
+#[test]
+fn reads_that_fail_for_a_while_cost_no_batch() {
+    for part in ["shards", ".segment", ".log"] {
+        for restarts in [false, true] {
+            for_seeds_and_setups(4, async |mut world| {
+                world.save(11).await;
+                rest().await;
+                world.machine.fail_reads(Some(part));
+                if restarts {
+                    world.begin_life(world.machine.restart()).await;
+                }
+                let _ = world.check_claims().await;
+                world.scrub().await;
+                go_on_alone(&world).await;
+                world.machine.fail_reads(None);
+                go_on_alone(&world).await;
+                assert_whole(&world).await;
+                world.check_recovers().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_awaits_its_commit_outlasts_failed_reads() {
+    for_seeds(4, async |mut world| {
+        world.save(1).await;
+        world.send(8).await;
+        world.machine.fail_reads(Some(".log"));
+        world.scrub().await;
+        world.repair().await;
+        rest().await;
+        world.machine.fail_reads(None);
+        world.commit();
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+    });
+}
+
+#[test]
+fn a_segment_that_returns_after_some_of_its_batches_were_fetched_gives_the_others() {
+    for_seeds_and_setups(4, async |mut world| {
+        world.save(16).await;
+        rest().await;
+        world.save(2).await;
+        world.machine.fail_reads(Some(".segment"));
+        world.scrub().await;
+        world.feed();
+        // These make a segment that begins inside the unreadable one, and ends after it.
+        for copy in &world.committed[14..16] {
+            copy.put(&world.store).await.unwrap();
+        }
+        rest().await;
+        world.machine.fail_reads(None);
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+        world.check_recovers().await;
+    });
+}
+
+#[test]
+fn an_error_at_any_step_of_a_rewrite_after_an_expiry_loses_nothing() {
+    for steps in 0..12 {
+        for_seeds(4, async |mut world| {
+            world.save(4).await;
+            rest().await;
+            world.machine.fail_once_after(steps);
+            world.expire(3);
+            go_on_alone(&world).await;
+            assert_whole(&world).await;
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_was_away_during_a_start_is_taken_in_again() {
+    for_seeds_and_setups(4, async |mut world| {
+        world.save(11).await;
+        rest().await;
+        let away = world.machine.image();
+        // The folder of another shard makes the next generation a higher one.
+        let other = DiskImage { files: [("shards/9-9-5/empty.log".into(), Vec::new())].into() };
+        world.begin_life(world.machine.restart_from(other)).await;
+        world.save(6).await;
+        rest().await;
+
+        let mut both = world.machine.image();
+        both.files.extend(away.files);
+        world.begin_life(world.machine.restart_from(both)).await;
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+        world.check_recovers().await;
+
+        world.store.remove(SHARD);
+        rest().await;
+        assert!(world.files("").iter().all(|path| !path.starts_with("shards/3-7-")));
+    });
+}
+
+#[test]
+fn the_sources_of_a_merge_outlast_a_start_at_which_its_result_is_rotten() {
+    for_seeds(4, async |mut world| {
+        world.save(12).await;
+        rest().await;
+        let sources = world.machine.image().files;
+        world.save(4).await;
+        rest().await;
+        world.spoil(&world.committed[5], ".segment");
+        for (path, bytes) in sources.iter().filter(|(path, _)| path.ends_with(".segment")) {
+            world.machine.replace(path, bytes).unwrap();
+        }
+        world.begin_life(world.machine.restart()).await;
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+        assert_eq!(world.files(".segment").len(), 1);
+    });
+}

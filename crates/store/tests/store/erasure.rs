@@ -1,0 +1,260 @@
+//! Erased rows leave the disk and never count again, and no other row goes with them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use arrow::{
+    array::{AsArray, BooleanArray},
+    datatypes::Int64Type,
+};
+use tallyfold_codec::{Condition, Expression};
+use tallyfold_host::{Disk, DiskImage};
+use tallyfold_model::*;
+use tallyfold_store::{RemovalNews, Wanted};
+
+use crate::{doubts::go_on_alone, world::*};
+
+/// The batch whose first row is deleted.
+const VICTIM: u64 = 1;
+const DELETED_ID: i64 = (VICTIM * ROWS) as i64;
+
+/// The ledger's record of that deletion.
+struct Delete {
+    removals: Removals,
+    /// While it is set, the predicate fails as it does when its process dies.
+    is_failing: Arc<AtomicBool>,
+}
+
+impl Delete {
+    /// Commits the deletion and orders its erasure, without telling the store.
+    fn order(world: &mut World) -> Self {
+        world.newest.0 += 1;
+        let at = world.newest;
+        let predicate = Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING };
+        let deletions = vec![Arc::new(Deletion { snapshot: at, predicate: Some(predicate) })];
+        let removals = Removals { version: at, deletions, erasing: at, ..Removals::default() };
+        Self { removals, is_failing: Arc::default() }
+    }
+
+    /// Has the store erase the row, and the ledger forget the predicate.
+    async fn carry_out(world: &mut World) -> Self {
+        let mut delete = Self::order(world);
+        delete.tell(world);
+        go_on_alone(world).await;
+        assert!(delete.is_erased(world));
+        world.newest.0 += 1;
+        delete.removals.version = world.newest;
+        delete.removals.erased = delete.removals.erasing;
+        delete.removals.deletions.clear();
+        delete.tell(world);
+        delete
+    }
+
+    fn tell(&self, world: &World) -> bool {
+        let is_failing = self.is_failing.clone();
+        let test = Expression::new(vec![0], move |columns, _| {
+            if is_failing.load(Relaxed) {
+                return Err(Error::new(Code::Internal, "the process has ended"));
+            }
+            let ids = columns[0].as_primitive::<Int64Type>();
+            Ok(Arc::new(BooleanArray::from_unary(ids, |id| id == DELETED_ID)))
+        });
+        let news = RemovalNews {
+            removals: Arc::new(self.removals.clone()),
+            schema: table().arrow_schema(),
+            compile: Arc::new(move |_| Ok(vec![Condition::new(test.clone())])),
+        };
+        world.store.remove_rows(SHARD, news)
+    }
+
+    fn is_erased(&self, world: &World) -> bool {
+        world.store.local_reader(SHARD).unwrap().note_summaries_erased();
+        world.store.erased(SHARD) == self.removals.erasing
+    }
+
+    async fn restart_from(&self, world: &mut World, image: DiskImage) {
+        world.begin_life(world.machine.restart_from(image)).await;
+        self.tell(world);
+        go_on_alone(world).await;
+    }
+}
+
+/// What the store answers at the newest snapshot, unless it refuses.
+fn answer(world: &World) -> Option<Vec<i64>> {
+    let reader = world.store.local_reader(SHARD).ok().filter(|it| it.through() == world.newest)?;
+    scanned(&reader, everything(Span::through(world.newest))).ok()
+}
+
+fn rows_left(world: &World) -> Vec<i64> {
+    let all = world.expected(Span::through(world.newest));
+    all.into_iter().filter(|&id| id != DELETED_ID).collect()
+}
+
+/// Whether some file has a batch with all its rows.
+fn is_on_disk(world: &World, serial: u64) -> bool {
+    let copy = Copy::new(serial).bytes;
+    world.machine.image().files.values().any(|file| file.windows(copy.len()).any(|it| it == copy))
+}
+
+fn marks(world: &World) -> Vec<String> {
+    world.files("").into_iter().filter(|path| path.contains("erased-")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_is_rotten_gone_or_unreadable_costs_no_batch() {
+    let mut world = World::new(0).await;
+    world.save(11).await;
+    let delete = Delete::carry_out(&mut world).await;
+    let (sound, marks) = (world.machine.image(), marks(&world));
+    for at in 0..sound.files[&marks[0]].len() {
+        let mut image = sound.clone();
+        marks.iter().for_each(|mark| image.files.get_mut(mark).unwrap()[at] ^= 4);
+        delete.restart_from(&mut world, image).await;
+        assert_eq!(answer(&world), Some(rows_left(&world)), "byte {at}");
+    }
+    for mark in &marks {
+        let mut image = sound.clone();
+        image.files.remove(mark);
+        delete.restart_from(&mut world, image).await;
+        assert_eq!(answer(&world), Some(rows_left(&world)), "without {mark}");
+        assert!(world.machine.open(mark).is_ok(), "{mark} is not written again");
+    }
+    world.machine.fail_reads(Some("erased-"));
+    delete.restart_from(&mut world, sound).await;
+    world.machine.fail_reads(None);
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_folder_neither_answers_nor_deletes_until_a_peer_has_refilled_it() {
+    for batches in [3, 11] {
+        let mut world = World::new(0).await;
+        world.save(batches).await;
+        rest().await;
+        let old = world.machine.image();
+        let delete = Delete::carry_out(&mut world).await;
+        let wanted = Vec::from_iter(world.committed.iter().map(|it| Wanted::from(&it.entry)));
+        let clean = world.store.read(SHARD, wanted.clone(), usize::MAX).await;
+
+        delete.restart_from(&mut world, old).await;
+        for _life in 0..2 {
+            assert_eq!(answer(&world), None);
+            assert!((0..batches).all(|serial| is_on_disk(&world, serial)));
+            assert!(!delete.is_erased(&world));
+            let image = world.machine.image();
+            delete.restart_from(&mut world, image).await;
+        }
+
+        for (batch, copy) in wanted.iter().zip(clean) {
+            let digest = world.store.erasure(SHARD).digest_of(batch);
+            world.store.put(SHARD, batch.attempt, digest, copy.unwrap()).await.unwrap();
+        }
+        go_on_alone(&world).await;
+        assert_eq!(answer(&world), Some(rows_left(&world)));
+        assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
+    let mut world = World::new(0).await;
+    world.save(11).await;
+    rest().await;
+    let old = world.machine.image();
+    let delete = Delete::carry_out(&mut world).await;
+    delete.restart_from(&mut world, old).await;
+    world.machine.replace("shards/3-7-1/readmit", &[]).unwrap();
+    for _life in 0..2 {
+        go_on_alone(&world).await;
+        assert_eq!(answer(&world), Some(ids(0..11)));
+        assert_eq!(world.files("readmit"), [""; 0]);
+        let image = world.machine.image();
+        delete.restart_from(&mut world, image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_that_an_old_folder_began_before_it_heard_the_ledger_does_not_count() {
+    let mut world = World::new(0).await;
+    world.machine.slow_cores(Duration::from_secs(2));
+    world.save(4).await;
+    world.send(1).await;
+    world.fence();
+    let old = world.machine.image();
+    world.machine.slow_cores(Duration::ZERO);
+    let delete = Delete::carry_out(&mut world).await;
+
+    world.machine.slow_cores(Duration::from_secs(3));
+    world.begin_life(world.machine.restart_from(old)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(world.files(".draft").len(), 1);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), None);
+    let image = world.machine.image();
+    delete.restart_from(&mut world, image).await;
+    assert_eq!(answer(&world), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_predicate_that_fails_through_no_fault_of_a_row_spares_no_row() {
+    let mut world = World::new(0).await;
+    world.save(6).await;
+    let delete = Delete::order(&mut world);
+    delete.is_failing.store(true, Relaxed);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), None);
+    assert!(!delete.is_erased(&world));
+
+    delete.is_failing.store(false, Relaxed);
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+    assert!(delete.is_erased(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_leave_the_disk_although_a_batch_of_their_very_snapshot_is_lacking() {
+    let mut world = World::new(0).await;
+    world.send(2).await;
+    world.pending.push(Copy::new(99));
+    world.commit();
+    let delete = Delete::order(&mut world);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    assert!(!is_on_disk(&world, VICTIM));
+    assert!(!delete.is_erased(&world), "the lacking batch may yet come with removed rows");
+
+    world.repair().await;
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+    assert!(delete.is_erased(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_erased_rows_leaves_the_disk_once_it_is_fenced() {
+    let mut world = World::new(0).await;
+    world.save(3).await;
+    let delete = Delete::carry_out(&mut world).await;
+    let mut retry = Copy::new(VICTIM);
+    retry.entry.attempt.serial = 99;
+    retry.put(&world.store).await.unwrap();
+    go_on_alone(&world).await;
+    assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_life_hears_of_an_erasure_even_if_the_last_has_marked_the_folder() {
+    let mut world = World::new(0).await;
+    world.save(3).await;
+    let delete = Delete::carry_out(&mut world).await;
+    world.begin_life(world.machine.restart()).await;
+    assert!(delete.tell(&world), "the last life may have left bases of deltas");
+    assert!(!delete.tell(&world));
+}
