@@ -257,9 +257,8 @@ impl Cluster {
 
     /// Whether this node's own cluster is there. A seed that has lost its disk may have founded another.
     async fn has_company(&self) -> bool {
-        let mut others = self.replicas();
-        others.retain(|replica| replica.id != self.me.id);
-        let ask = |replica: &Member| self.net.call(replica.id, &Hello(None), JOIN_TIMEOUT);
+        let others = self.other_replicas();
+        let ask = |&replica| self.net.call(replica, &Hello(None), JOIN_TIMEOUT);
         self.has_joined()
             || join_all(others.iter().map(ask)).await.iter().any(|it| matches!(it, Ok(Some(_))))
     }
@@ -301,6 +300,10 @@ impl Cluster {
 
     pub fn replicas(&self) -> Vec<Member> {
         self.replicas.lock().values().cloned().collect()
+    }
+
+    pub fn other_replicas(&self) -> Vec<NodeId> {
+        self.replicas.lock().keys().copied().filter(|&replica| replica != self.me.id).collect()
     }
 
     /// Notes replicas that were unknown. Hearsay may be stale, so it overrules nothing.

@@ -106,9 +106,12 @@ impl Ledger {
         self.0.cluster.id.initialized()
     }
 
-    /// Whether this replica has made up for all that it may have forgotten, and hears from a leader.
+    /// Whether this replica has made up for all that it may have forgotten, hears from a leader, and
+    /// has a sound disk.
     pub fn is_caught_up(&self) -> bool {
-        self.0.life().is_ok_and(|life| life.is_sound() && life.is_in_touch())
+        self.0
+            .life()
+            .is_ok_and(|life| life.is_sound() && life.is_in_touch() && life.has_sound_disk())
     }
 
     /// Returns only if this node can never take part, with the reason.

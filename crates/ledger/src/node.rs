@@ -13,7 +13,7 @@ use crate::{
     consensus::{Life, Rivals},
     feed::Bells,
     rules::State,
-    storage::View,
+    storage::{Salvage, View},
     ticks::Ticks,
 };
 
@@ -32,7 +32,10 @@ pub(crate) struct Node {
     current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
     /// The newest state that any life has reached, so that the catalog and layout never go back.
     furthest: Mutex<(Snapshot, State)>,
-    index_damage: watch::Sender<Option<Error>>,
+    /// Why the running life must end.
+    interruption: watch::Sender<Option<Error>>,
+    /// What is left of a log with holes, while that keeps a life from beginning.
+    pub damaged_log: Mutex<Option<Arc<Salvage>>>,
 }
 
 /// Lets go of a life when dropped, and so of its files.
@@ -60,7 +63,8 @@ impl Node {
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),
             furthest: Mutex::default(),
-            index_damage: watch::Sender::default(),
+            interruption: watch::Sender::default(),
+            damaged_log: Mutex::default(),
         }
     }
 
@@ -73,7 +77,8 @@ impl Node {
     }
 
     pub fn begin(&self, life: Arc<Life>, view: Arc<View>) -> Living<'_> {
-        self.index_damage.send_replace(None);
+        self.interruption.send_replace(None);
+        *self.damaged_log.lock() = None;
         *self.current.lock() = Ok((life, view.clone()));
         self.publish(view, None);
         Living(self)
@@ -163,18 +168,24 @@ impl Node {
     /// does without the index.
     pub fn suspect_index<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(error @ Error { code: Code::Corrupt, .. }) = &result {
-            self.index_damage.send_replace(Some(error.clone()));
+            self.interruption.send_replace(Some(error.clone()));
         }
         result
     }
 
-    pub fn index_is_damaged(&self) -> bool {
-        self.index_damage.borrow().is_some()
+    /// Whether the index has been found damaged since this was last asked.
+    pub fn take_index_damage(&self) -> bool {
+        self.interruption.send_replace(None).is_some_and(|error| error.code == Code::Corrupt)
     }
 
-    pub async fn index_damage(&self) -> Error {
-        let mut damage = self.index_damage.subscribe();
-        let found = damage.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+    /// Ends the running life. The next begins from what the disk holds.
+    pub fn interrupt(&self, why: Error) {
+        self.interruption.send_modify(|first| _ = first.get_or_insert(why));
+    }
+
+    pub async fn interrupted(&self) -> Error {
+        let mut why = self.interruption.subscribe();
+        let found = why.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         found.expect("the sender is part of this node")
     }
 }

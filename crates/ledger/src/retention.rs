@@ -137,7 +137,7 @@ async fn sweep(node: Arc<Node>) {
         if replica.needs_sweep(&view) {
             let swept = node.host.io(move || replica.sweep(&view)).await;
             if let Err(error) = node.suspect_index(swept) {
-                tracing::debug!(%error, "a sweep of the ledger failed");
+                node.interrupt(error);
             }
         }
     }

@@ -4,7 +4,8 @@
 //! remain as the last resort. Each follower also watches its leader, in three steps:
 //!
 //! 1. It *doubts* the leader when a heartbeat is late or their connection closes, and sends a ping.
-//!    The leader answers a ping without its disk and without Raft's task.
+//!    The leader answers a ping without its disk and without Raft's task, but says that it leads no
+//!    longer once its disk has hung.
 //! 2. It has *lost* the leader when the ping fails or stays unanswered. The time allowed counts only
 //!    while the follower itself is running, and grows when recent pings were slow.
 //! 3. It then asks the other voters for their backing. A voter backs only a follower with a better
@@ -88,7 +89,10 @@ impl DecayingMax {
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Ping| async move { Ok(*node.leader.borrow() == Some(node.config.me.id)) });
+    node.serve(|node, _, Ping| async move {
+        let is_hung = node.life()?.log.watchdog.is_hung();
+        Ok(*node.leader.borrow() == Some(node.config.me.id) && !is_hung)
+    });
     node.serve(|_, _, Hold| pending());
     node.serve(|node, candidate, AskBacking { lost, last }| async move {
         let life = node.life()?;

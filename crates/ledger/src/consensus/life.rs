@@ -3,7 +3,14 @@
 //! When the disk fails the life ends with nothing more acknowledged. The next begins from what the
 //! disk really holds, as suspect as after any restart, so there is one way to recover from anything.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use openraft::{
     EntryPayload, Instant as _, SnapshotPolicy, StepDownPolicy, async_runtime::WatchReceiver,
@@ -17,6 +24,7 @@ use tokio::{
 
 use super::{
     Ballot, Commands, LogEntry, LogId, Raft,
+    damage::{read_disk, scrub},
     failover::{FailureDetector, watch_over_leaders},
     machine::Machine,
     peers::Peers,
@@ -30,7 +38,7 @@ use crate::{
     cluster::ClusterId,
     node::Node,
     rules::{Command, Health, choose_voters},
-    storage::{Log, Replica, Salvage, View},
+    storage::{Log, Replica, Salvage},
 };
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
@@ -45,6 +53,8 @@ pub(crate) struct Life {
     pub(super) transfers: Transfers,
     pub(super) detector: FailureDetector,
     pub(super) lease: Duration,
+    /// Whether its files have damage that it could not mend.
+    pub(super) is_rotten: AtomicBool,
 }
 
 impl Life {
@@ -62,6 +72,11 @@ impl Life {
         if let Some(index) = self.log.last_beyond(kept_bytes) {
             let _ = self.raft.trigger().purge_log(index).await;
         }
+    }
+
+    /// Whether its disk answers, and holds what was written.
+    pub fn has_sound_disk(&self) -> bool {
+        !self.log.watchdog.is_hung() && !self.is_rotten.load(Relaxed)
     }
 
     /// See [`crate::Ledger::log_erased_through`].
@@ -152,7 +167,12 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
-    let machine = Machine { node: node.clone(), replica: replica.clone(), view: view.clone() };
+    let machine = Machine {
+        node: node.clone(),
+        replica: replica.clone(),
+        view: view.clone(),
+        watchdog: log.watchdog.clone(),
+    };
     let (peers, config) = (Peers::new(node.clone(), log.clone()), raft_config(&node.config)?);
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
     let life = Arc::new(Life {
@@ -163,6 +183,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         transfers: Transfers::default(),
         detector: FailureDetector::default(),
         lease: node.config.heartbeat * LEASE_BEATS,
+        is_rotten: AtomicBool::new(false),
     });
     let living = node.begin(life.clone(), view);
     life.raft.run();
@@ -175,37 +196,14 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     let ended = tokio::select! {
         biased;
         ended = written => ended.unwrap_or(Ok(())),
-        error = node.index_damage() => Err(error),
+        error = node.interrupted() => Err(error),
+        ended = scrub(node, &life) => ended,
         ended = watch_leader(node, &life) => ended,
         ended = take_part => ended,
     };
     drop(living);
     let _ = life.raft.shutdown().await;
     Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
-}
-
-/// Reads what is left, and changes nothing. Damage is given up only if it can be fetched again.
-async fn read_disk(
-    node: &Node,
-    folder: &str,
-    replica: Arc<Replica>,
-) -> Result<(Option<View>, Salvage)> {
-    let (host, path, skip_index) = (node.host.clone(), folder.to_owned(), node.index_is_damaged());
-    let read = move || -> Result<_> {
-        let view = if skip_index { None } else { replica.load()? };
-        let applied = view.as_ref().and_then(|view| view.head.applied);
-        Ok((view, Salvage::read(&host, &path, applied)?))
-    };
-    let (view, salvage) = node.host.io(read).await?;
-    if salvage.has_lost_entries {
-        node.cluster.ask_seeds().await;
-        if node.cluster.replicas().iter().all(|replica| replica.id == node.config.me.id) {
-            let message = format!("{folder} is damaged, and no other replica has been found");
-            return Err(Error::corrupt(message));
-        }
-        tracing::warn!("part of the ledger on disk is damaged, and will be fetched again");
-    }
-    Ok((view, salvage))
 }
 
 /// Tells the node who leads, until Raft stops.

@@ -16,7 +16,7 @@ use tallyfold_model::Result;
 use super::{LogId, Membership, Types};
 use crate::{
     node::Node,
-    storage::{Pairs, Replica, View},
+    storage::{Pairs, Replica, View, Watchdog},
 };
 
 /// Bounds the memory that one step of catching up takes.
@@ -42,6 +42,7 @@ pub(crate) struct Machine {
     pub(super) node: Arc<Node>,
     pub(super) replica: Arc<Replica>,
     pub(super) view: Arc<View>,
+    pub(super) watchdog: Watchdog,
 }
 
 impl Machine {
@@ -71,7 +72,8 @@ impl RaftStateMachine<Types> for Machine {
         while let Some(step) = steps.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 step.into_iter().collect::<io::Result<_>>()?;
-            let (view, answers, grown) = self.on_disk(|_, view| view.apply(entries)).await?;
+            let applying = self.on_disk(|_, view| view.apply(entries));
+            let (view, answers, grown) = self.watchdog.watch(applying).await?;
             self.view = Arc::new(view);
             self.node.publish(self.view.clone(), Some(grown));
             for (responder, answers) in responders.into_iter().zip(answers) {

@@ -3,8 +3,9 @@
 //! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
 //! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
-//! leader that is lost.
+//! leader that is lost; `damage` finds and mends rot.
 
+mod damage;
 mod failover;
 mod life;
 mod machine;
@@ -70,6 +71,7 @@ impl fmt::Display for Commands {
 
 /// Answers the other replicas from now on.
 pub(crate) fn serve(node: &Arc<Node>) {
+    damage::serve(node);
     failover::serve(node);
     peers::serve(node);
     standing::serve(node);

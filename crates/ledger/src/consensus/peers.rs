@@ -148,6 +148,10 @@ impl Peer {
         is_notice: bool,
     ) -> Called<AppendResult<Types>> {
         let Peers { node, log, .. } = &self.peers;
+        // A leader that can write nothing falls silent, so that the others elect another.
+        if log.watchdog.is_hung() {
+            return Err(unreachable(unavailable("this replica's disk hangs")).into());
+        }
         let last = request.last_log_id();
         let sizes = request.entries.iter().map(|entry| match &entry.payload {
             EntryPayload::Normal(commands) => commands.0.len(),

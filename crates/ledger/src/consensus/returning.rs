@@ -43,6 +43,15 @@ impl Report {
     fn seats(&self, node: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&node))
     }
+
+    /// Whether the other voters that are heard meet every quorum that a node could have been in.
+    fn is_met_by(&self, me: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        self.voters.iter().all(|voters| {
+            let others = || voters.iter().filter(|&&voter| voter != me);
+            let heard = others().filter(|&&voter| is_heard(voter));
+            heard.count() >= voters.len().div_ceil(2).min(others().count())
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +72,18 @@ fn best(reports: &BTreeMap<NodeId, Report>) -> Option<&Report> {
 /// Whether this node is the only voter, by the best log among these.
 pub(super) fn is_alone(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> bool {
     best(reports).is_some_and(|best| best.voters == [[me].into()])
+}
+
+/// Whether a replica may give up a damaged log that ends in `last`, by the reports of the others: a
+/// voter has as good a one, or so many have answered that whatever they all lack was never committed.
+pub(super) fn may_forget(
+    last: Option<LogId>,
+    me: NodeId,
+    others: &BTreeMap<NodeId, Report>,
+) -> bool {
+    let Some(best) = best(others).filter(|_| !is_alone(me, others)) else { return false };
+    others.iter().any(|(&node, report)| best.seats(node) && report.last >= last)
+        || best.is_met_by(me, |voter| others.contains_key(&voter))
 }
 
 /// Judges the reports of one poll, this node's own among them.
@@ -90,13 +111,8 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
-    // Whether those who count meet every quorum that this node could have been in.
     let enough = |counts: &dyn Fn(&Report) -> bool| {
-        best.voters.iter().all(|voters| {
-            let others = || voters.iter().filter(|&&voter| voter != me);
-            let heard = others().filter_map(|voter| reports.get(voter)).filter(|r| counts(r));
-            heard.count() >= voters.len().div_ceil(2).min(others().count())
-        })
+        best.is_met_by(me, |voter| reports.get(&voter).is_some_and(counts))
     };
     let is_owner_silent = !reports.contains_key(&top.node_id);
 

@@ -1,9 +1,14 @@
 //! Holds a restarted replica to the rule in `returning`: it polls the others, and until the rule
 //! allows more, does nothing else.
 
-use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    future::ready,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
@@ -103,7 +108,9 @@ pub(crate) async fn reaches_quorum(node: &Node, voters: Vec<NodeId>, limit: Dura
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, IsSound| async move { Ok(node.life()?.is_sound()) });
+    node.serve(|node, _, IsSound| async move {
+        node.life().map(|life| life.is_sound() && !life.is_rotten.load(Relaxed))
+    });
     node.serve(|node, _, Poll { raise }| async move {
         let life = node.life()?;
         if let Some(ballot) = raise {
@@ -111,6 +118,21 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
         life.report().await
     });
+}
+
+/// What the other replicas say of themselves, as far as they answer.
+pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
+    let ask = |other| async move {
+        let (report, replicas) =
+            node.cluster.call(other, Poll { raise: None }, POLL_TIMEOUT).await.ok()?;
+        node.cluster.hear_of(&replicas);
+        Some((other, report))
+    };
+    join_all(node.cluster.other_replicas().into_iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// Takes a replica from suspect to sound.
@@ -150,8 +172,7 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
 
 async fn poll(node: &Node, raise: Option<Ballot>) -> Verdict {
     let me = &node.config.me;
-    let mut replicas: Vec<NodeId> = node.cluster.replicas().iter().map(|m| m.id).collect();
-    replicas.retain(|&replica| replica != me.id);
+    let mut replicas = node.cluster.other_replicas();
     replicas.push(me.id);
     let ask = |to| async move {
         // A ballot that the others refuse, because they have a leader, is better not taken at all.

@@ -1,6 +1,9 @@
 //! A value on disk: its length, a checksum of the length, a checksum of the body, and the body,
 //! which is a format number and then postcard. The length has a checksum of its own so that a
 //! reader can find the next frame after a damaged one.
+//!
+//! That search passes over bytes that clients chose, which may look like a frame. So in a file of many
+//! frames the checksums are mixed with a [`Salt`] that no client knows, and a file of one is not searched.
 
 use std::io::ErrorKind;
 
@@ -18,6 +21,20 @@ pub(super) const FORMAT_3: u8 = 3;
 pub(super) const LEGACY_FORMAT: u8 = 2;
 const HEADER_BYTES: usize = 12;
 
+/// A random number for each file of the log. Those of format 3 and before had none, which is zero.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Salt(pub u64);
+
+impl Salt {
+    fn length_sum(self, length: &[u8; 4]) -> [u8; 4] {
+        (crc32c(length) ^ self.0 as u32).to_le_bytes()
+    }
+
+    fn body_sum(self, body: &[u8]) -> [u8; 4] {
+        (crc32c(body) ^ (self.0 >> 32) as u32).to_le_bytes()
+    }
+}
+
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the ledger's types all have a known length")
 }
@@ -33,9 +50,13 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+    seal_salted(value, Salt::default())
+}
+
+pub(super) fn seal_salted(value: &impl Serialize, salt: Salt) -> Vec<u8> {
     let body = encode(&(FORMAT, value));
     let length = u32::try_from(body.len()).expect("a frame is under 4 GiB").to_le_bytes();
-    [&length[..], &crc32c(&length).to_le_bytes(), &crc32c(&body).to_le_bytes(), &body].concat()
+    [&length[..], &salt.length_sum(&length), &salt.body_sum(&body), &body].concat()
 }
 
 /// The value in a frame whose checksum is true. If it cannot be read, another version wrote it.
@@ -51,41 +72,43 @@ pub(super) fn unknown_layout() -> Error {
 }
 
 /// The value of every frame that is whole. Fails only on what another version wrote.
-pub(super) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>> {
-    bodies(bytes)?.into_iter().map(|(_, body)| value(body)).collect()
-}
-
-/// The format and the encoded value of every frame that is whole.
-pub(super) fn bodies(mut bytes: &[u8]) -> Result<Vec<(u8, &[u8])>> {
-    let mut bodies = Vec::new();
+pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8], salt: Salt) -> Result<Vec<T>> {
+    let mut values = Vec::new();
+    let mut is_past_damage = false;
     while !bytes.is_empty() {
-        match first_body(bytes) {
-            Some(body @ [format @ LEGACY_FORMAT..=FORMAT, value @ ..]) => {
-                bodies.push((*format, value));
-                bytes = &bytes[HEADER_BYTES + body.len()..];
-            }
-            Some([format, ..]) => {
-                let message = format!("the ledger on disk has format {format}; I know {FORMAT}");
-                return Err(Error::new(Code::Unsupported, message));
-            }
-            _ => bytes = &bytes[1..],
+        let body = first_body(bytes, salt).transpose();
+        match body.map(|body| value(body?.1)) {
+            Some(Ok(value)) => values.push(value),
+            Some(Err(error)) if !is_past_damage => return Err(error),
+            _ => is_past_damage = true,
         }
+        let step = first_length(bytes, salt).map_or(1, |length| HEADER_BYTES + length);
+        bytes = bytes.get(step..).unwrap_or_default();
     }
-    Ok(bodies)
+    Ok(values)
 }
 
-fn first_body(bytes: &[u8]) -> Option<&[u8]> {
+/// The format and the encoded value of the frame at the very start, if that is whole.
+pub(super) fn first_body(bytes: &[u8], salt: Salt) -> Result<Option<(u8, &[u8])>> {
+    let body = first_length(bytes, salt).and_then(|it| bytes.get(HEADER_BYTES..)?.get(..it));
+    match body.filter(|body| bytes[HEADER_BYTES - 4..HEADER_BYTES] == salt.body_sum(body)) {
+        Some([format @ LEGACY_FORMAT..=FORMAT, value @ ..]) => Ok(Some((*format, value))),
+        Some([format, ..]) => {
+            let message = format!("the ledger on disk has format {format}; I know {FORMAT}");
+            Err(Error::new(Code::Unsupported, message))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn first_length(bytes: &[u8], salt: Salt) -> Option<usize> {
     let (length, rest) = bytes.split_first_chunk()?;
-    let (length_sum, rest) = rest.split_first_chunk()?;
-    let (body_sum, rest) = rest.split_first_chunk()?;
-    let length =
-        (crc32c(length).to_le_bytes() == *length_sum).then(|| u32::from_le_bytes(*length))?;
-    rest.get(..length as usize).filter(|body| crc32c(body).to_le_bytes() == *body_sum)
+    rest.starts_with(&salt.length_sum(length)).then(|| u32::from_le_bytes(*length) as usize)
 }
 
 /// The value in a file of one frame, unless the file is missing or damaged.
 pub(crate) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Option<T>> {
-    Ok(unseal(&read(host, path)?)?.pop())
+    first_body(&read(host, path)?, Salt::default())?.map(|(_, body)| value(body)).transpose()
 }
 
 /// All of a file, or nothing if it is missing.

@@ -24,6 +24,8 @@ pub(crate) trait Index: Send + Sync {
     fn size_bytes(&self) -> u64;
     /// Makes all earlier writes durable.
     fn sync(&self) -> Result<()>;
+    /// Reads all its files, and fails unless they are as they were written.
+    fn check(&self) -> Result<()>;
 }
 
 /// Opens the index at `path`, or makes an empty one.

@@ -15,7 +15,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use tallyfold_model::{BatchId, Shard, Snapshot, TableId};
 
-/// Holds the snapshot through which the index was last synced. It sorts after every table.
+/// Holds the snapshot through which the index was last synced, and that by which it was last swept. It
+/// sorts after every table.
 pub const SYNCED: &[u8] = &[0xff; 4];
 /// No UTF-8 has this byte, nor the next.
 const END_OF_PRODUCER: u8 = 0xfe;

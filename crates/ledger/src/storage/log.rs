@@ -1,10 +1,9 @@
 //! Raft's log and ballot.
 //!
-//! All of the log that is not purged is in memory, so the files are read only at a start. One task
-//! writes them: whatever arrives during one sync goes into the next.
+//! All of the log that is not purged is in memory, so the files are read only at a start, and to
+//! check them. One task writes them: whatever arrives during one sync goes into the next.
 
 use std::{
-    collections::VecDeque,
     fmt::Debug,
     io,
     ops::{Bound, RangeBounds},
@@ -17,32 +16,34 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
-use tallyfold_host::{File, Host};
+use tallyfold_host::Host;
 use tallyfold_model::Result;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Mutex as AsyncMutex, mpsc, oneshot, watch},
     time::Instant,
 };
 
 use super::{
-    Salvage, frame,
+    Salvage, Watchdog, frame,
     salvage::{Entries, Run},
+    segments::{Segment, Segments},
 };
 use crate::consensus::{Ballot, LogEntry, LogId, Types, Vote};
 
-const SEGMENT_BYTES: u64 = 1 << 20;
 const QUEUED_WRITES: usize = 256;
 /// Each election in a row that fails gives the next this much longer.
 const BACKOFF: Duration = Duration::from_millis(500);
 const MOST_BACKOFFS: u32 = 6;
 /// The most commands that one message to a follower carries, unless a single entry is larger.
-const MESSAGE_BYTES: usize = 256 << 10;
+pub(super) const MESSAGE_BYTES: usize = 256 << 10;
 
 /// A handle on the log. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Log {
     host: Host,
-    vote_path: Arc<str>,
+    /// Held while the file is written or checked.
+    vote_path: Arc<AsyncMutex<String>>,
+    pub watchdog: Watchdog,
     memory: Arc<Mutex<Memory>>,
     election: Arc<Mutex<Election>>,
     writes: mpsc::Sender<Write>,
@@ -73,6 +74,8 @@ enum Write {
     Purge(u64),
     /// Leaves no purged entry on the disk.
     Rewrite,
+    /// Asks what the files should have.
+    List(oneshot::Sender<Vec<Segment>>),
 }
 
 impl Log {
@@ -82,19 +85,7 @@ impl Log {
         if let Some(ballot) = salvage.ballot {
             host.replace(&format!("{folder}/vote"), &frame::seal(&ballot))?;
         }
-        let folder = format!("{folder}/log");
-        let old = host.list(&folder)?;
-        let number = old.iter().filter_map(|name| name.parse::<u64>().ok()).max().unwrap_or(0) + 1;
-        let Entries { purged, kept } = &salvage.entries;
-        let first = frame::seal(&vec![Run { previous: *purged, entries: kept.clone().into() }]);
-        let path = segment_path(&folder, number);
-        host.replace(&path, &first)?;
-        for name in old.iter().filter(|name| **name != format!("{number:020}.draft")) {
-            host.remove(&format!("{folder}/{name}"))?;
-        }
-        let ends = [(number, salvage.entries.last().next_index())].into();
-        let (file, size) = (host.open(&path)?, first.len() as u64);
-        Ok(Segments { host: host.clone(), folder, ends, file, size })
+        Ok(Segments::rewrite(host, &format!("{folder}/log"), salvage.entries.as_run())?)
     }
 
     /// The log, and the task that writes it. That ends when the disk fails.
@@ -113,9 +104,17 @@ impl Log {
             entries,
             vote,
         }));
-        let vote_path = format!("{folder}/vote").into();
-        let writing = segments.write(queue, announce, memory.clone());
-        (Self { host, vote_path, memory, election: Arc::default(), writes, synced }, writing)
+        let vote_path = Arc::new(AsyncMutex::new(format!("{folder}/vote")));
+        let watchdog = Watchdog::default();
+        let writer = Writer {
+            host: host.clone(),
+            watchdog: watchdog.clone(),
+            synced: announce,
+            memory: memory.clone(),
+        };
+        let log =
+            Self { host, vote_path, watchdog, memory, election: Arc::default(), writes, synced };
+        (log, writer.run(segments, queue))
     }
 
     /// The highest ballot on disk.
@@ -172,39 +171,64 @@ impl Log {
         }
     }
 
+    /// The entries that lead up to this one, if it is here.
+    pub fn recall(&self, last: LogId) -> Option<Run> {
+        let entries = &self.memory.lock().entries;
+        Run::ending_in(last, |id| entries.with_previous(id))
+    }
+
+    /// Reads the files, and has any that has rotted written again from memory.
+    pub async fn scrub(&self) -> io::Result<()> {
+        for segment in self.segments().await? {
+            let (host, path) = (self.host.clone(), segment.path.clone());
+            // It may have been purged meanwhile.
+            if !self.host.io(move || segment.is_intact(&host)).await
+                && self.segments().await?.iter().any(|segment| segment.path == path)
+            {
+                tracing::warn!(path, "a file of the ledger is damaged, and is written again");
+                self.enqueue(Write::Rewrite).await?;
+                break;
+            }
+        }
+        let path = self.vote_path.lock().await;
+        let Some(ballot) = self.ballot() else { return Ok(()) };
+        let (host, path_now) = (self.host.clone(), path.clone());
+        let mend = move || match frame::load(&host, &path_now) == Ok(Some(ballot)) {
+            true => Ok(()),
+            false => host.replace(&path_now, &frame::seal(&ballot)),
+        };
+        self.watchdog.watch(self.host.io(mend)).await
+    }
+
+    async fn segments(&self) -> io::Result<Vec<Segment>> {
+        let (reply, listed) = oneshot::channel();
+        self.enqueue(Write::List(reply)).await?;
+        listed.await.map_err(io::Error::other)
+    }
+
     async fn enqueue(&self, write: Write) -> io::Result<()> {
         self.writes.send(write).await.map_err(|_| io::Error::other("the log cannot be written"))
     }
 }
 
-fn command_bytes(entry: &LogEntry) -> usize {
+pub(super) fn command_bytes(entry: &LogEntry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(commands) => commands.0.len(),
         _ => 0,
     }
 }
 
-fn segment_path(folder: &str, number: u64) -> String {
-    format!("{folder}/{number:020}")
-}
-
-/// The log's files.
-pub(crate) struct Segments {
+/// The task that writes the files.
+struct Writer {
     host: Host,
-    folder: String,
-    /// Each file's number, and an index beyond all its entries. The last file is the open one.
-    ends: VecDeque<(u64, u64)>,
-    file: Arc<dyn File>,
-    size: u64,
+    watchdog: Watchdog,
+    synced: watch::Sender<Option<LogId>>,
+    memory: Arc<Mutex<Memory>>,
 }
 
-impl Segments {
-    async fn write(
-        mut self,
-        mut queue: mpsc::Receiver<Write>,
-        synced: watch::Sender<Option<LogId>>,
-        memory: Arc<Mutex<Memory>>,
-    ) -> Result<()> {
+impl Writer {
+    async fn run(self, mut segments: Segments, mut queue: mpsc::Receiver<Write>) -> Result<()> {
+        let Self { host, watchdog, synced, memory } = self;
         let mut writes = Vec::new();
         while queue.recv_many(&mut writes, QUEUED_WRITES).await > 0 {
             let (mut runs, mut callbacks, mut purge_below) = (Vec::new(), Vec::new(), 0);
@@ -217,68 +241,24 @@ impl Segments {
                     }
                     Write::Purge(below) => purge_below = below,
                     Write::Rewrite => must_rewrite = true,
+                    Write::List(reply) => drop(reply.send(segments.all())),
                 }
             }
             let last = runs.iter().flat_map(|run| &run.entries).next_back().map(|e| e.log_id);
-            let host = self.host.clone();
-            let work =
-                move || self.append(&runs).and_then(|()| self.purge(purge_below)).map(|()| self);
-            self = host.io(work).await?;
+            let work = move || {
+                segments.append(&runs).and_then(|()| segments.purge(purge_below)).map(|()| segments)
+            };
+            segments = watchdog.watch(host.io(work)).await?;
             synced.send_modify(|synced| *synced = last.or(*synced));
             callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
             if must_rewrite {
-                let run = {
-                    let Entries { purged, kept } = &memory.lock().entries;
-                    Run { previous: *purged, entries: kept.clone().into() }
-                };
+                // Entries whose appends are still in the queue are written once more later, which
+                // changes nothing.
+                let run = memory.lock().entries.as_run();
                 let first = run.previous.next_index();
-                self = self.host.clone().io(move || self.rewrite(run).map(|()| self)).await?;
+                segments = watchdog.watch(host.io(move || segments.rewritten(run))).await?;
                 memory.lock().first_on_disk = first;
             }
-        }
-        Ok(())
-    }
-
-    /// Replaces all files by one that has the whole log. Entries whose appends are still in the queue
-    /// are written once more later, which changes nothing.
-    fn rewrite(&mut self, log: Run) -> io::Result<()> {
-        let number = self.ends.back().expect("one file is always open").0 + 1;
-        let end = log.entries.last().map(|entry| entry.log_id).or(log.previous).next_index();
-        let path = segment_path(&self.folder, number);
-        let bytes = frame::seal(&vec![log]);
-        self.host.replace(&path, &bytes)?;
-        self.file = self.host.open(&path)?;
-        self.size = bytes.len() as u64;
-        for (old, _) in std::mem::replace(&mut self.ends, [(number, end)].into()) {
-            self.host.remove(&segment_path(&self.folder, old))?;
-        }
-        self.host.sync_folder(&self.folder)
-    }
-
-    fn append(&mut self, runs: &[Run]) -> io::Result<()> {
-        let ends = runs.iter().flat_map(|run| &run.entries).map(|entry| entry.log_id.index + 1);
-        let Some(mut end) = ends.max() else { return Ok(()) };
-        let (mut number, old_end) = self.ends.pop_back().expect("one file is always open");
-        if self.size < SEGMENT_BYTES {
-            end = end.max(old_end);
-        } else {
-            self.ends.push_back((number, old_end));
-            number += 1;
-            (self.file, self.size) = (self.host.create(&segment_path(&self.folder, number))?, 0);
-            self.host.sync_folder(&self.folder)?;
-        }
-        self.ends.push_back((number, end));
-        let bytes = frame::seal(&runs);
-        self.file.write_at(self.size, &bytes)?;
-        self.size += bytes.len() as u64;
-        self.file.sync()
-    }
-
-    fn purge(&mut self, below: u64) -> io::Result<()> {
-        while self.ends.len() > 1
-            && let Some((number, _)) = self.ends.pop_front_if(|(_, end)| *end <= below)
-        {
-            self.host.remove(&segment_path(&self.folder, number))?;
         }
         Ok(())
     }
@@ -328,10 +308,13 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // It is held until the memory has the ballot too, or a check would write the last one again.
+        let mut _file = None;
         if self.ballot() != Some(vote.leader_id) {
-            let (host, path) = (self.host.clone(), self.vote_path.clone());
+            let path = _file.insert(self.vote_path.lock().await).clone();
+            let host = self.host.clone();
             let (bytes, start) = (frame::seal(&vote.leader_id), Instant::now());
-            self.host.io(move || host.replace(&path, &bytes)).await?;
+            self.watchdog.watch(self.host.io(move || host.replace(&path, &bytes))).await?;
             let is_new_term = self.ballot().is_none_or(|old| old.term < vote.leader_id.term);
             let mut election = self.election.lock();
             election.terms = election.terms.saturating_add(is_new_term.into());

@@ -5,7 +5,8 @@
 //! its list of tables.
 
 use std::{
-    io,
+    fs::{self, File},
+    io::{self, Read},
     ops::Range,
     panic::catch_unwind,
     path::{Path, PathBuf},
@@ -19,6 +20,7 @@ use lsm_tree::{
 };
 use parking_lot::{Mutex, RwLock};
 use tallyfold_model::{Code, Error, Result};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{Index, Pairs, Writes};
 
@@ -37,12 +39,18 @@ pub(super) struct LsmIndex {
     writing: Mutex<()>,
     /// Readers see the writes below this. They hold it until they have their version of the tree.
     visible: RwLock<SeqNo>,
-    /// Held through a flush and its compactions.
-    flushing: Mutex<()>,
+    /// Held through a flush and its compactions. After one has failed, the tree's memory may lag its
+    /// files, and another would overwrite the list that is in use. So the error stays here.
+    flushing: Mutex<Option<Error>>,
 }
 
 impl LsmIndex {
     pub fn open(folder: &Path) -> Result<Self> {
+        // The tree deletes whatever its list does not name, so the list must be right and durable.
+        if folder.exists() {
+            check_list_of_tables(folder)?;
+            File::open(folder)?.sync_all()?;
+        }
         let open = || {
             let seqnos = SequenceNumberCounter::default();
             // A table's index and filter are cached in parts, or a miss would read all of one.
@@ -75,7 +83,13 @@ impl LsmIndex {
         *visible
     }
 
-    /// The caller holds `flushing`.
+    fn flush(&self, failure: &mut Option<Error>) -> Result<()> {
+        if failure.is_none() {
+            *failure = self.flush_and_compact().map_err(blame).err();
+        }
+        failure.clone().map_or(Ok(()), Err)
+    }
+
     fn flush_and_compact(&self) -> lsm_tree::Result<()> {
         let writing = self.writing.lock();
         self.tree.rotate_memtable();
@@ -95,6 +109,30 @@ impl LsmIndex {
         // This lets go of the flushed memtable, and of the tables that were compacted away.
         let watermark = self.watermark();
         self.tree.get_version_history_lock().maintenance(&self.folder, watermark)
+    }
+}
+
+/// The file `current` has the list's number and its checksum, which the tree writes and never reads.
+fn check_list_of_tables(folder: &Path) -> Result<()> {
+    let current = fs::read(folder.join("current")).map_err(blame)?;
+    let parts = current.split_first_chunk().and_then(|(id, rest)| Some((id, rest.first_chunk()?)));
+    let (id, checksum) = parts.ok_or_else(|| Error::corrupt("the ledger's index is cut short"))?;
+    check_file(
+        &folder.join(format!("v{}", u64::from_le_bytes(*id))),
+        u128::from_le_bytes(*checksum),
+    )
+}
+
+fn check_file(path: &Path, checksum: u128) -> Result<()> {
+    let mut file = File::open(path).map_err(blame)?;
+    let mut hasher = Xxh3::new();
+    let mut buffer = vec![0; 64 << 10];
+    while let length @ 1.. = file.read(&mut buffer).map_err(blame)? {
+        hasher.update(&buffer[..length]);
+    }
+    match hasher.digest128() == checksum {
+        true => Ok(()),
+        false => Err(Error::corrupt(format!("{} is damaged", path.display()))),
     }
 }
 
@@ -138,9 +176,9 @@ impl Index for LsmIndex {
         *self.visible.write() = seqno + 1;
         drop(writing);
         if memtable_bytes > MEMTABLE_BYTES
-            && let Some(_flushing) = self.flushing.try_lock()
+            && let Some(mut failure) = self.flushing.try_lock()
         {
-            self.flush_and_compact().map_err(blame)?;
+            self.flush(&mut failure)?;
         }
         Ok(())
     }
@@ -150,7 +188,15 @@ impl Index for LsmIndex {
     }
 
     fn sync(&self) -> Result<()> {
-        let _flushing = self.flushing.lock();
-        self.flush_and_compact().map_err(blame)
+        self.flush(&mut self.flushing.lock())
+    }
+
+    fn check(&self) -> Result<()> {
+        let flushing = self.flushing.lock();
+        check_list_of_tables(&self.folder)?;
+        // A version keeps its tables from being deleted.
+        let version = self.tree.current_version();
+        drop(flushing);
+        version.iter_tables().try_for_each(|it| check_file(&it.path, it.checksum().into_u128()))
     }
 }

@@ -4,8 +4,9 @@
 //! - `index-N`: records, epochs and sealed identities, written as the log is applied and synced at checkpoints;
 //! - `head`: all the rest of the state as of the last checkpoint, and which index goes with it.
 //!
-//! Every part is checksummed. What cannot be read is treated as never written, which makes a
-//! damaged disk an old disk; the rule for returning voters makes that safe. What has a true checksum
+//! Every part is checksummed, and checked from time to time. What can be neither read nor mended is
+//! treated as never written, once others are known to have it. That makes a damaged disk an old disk,
+//! and the rule for returning voters makes an old disk safe. What has a true checksum
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
 mod epochs;
@@ -23,15 +24,18 @@ mod plain_index;
 mod records;
 mod replica;
 mod salvage;
+mod segments;
 mod sweep;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod watchdog;
 
 pub(crate) use frame::{decode, encode, encoded_bytes};
 use identities::Identities;
 pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;
 pub(crate) use replica::{Head, Replica, View};
-pub(crate) use salvage::Salvage;
+pub(crate) use salvage::{Run, Salvage};
 pub(crate) use timeline::{Mark, Timeline};
+pub(crate) use watchdog::Watchdog;

@@ -5,9 +5,12 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::Result;
+use tallyfold_model::{Error, Result};
 
-use super::{Index, Pairs, Writes, frame};
+use super::{
+    Index, Pairs, Writes,
+    frame::{self, Salt},
+};
 
 pub(super) struct PlainIndex {
     host: Host,
@@ -45,6 +48,12 @@ impl Index for PlainIndex {
 
     fn size_bytes(&self) -> u64 {
         self.host.open(&self.path).and_then(|file| file.size()).unwrap_or(0)
+    }
+
+    fn check(&self) -> Result<()> {
+        let file = frame::read(&self.host, &self.path)?;
+        let body = frame::first_body(&file, Salt::default())?;
+        body.map(drop).ok_or_else(|| Error::corrupt("the ledger's index is damaged"))
     }
 
     fn sync(&self) -> Result<()> {

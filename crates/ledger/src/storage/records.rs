@@ -25,12 +25,31 @@ pub(super) fn keys_of(shard: Shard, Record { entry, batches, .. }: &Record) -> [
 impl dyn Index {
     /// Makes the index durable, with a note that it is whole through this snapshot.
     pub(super) fn sync_through(&self, snapshot: Snapshot) -> Result<()> {
-        self.write([(Bytes::from_static(keys::SYNCED), Some(encode(&snapshot).into()))].into())?;
+        let swept = self.note()?.map_or(Snapshot::EMPTY, |(_, swept)| swept);
+        self.write_note(snapshot, swept)?;
         self.sync()
     }
 
-    pub(super) fn synced_through(&self) -> Result<Option<Snapshot>> {
-        self.get(keys::SYNCED)?.map(|bytes| decode(&bytes)).transpose()
+    /// Notes that records are about to go which the last checkpoint, at this snapshot, no longer needs.
+    pub(super) fn begin_sweep(&self, checkpoint: Snapshot) -> Result<()> {
+        self.write_note(checkpoint, checkpoint)
+    }
+
+    /// Whether it has every record that a replay from this snapshot needs.
+    pub(super) fn fits(&self, snapshot: Snapshot) -> Result<bool> {
+        Ok(self.note()?.is_some_and(|(synced, swept)| (swept..=synced).contains(&snapshot)))
+    }
+
+    fn note(&self) -> Result<Option<(Snapshot, Snapshot)>> {
+        let Some(bytes) = self.get(keys::SYNCED)? else { return Ok(None) };
+        // Format 3 did not note its sweeps.
+        decode(&bytes).or_else(|_| Ok((decode(&bytes)?, Snapshot::EMPTY))).map(Some)
+    }
+
+    fn write_note(&self, synced: Snapshot, swept: Snapshot) -> Result<()> {
+        self.write(
+            [(Bytes::from_static(keys::SYNCED), Some(encode(&(synced, swept)).into()))].into(),
+        )
     }
 
     /// All that it holds of any table.

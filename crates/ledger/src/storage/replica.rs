@@ -17,7 +17,13 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
-use super::{Index, decode, format3, frame, index, legacy, records::Additions, sweep::Sweeper};
+use super::{
+    Index, decode, format3,
+    frame::{self, Salt},
+    index, legacy,
+    records::Additions,
+    sweep::Sweeper,
+};
 use crate::{
     Storage,
     consensus::{Answers, LogEntry, LogId, Membership},
@@ -113,15 +119,16 @@ impl Replica {
     /// The last checkpoint, if there is one and it can be read.
     pub fn load(&self) -> Result<Option<View>> {
         let file = frame::read(&self.host, &self.head_path())?;
-        let opened = match frame::bodies(&file)?.pop() {
+        let opened = match frame::first_body(&file, Salt::default())? {
             Some((frame::LEGACY_FORMAT, body)) => Some(self.convert(legacy::head(body)?)),
             Some((frame::FORMAT_3, body)) => Some(self.open_view(format3::head(body)?)),
             Some((_, body)) => Some(self.open_view(frame::value(body)?)),
             None => None,
         };
-        let checked = opened.map(|view| view.and_then(|it| Ok((it.index.synced_through()?, it))));
+        let checked =
+            opened.map(|view| view.and_then(|it| Ok((it.index.fits(it.head.snapshot())?, it))));
         match checked {
-            Some(Ok((through, view))) if through >= Some(view.head.snapshot()) => {
+            Some(Ok((true, view))) => {
                 self.saved.lock().0 = view.head.snapshot();
                 Ok(Some(view))
             }
@@ -172,12 +179,25 @@ impl Replica {
         if view.head.snapshot() < *saved || !self.may_hold_garbage(view) {
             return Ok(());
         }
+        view.index.begin_sweep(view.head.snapshot())?;
         let is_done = sweeper.sweep(view)?;
         view.index.sync()?;
         if is_done {
             *self.swept.lock() = view.head.snapshot();
         }
         Ok(())
+    }
+
+    /// Reads the checkpoint and the index, and mends what a new checkpoint can. `Corrupt` if that is not all.
+    pub fn scrub(&self, view: &View) -> Result<()> {
+        let head = self.host.read(&self.head_path()).unwrap_or_default();
+        let has_head = matches!(frame::first_body(&head, Salt::default()), Ok(Some(_)));
+        if has_head && view.index.check().is_ok() {
+            return Ok(());
+        }
+        tracing::warn!("the ledger's checkpoint is damaged, and is written again");
+        self.checkpoint(view)?;
+        view.index.check()
     }
 
     /// Whether a sweep of this view would delete records, or spare a restart a long replay.

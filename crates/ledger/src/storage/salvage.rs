@@ -3,26 +3,55 @@
 //! The log's files are a series of [`Run`]s, each shaped like one of Raft's own appends: some
 //! entries, and the id of the entry before them. Reading them is then what a follower does. A run
 //! that fits replaces all after its predecessor, so truncation needs no record; a run that does not
-//! fit shows that something before it was lost.
+//! fit shows that something before it was lost. Such a *hole* can be filled from any replica that has
+//! the entry which that run follows, since logs that share an entry share all before it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::frame;
+use super::{
+    frame,
+    log::{MESSAGE_BYTES, command_bytes},
+    segments::parse_name,
+};
 use crate::consensus::{Ballot, LogEntry, LogId};
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Run {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
     pub previous: Option<LogId>,
     pub entries: Vec<LogEntry>,
 }
 
+impl Run {
+    fn last(&self) -> Option<LogId> {
+        self.entries.last().map(|entry| entry.log_id).or(self.previous)
+    }
+
+    /// As many entries as fit a message, going back from one. `find` gives an entry and the id before it.
+    pub(super) fn ending_in<'a>(
+        last: LogId,
+        find: impl Fn(LogId) -> Option<(Option<LogId>, &'a LogEntry)>,
+    ) -> Option<Self> {
+        let mut run = Self { previous: Some(last), entries: Vec::new() };
+        let mut bytes = 0;
+        while let Some((previous, entry)) =
+            run.previous.and_then(&find).filter(|_| bytes < MESSAGE_BYTES)
+        {
+            bytes += command_bytes(entry);
+            run.previous = previous;
+            run.entries.push(entry.clone());
+        }
+        run.entries.reverse();
+        Some(run).filter(|run| !run.entries.is_empty())
+    }
+}
+
 /// Entries without a gap, after the last that was purged.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Entries {
     pub purged: Option<LogId>,
     pub kept: VecDeque<LogEntry>,
@@ -42,20 +71,32 @@ impl Entries {
         self.kept.truncate(self.position(last.next_index()));
     }
 
+    pub fn as_run(&self) -> Run {
+        Run { previous: self.purged, entries: self.kept.clone().into() }
+    }
+
+    /// A kept entry, and the id of the one before it.
+    pub fn with_previous(&self, id: LogId) -> Option<(Option<LogId>, &LogEntry)> {
+        let at = self.position(id.index);
+        let entry = self.kept.get(at).filter(|entry| entry.log_id == id)?;
+        Some((at.checked_sub(1).map(|before| self.kept[before].log_id).or(self.purged), entry))
+    }
+
     fn holds(&self, id: Option<LogId>) -> bool {
-        let kept =
-            |id: LogId| self.kept.get(self.position(id.index)).is_some_and(|e| e.log_id == id);
-        id == self.purged || id.is_some_and(kept)
+        id == self.purged || id.is_some_and(|id| self.with_previous(id).is_some())
     }
 }
 
 /// What could be read of a log and its ballot.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Salvage {
     pub(super) entries: Entries,
     pub(super) ballot: Option<Ballot>,
-    /// Whether entries that had been synced are certainly gone. A torn tail does not count.
-    pub has_lost_entries: bool,
+    /// All that was read, also beyond a hole.
+    runs: Vec<Run>,
+    applied: Option<LogId>,
+    /// The position of the first run that could not be joined to the entries.
+    hole: Option<usize>,
 }
 
 impl Salvage {
@@ -63,10 +104,9 @@ impl Salvage {
     pub fn read(host: &Host, folder: &str, applied: Option<LogId>) -> Result<Self> {
         let mut runs = Vec::new();
         for name in host.list(&format!("{folder}/log"))? {
-            if !name.ends_with(".draft") {
-                let frames =
-                    frame::unseal::<Vec<Run>>(&host.read(&format!("{folder}/log/{name}"))?)?;
-                runs.extend(frames.into_iter().flatten());
+            if let Some((_, salt)) = parse_name(&name) {
+                let bytes = host.read(&format!("{folder}/log/{name}"))?;
+                runs.extend(frame::unseal::<Vec<Run>>(&bytes, salt)?.into_iter().flatten());
             }
         }
         Ok(Self::of(runs, frame::load(host, &format!("{folder}/vote"))?, applied))
@@ -77,23 +117,53 @@ impl Salvage {
         Self::of(vec![Run { previous: None, entries }], None, None)
     }
 
+    /// The last entry of the first hole, if entries that had been synced are certainly gone. A torn
+    /// tail does not count.
+    pub fn missing(&self) -> Option<LogId> {
+        self.runs[self.hole?].previous
+    }
+
+    /// Where the log would end without its holes.
+    pub fn true_end(&self) -> Option<LogId> {
+        self.runs.last()?.last()
+    }
+
+    /// The same with entries that end in the [missing](Self::missing) one.
+    pub fn filled(&self, run: Run) -> Self {
+        let mut runs = self.runs.clone();
+        runs.insert(self.hole.unwrap_or(runs.len()), run);
+        Self::of(runs, self.ballot, self.applied)
+    }
+
+    /// The entries that lead up to this one, on whichever side of a hole it lies.
+    pub fn recall(&self, last: LogId) -> Option<Run> {
+        let mut all = BTreeMap::new();
+        for run in &self.runs {
+            let mut previous = run.previous;
+            all.extend(run.entries.iter().map(|it| (it.log_id, (previous.replace(it.log_id), it))));
+        }
+        Run::ending_in(last, |id| all.get(&id).copied())
+    }
+
     fn of(runs: Vec<Run>, ballot: Option<Ballot>, applied: Option<LogId>) -> Self {
-        let (mut entries, mut has_lost_entries) = (Entries::default(), false);
-        for Run { previous, entries: more } in runs {
-            let fits = entries.holds(previous);
-            // A gap that the state already covers does no harm.
-            has_lost_entries = !fits && previous.next_index() > applied.next_index();
-            if fits {
+        let (mut entries, mut hole) = (Entries::default(), None);
+        for (position, Run { previous, entries: more }) in runs.iter().cloned().enumerate() {
+            if entries.holds(previous) {
                 entries.truncate_after(previous);
                 entries.kept.extend(more);
-            } else if !has_lost_entries {
+            } else if previous.next_index() <= applied.next_index() {
+                // A gap that the state already covers does no harm.
                 entries = Entries { purged: previous, kept: more.into() };
+            } else {
+                hole.get_or_insert(position);
+                continue;
             }
+            hole = None;
         }
         if !entries.holds(applied) {
             entries = Entries { purged: applied, kept: VecDeque::new() };
         }
         let ballot = ballot.max(entries.last().map(|id| id.leader_id));
-        Self { entries, ballot, has_lost_entries }
+        Self { entries, ballot, runs, applied, hole }
     }
 }

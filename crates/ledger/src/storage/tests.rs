@@ -1,9 +1,17 @@
 //! What is read back from files that were torn, spoilt or written by a later version.
 
-use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_model::{Code, NodeId};
+use std::{fs, path::Path};
 
-use super::{Head, Replica, Salvage, frame, salvage::Run};
+use bytes::Bytes;
+use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_model::{Code, NodeId, Snapshot};
+
+use super::{
+    Head, Index, Replica, Salvage,
+    frame::{self, Salt},
+    lsm_index::LsmIndex,
+    salvage::Run,
+};
 use crate::{
     Storage,
     consensus::{Ballot, LogEntry, LogId},
@@ -23,7 +31,7 @@ fn read(bytes: &[u8], applied: Option<(u64, u64)>) -> (Option<LogId>, bool) {
     let host = Host::new(MemoryMachine::new(0));
     host.replace("l/log/1", bytes).unwrap();
     let salvage = Salvage::read(&host, "l", applied.map(id)).unwrap();
-    (salvage.entries.last(), salvage.has_lost_entries)
+    (salvage.entries.last(), salvage.missing().is_some())
 }
 
 /// The second leader overwrites entry 1, and goes on.
@@ -55,7 +63,7 @@ fn a_later_format_is_refused_and_not_taken_for_damage() {
     let (length, body) = (1_u32.to_le_bytes(), [5]);
     let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
     let bytes = [&length[..], &sums.concat(), &body].concat();
-    assert_eq!(frame::unseal::<()>(&bytes).unwrap_err().code, Code::Unsupported);
+    assert_eq!(frame::unseal::<()>(&bytes, Salt::default()).unwrap_err().code, Code::Unsupported);
 }
 
 #[test]
@@ -66,4 +74,79 @@ fn a_sound_checkpoint_that_does_not_decode_is_refused_and_not_taken_for_missing(
         host.replace("l/head", &head).unwrap();
         assert_eq!(replica.load().err().map(|error| error.code), Some(Code::Unsupported));
     }
+}
+
+#[test]
+fn a_checkpoint_from_before_the_last_sweep_is_not_replayed() {
+    let host = Host::new(MemoryMachine::new(0));
+    let replica = || Replica::new(host.clone(), Storage::Plain, "l".into());
+    let mut view = replica().empty_view().unwrap();
+    view.head.applied = Some(id((1, 5)));
+    replica().checkpoint(&view).unwrap();
+    let old_head = host.read("l/head").unwrap();
+    let loads_with_old_head = || {
+        host.replace("l/head", &old_head).unwrap();
+        replica().load().unwrap().is_some()
+    };
+
+    view.head.applied = Some(id((1, 9)));
+    replica().checkpoint(&view).unwrap();
+    assert!(loads_with_old_head(), "a crash within a checkpoint leaves just this");
+    view.head.state.last_discard = Snapshot(8);
+    replica().sweep(&view).unwrap();
+    assert!(replica().load().unwrap().is_some());
+    assert!(!loads_with_old_head());
+}
+
+fn add_key(index: &LsmIndex, key: &'static str) -> tallyfold_model::Result<()> {
+    index.write([(key.into(), Some(Bytes::new()))].into())?;
+    index.sync()
+}
+
+/// The file that lists a tree's tables, or the one so many versions later.
+fn list_of_tables(folder: &Path, later: u64) -> std::path::PathBuf {
+    let current = fs::read(folder.join("current")).unwrap();
+    folder.join(format!("v{}", u64::from_le_bytes(*current.first_chunk().unwrap()) + later))
+}
+
+#[test]
+fn no_flipped_bit_in_a_tree_goes_unnoticed_or_costs_a_table() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("index");
+    add_key(&LsmIndex::open(&folder).unwrap(), "a").unwrap();
+    let list = list_of_tables(&folder, 0);
+    let whole = fs::read(&list).unwrap();
+    for at in 0..whole.len() {
+        let mut spoilt = whole.clone();
+        spoilt[at] ^= 1;
+        fs::write(&list, spoilt).unwrap();
+        assert_eq!(LsmIndex::open(&folder).err().map(|error| error.code), Some(Code::Corrupt));
+    }
+    fs::write(&list, whole).unwrap();
+    let index = LsmIndex::open(&folder).unwrap();
+    assert!(index.get(b"a").unwrap().is_some() && index.check().is_ok());
+
+    let table = fs::read_dir(folder.join("tables")).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[40] ^= 1;
+    fs::write(table, bytes).unwrap();
+    assert_eq!(index.check().unwrap_err().code, Code::Corrupt);
+}
+
+#[test]
+fn a_tree_whose_flush_has_failed_writes_nothing_until_it_is_opened_again() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("index");
+    let index = LsmIndex::open(&folder).unwrap();
+    add_key(&index, "a").unwrap();
+    let obstacle = list_of_tables(&folder, 1);
+    fs::create_dir(&obstacle).unwrap();
+    assert_eq!(add_key(&index, "b").unwrap_err().code, Code::Disk);
+    fs::remove_dir(&obstacle).unwrap();
+    assert!(index.sync().is_err() && !obstacle.exists());
+
+    drop(index);
+    let index = LsmIndex::open(&folder).unwrap();
+    add_key(&index, "b").unwrap();
+    assert!(index.get(b"a").unwrap().is_some());
 }
