@@ -22,12 +22,16 @@ This is the only place where a clock can destroy data.
 | the leader's clock | one clock jumps |
 | a majority's clocks | a time server misleads all; or there is one node |
 | the data's newest time | one row is from 2099; and an idle table never expires |
-| **the earlier of a majority's clocks, and the later of the data's newest time and the time seen to pass** | most clocks *and* a row are ahead |
+| the earlier of a majority's clocks, and the later of the data's newest time and the time seen to pass | most clocks *and* a row are ahead; an `ALTER` vouches for the clocks; restarts lose the time seen |
+| **the ledger's own time, and no later than most clocks** | every voter's machine is down: it is then late, never early |
 
-"Seen to pass" is the monotonic clock since the floor last fell due, so it also holds after a restart with a wrong date. Time during
-which the whole ledger is down is not seen: an idle table then keeps its batches that much longer, until a new one arrives. Letting
-it catch up at twice the pace would mend that, and would also let wrong clocks eat a table in one retention. It is left as it is.
-A table's first floor has only the clocks to go by. If they are far ahead it refuses every batch, and has nothing to lose.
+The ledger's time is a voter's uptime plus an offset, which the log gives once to each boot. An offset that was renewed at each reading would add up
+the errors of all round trips. Only the first reading trusts wall clocks. After an outage of all voters the time could catch up at twice the pace,
+but a clock that stays wrong would then eat a table in one retention; so it waits for an operator. That word moves only the time that retention compares with rows.
+Grace periods and erasures measure spans, and go by a steady time that nobody can set.
+
+A table has a *limit* beside its floor. The limit follows the retention both ways and refuses new batches. The floor only rises, since stores and epochs
+rely on that, and so it rises no further than just past the batches that have expired.
 
 ## The ledger
 

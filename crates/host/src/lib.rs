@@ -49,6 +49,15 @@ pub enum Lane {
     Chore,
 }
 
+/// How long a machine has run. No setting of a clock changes it, nor does a restart of the process.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Uptime {
+    /// Differs each time that the machine boots.
+    pub boot: String,
+    /// Microseconds since then.
+    pub micros: i64,
+}
+
 /// A real or simulated machine.
 pub trait Machine: Disk {
     /// Runs a job. Dropping the future cancels a job that has not started, and [tells](job) one that has.
@@ -57,6 +66,8 @@ pub trait Machine: Disk {
     fn background_width(&self) -> usize;
     /// Microseconds since 1970. It may jump either way, so nothing's safety may rest on it.
     fn wall_clock_micros(&self) -> i64;
+    /// How long it has run.
+    fn uptime(&self) -> Uptime;
     /// 64 random bits.
     fn random(&self) -> u64;
 }

@@ -6,12 +6,13 @@ use std::{
     io::{ErrorKind, Result},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -21,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Disk, File, Job, Lane, Machine,
+    Disk, File, Job, Lane, Machine, Uptime,
     job::{MOST_WAITING, Running},
 };
 
@@ -30,6 +31,15 @@ const BACKGROUND_NICENESS: i32 = 15;
 
 /// A brief job that has waited this long for its turn goes to a thread of the bulk lane.
 const BRIEF_WAIT: Duration = Duration::from_millis(5);
+
+/// Names the origin of the uptime, which a container may have shifted. If the machine does not tell,
+/// each start of the process counts as a boot.
+static BOOT: LazyLock<String> = LazyLock::new(|| {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    let boot = boot.unwrap_or_else(|_| rand::random::<u128>().to_string());
+    let shift = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    Vec::from_iter(boot.split_whitespace().chain(shift.split_whitespace())).join(" ")
+});
 
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
@@ -172,6 +182,11 @@ impl Machine for LocalMachine {
 
     fn wall_clock_micros(&self) -> i64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
+    }
+
+    fn uptime(&self) -> Uptime {
+        let since = Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
+        Uptime { boot: BOOT.clone(), micros: since.as_micros() as i64 }
     }
 
     fn random(&self) -> u64 {

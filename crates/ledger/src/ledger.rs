@@ -23,6 +23,7 @@ use crate::{
     rules::{Change, Command, Done, State, Stream, founding_layout, unexpected},
     sealing,
     ticks::{self, Lane, Ticks},
+    time,
 };
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,6 +51,7 @@ impl Ledger {
         consensus::serve(&node);
         ticks::serve(&node);
         feed::serve(&node);
+        time::start(&node);
         retention::start(&node);
         sealing::start(&node);
         node.serve(|node, _, Join(member)| async move { Self(node).admit(member).await });
@@ -409,7 +411,7 @@ impl Ledger {
     ) -> Result<Snapshot> {
         let steps = transaction.steps().to_vec();
         let now_micros = match steps.iter().any(Step::needs_clock) {
-            true => Some(retention::agreed_time(&self.0).await),
+            true => Some(time::anchor(&self.0).await.retention_micros),
             false => None,
         };
         // The change needs a recent basis, and a replica that is in touch has one.
@@ -424,12 +426,32 @@ impl Ledger {
 
     /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.
     pub async fn reserve_table(&self, spec: TableSpec) -> Result<TableId> {
-        let now_micros = retention::agreed_time(&self.0).await;
-        self.newest().await?;
+        let now_micros = time::anchor(&self.0).await.steady_micros;
         match self.once(Change::ReserveTable { spec, now_micros }).await? {
             Done::Reserved(id) => Ok(id),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// The ledger's steady time in microseconds, which no wall clock and no operator can move.
+    pub async fn steady_micros(&self) -> i64 {
+        time::anchor(&self.0).await.steady_micros
+    }
+
+    /// Whether the steady time is known to have come so far. Only a voter can tell.
+    pub async fn has_time_come(&self, steady_micros: i64) -> bool {
+        time::agreed_if(&self.0, |now| now.steady_micros >= steady_micros).await.is_some()
+    }
+
+    /// How far most voters' wall clocks were lately ahead of the time that retention goes by.
+    pub fn clock_gap_micros(&self) -> i64 {
+        self.0.state(|state| state.clock.as_ref().map_or(0, |clock| clock.gap_micros()))
+    }
+
+    /// Has retention go on from this time, in microseconds since 1970.
+    pub async fn set_time(&self, micros: i64) -> Result<Snapshot> {
+        let correction_micros = micros.saturating_sub(self.steady_micros().await);
+        self.change(Change::CorrectTime { correction_micros }).await
     }
 
     /// How long a table that is dropped through this node can be brought back.

@@ -27,6 +27,7 @@ mod rules;
 mod sealing;
 mod storage;
 mod ticks;
+mod time;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};

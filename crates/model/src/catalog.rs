@@ -19,8 +19,11 @@ pub struct Table {
     pub created: Snapshot,
     /// What was declared.
     pub spec: TableSpec,
-    /// How far its retention has come.
+    /// The batches below this have expired. It lies just past the last that did.
     pub floor: Floor,
+    /// How far its retention has come: it has no batch below this, and takes none. A longer retention
+    /// lowers it, but never below the floor, since the identities of expired batches are forgotten.
+    pub limit: Floor,
     /// The batches that have been given up, oldest loss first. The list only grows.
     pub losses: Vec<Arc<Loss>>,
     /// How it has been altered, dropped and brought back.
@@ -35,6 +38,7 @@ impl Table {
             created,
             spec,
             floor: Floor::NONE,
+            limit: Floor::NONE,
             losses: Vec::new(),
             history: History::default(),
         }

@@ -40,20 +40,24 @@ impl Floor {
 
     /// The highest floor that a table with this retention can have, and still keep `time`.
     pub fn under(time: i64, retention: Duration) -> Self {
-        let longest = retention.as_secs() / LEAST_STEPS_IN_A_RETENTION;
-        let step = STEPS_SECONDS.into_iter().rfind(|&step| step <= longest).unwrap_or(1);
-        Self(time.saturating_sub(time.rem_euclid(micros(Duration::from_secs(step)))))
+        Self(time.saturating_sub(time.rem_euclid(step_micros(retention))))
     }
 
-    /// The time at which this floor fell due.
-    pub fn due(self, retention: Duration) -> i64 {
-        self.0.saturating_add(micros(retention))
+    /// The lowest floor that a table with this retention can have, and not keep `time`.
+    pub fn over(time: i64, retention: Duration) -> Self {
+        Self(Self::under(time, retention).0.saturating_add(step_micros(retention)))
     }
 
     /// Whether a batch with these times has expired. One without any never does.
     pub fn is_above(self, times: Option<TimeSpan>) -> bool {
         times.is_some_and(|times| times.last < self.0)
     }
+}
+
+fn step_micros(retention: Duration) -> i64 {
+    let longest = retention.as_secs() / LEAST_STEPS_IN_A_RETENTION;
+    let step = STEPS_SECONDS.into_iter().rfind(|&step| step <= longest).unwrap_or(1);
+    micros(Duration::from_secs(step))
 }
 
 fn micros(duration: Duration) -> i64 {
@@ -70,7 +74,7 @@ mod tests {
             let [retention, step] = [retention, step].map(Duration::from_secs);
             for now in [-7, 0, 1_800_000_123_456_789] {
                 let floor = Floor::at(now, retention);
-                assert!((0..micros(step)).contains(&(now - floor.due(retention))));
+                assert!((0..micros(step)).contains(&(now - floor.0 - micros(retention))));
                 assert_eq!(floor.0 % micros(step), 0);
             }
         }

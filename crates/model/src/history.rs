@@ -16,8 +16,6 @@ pub struct History {
     pub alterations: Vec<Arc<Alteration>>,
     /// The earlier snapshots at which the table was hidden.
     pub absences: Vec<Span>,
-    /// When it was last given another retention, in microseconds since 1970.
-    pub retention_set_micros: Option<i64>,
     /// Present while no client can see the table.
     pub hidden: Option<Arc<Hidden>>,
 }
@@ -44,7 +42,7 @@ pub struct Hidden {
     pub reason: HiddenReason,
     /// The first snapshot at which it is hidden.
     pub since: Snapshot,
-    /// The time at which it is deleted for good, in microseconds since 1970.
+    /// The ledger's steady time at which it is deleted for good, in microseconds.
     pub purge_at_micros: i64,
 }
 

@@ -101,7 +101,7 @@ impl Fading {
             let catalog = ledger.catalog();
             if let Ok(table) = catalog.table("fading") {
                 let seen = (catalog.version, ledger.applied().max(catalog.version));
-                let known = floors.entry(table.floor.0).or_insert(seen);
+                let known = floors.entry(table.limit.0).or_insert(seen);
                 *known = (known.0.min(seen.0), known.1.max(seen.1));
             }
         }

@@ -39,14 +39,7 @@ async fn measure_all() -> Result<()> {
     let Statement::CreateTable { spec, .. } = planner.plan(TABLE, &Catalog::default(), 0)? else {
         unreachable!("it creates a table")
     };
-    let table = Table {
-        id: TableId(1),
-        spec,
-        created: Snapshot(1),
-        floor: Default::default(),
-        losses: Default::default(),
-        history: Default::default(),
-    };
+    let table = Table::new(TableId(1), Snapshot(1), spec);
     let tables = [(table.id, Arc::new(table.clone()))].into();
     let catalog = Arc::new(Catalog { tables, ..Catalog::default() });
     let plan = async |constant: i64, may_cache| {

@@ -230,14 +230,7 @@ mod tests {
             panic!("{ddl}")
         };
         let schema = spec.arrow_schema();
-        let table = Table {
-            id: TableId(1),
-            spec,
-            created: Snapshot(1),
-            floor: Default::default(),
-            losses: Vec::new(),
-            history: Default::default(),
-        };
+        let table = Table::new(TableId(1), Snapshot(1), spec);
         let catalog = Catalog { tables: [(table.id, table.into())].into(), ..Catalog::default() };
         let sql = format!("SELECT {value} FROM t LIMIT 1");
         let Statement::Query(query) = planner.plan(&sql, &catalog, 0).unwrap() else {

@@ -26,17 +26,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
         let Statement::CreateTable { spec, .. } = planner.plan(&sql, &catalog, 0)? else {
             bail!("the table {} is listed wrongly", table.name);
         };
-        catalog.tables.insert(
-            id,
-            Arc::new(Table {
-                id,
-                created: Snapshot::EMPTY,
-                spec,
-                floor: Default::default(),
-                losses: Vec::new(),
-                history: Default::default(),
-            }),
-        );
+        catalog.tables.insert(id, Arc::new(Table::new(id, Snapshot::EMPTY, spec)));
         for client::View { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));

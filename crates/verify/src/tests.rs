@@ -30,6 +30,7 @@ async fn verdict(sql: &str, rows: Value) -> String {
         created: Snapshot::EMPTY,
         spec,
         floor: Default::default(),
+        limit: Default::default(),
     });
     let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
     let Ok(Statement::Query(query)) = planner.plan(sql, &catalog, 0) else { panic!("{sql}") };

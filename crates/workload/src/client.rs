@@ -228,6 +228,12 @@ impl Client {
         parse(&self.get("/v1/cluster").await?)
     }
 
+    /// Sets the time that retention goes by.
+    pub async fn set_time(&self, time: chrono::DateTime<chrono::Utc>) -> Result<(), Failure> {
+        let body = serde_json::json!({"time": time.to_rfc3339()});
+        self.post("/v1/cluster/set-time", &body).await.map(drop)
+    }
+
     /// This node's counters.
     pub async fn metrics(&self) -> Result<Metrics, Failure> {
         Ok(Metrics::parse(&String::from_utf8_lossy(&self.get("/metrics").await?)))

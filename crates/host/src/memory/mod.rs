@@ -39,6 +39,8 @@ struct State {
     volume: Volume,
     chance: SmallRng,
     switched_on: Instant,
+    /// The life with which it last booted, and when.
+    booted: (u64, Instant),
     clock_offset_micros: i64,
     disk_delay: Duration,
     core_delay: Duration,
@@ -59,6 +61,7 @@ impl MemoryMachine {
             volume: Volume::default(),
             chance: SmallRng::seed_from_u64(seed),
             switched_on: Instant::now(),
+            booted: (0, Instant::now()),
             clock_offset_micros: 0,
             disk_delay: Duration::ZERO,
             core_delay: Duration::ZERO,
@@ -88,6 +91,7 @@ impl MemoryMachine {
         let next = self.restart();
         let state = &mut *self.state.lock();
         state.volume = std::mem::take(&mut state.volume).after_power_loss(&mut state.chance);
+        state.booted = (state.life, Instant::now());
         next
     }
 
@@ -233,6 +237,11 @@ impl Machine for MemoryMachine {
     fn wall_clock_micros(&self) -> i64 {
         let state = self.state.lock();
         FIRST_MICROS + state.switched_on.elapsed().as_micros() as i64 + state.clock_offset_micros
+    }
+
+    fn uptime(&self) -> crate::Uptime {
+        let (life, since) = self.state.lock().booted;
+        crate::Uptime { boot: life.to_string(), micros: since.elapsed().as_micros() as i64 }
     }
 
     fn random(&self) -> u64 {

@@ -95,14 +95,7 @@ mod tests {
             retention: None,
             placement: Placement::Scattered,
         };
-        let table = Table {
-            id: TableId(1),
-            created: Snapshot(1),
-            spec,
-            floor: Default::default(),
-            losses: Vec::new(),
-            history: Default::default(),
-        };
+        let table = Table::new(TableId(1), Snapshot(1), spec);
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();
         let batch = BatchId { producer: "p".into(), seq: 1 };
         Ok(packer.pack(&Arc::new(table), &batch, Format::Csv, &body).await?.0.rows)

@@ -12,7 +12,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::Host;
 use tallyfold_ledger::{ErasureStep, Ledger, has_room_for};
 use tallyfold_model::{Layout, NodeId, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
@@ -91,24 +90,15 @@ pub struct ErasureStatus {
 }
 
 /// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_erasing(
-    host: Host,
-    net: Net,
-    ledger: Ledger,
-    hold: ErasureHold,
-    within: Duration,
-) {
+pub async fn keep_erasing(net: Net, ledger: Ledger, hold: ErasureHold, within: Duration) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
     loop {
         sleep(LOOK_EVERY).await;
         if ledger.leader() != Some(net.me()) {
             continue;
         }
-        let now_micros = host.wall_clock_micros();
         let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
-        let steps = tables
-            .into_iter()
-            .map(|table| tend(&net, &ledger, &hold, table, now_micros, wait_micros));
+        let steps = tables.into_iter().map(|table| tend(&net, &ledger, &hold, table, wait_micros));
         // Whatever fails or is late is found still to do at the next look.
         drop(timeout(STEP_TIMEOUT, join_all(steps)).await);
     }
@@ -119,7 +109,6 @@ async fn tend(
     ledger: &Ledger,
     hold: &ErasureHold,
     table: TableId,
-    now_micros: i64,
     wait_micros: i64,
 ) -> Result<()> {
     let removals = ledger.removals(table);
@@ -127,12 +116,11 @@ async fn tend(
     let is_crowded = !has_room_for(&state.deletions, CROWDED_AT_ONE_IN);
     match state.scheduled {
         None if state.erasing < removals.last() => {
-            removals.erase(ErasureStep::Schedule(now_micros)).await?
+            removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
         }
         Some(_) if hold.is_active() => {}
-        // A time that lies far ahead was read from a wrong clock.
         Some((through, since))
-            if is_crowded || now_micros.abs_diff(since) >= wait_micros as u64 =>
+            if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
             removals.erase(ErasureStep::Begin(through)).await?;
         }

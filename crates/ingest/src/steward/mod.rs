@@ -62,7 +62,6 @@ impl Steward {
         let steward = Self { net, ledger, last_status: Arc::default() };
         host.spawn(steward.clone().keep_watch(config.replace_after));
         host.spawn(erasure::keep_erasing(
-            host.clone(),
             steward.net.clone(),
             steward.ledger.clone(),
             hold,
@@ -91,7 +90,9 @@ impl Steward {
         let begun = Instant::now();
         let leader = self.confirmed_leader().await;
         let survey = Survey::take(&self.net, &self.ledger).await;
-        let status = ClusterStatus::of(&survey, leader, &self.ledger.voters());
+        let mut status = ClusterStatus::of(&survey, leader, &self.ledger.voters());
+        status.clock_gap_s =
+            Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
         last.insert((begun, status)).1.clone()
     }
 

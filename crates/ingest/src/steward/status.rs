@@ -18,6 +18,10 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// Every partition.
     pub partitions: Vec<PartitionStatus>,
+    /// How far most voters' clocks are ahead of the time that retention goes by, or behind it. Either
+    /// way batches expire so much too late. It is left out unless it is over a minute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_gap_s: Option<i64>,
 }
 
 /// The state of one node.
@@ -84,7 +88,13 @@ impl ClusterStatus {
         let healthy = leader.is_some()
             && nodes.iter().all(|node| node.caught_up || !node.voter)
             && partitions.iter().all(|partition| !partition.under_replicated);
-        Self { ledger_leader: leader.map(|node| node.to_string()), healthy, nodes, partitions }
+        Self {
+            ledger_leader: leader.map(|node| node.to_string()),
+            healthy,
+            nodes,
+            partitions,
+            clock_gap_s: None,
+        }
     }
 }
 

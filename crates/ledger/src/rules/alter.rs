@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Alteration, Result, Snapshot, TableId, TableSpec, View};
+use tallyfold_model::{Alteration, Floor, Result, Snapshot, TableId, TableSpec, View};
 
 use super::{State, transaction::conflict};
 
@@ -42,7 +42,9 @@ impl State {
         let renames_columns = !alteration.former_names.is_empty();
         table.history.alterations.push(Arc::new(alteration));
         if spec.retention != table.spec.retention {
-            table.history.retention_set_micros = now_micros;
+            let due = now_micros.zip(spec.retention);
+            let due = due.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
+            table.limit = table.limit.min(due).max(table.floor);
         }
         table.spec = spec;
         self.catalog_mut(at).tables.insert(id, Arc::new(table));

@@ -142,7 +142,7 @@ impl State {
         let refusal = match self.find_open(shard.table, &commit.batch, records)? {
             Some(saved) => Some(commit.verdict_beside(&saved)),
             None if checked < self.horizon(shard.table) => return Ok(Ok(Done::CheckAgain)),
-            None if table.floor.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
+            None if table.limit.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
             None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
             None => {
                 let partition = self.layout.partitions.get(&shard.partition);

@@ -18,11 +18,11 @@ impl State {
         &mut self,
         at: Snapshot,
         spec: TableSpec,
-        floor: Floor,
+        limit: Floor,
         if_not_exists: bool,
     ) -> Result<()> {
         if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
-            let table = Table { floor, ..Table::new(id, at, spec) };
+            let table = Table { floor: self.first_floor(limit), limit, ..Table::new(id, at, spec) };
             self.catalog_mut(at).tables.insert(id, Arc::new(table));
         }
         Ok(())

@@ -104,27 +104,31 @@ impl ShardStatus {
 }
 
 impl State {
-    /// Where a table's floor belongs at the time `now`, if that is above where it is.
-    pub fn raised_floor(&self, table: &Table, now: i64) -> Option<Floor> {
-        let mut floor = Floor::at(now, table.spec.retention?);
-        while floor > table.floor {
+    /// Where a table's limit belongs at the time `now`, if that is above where it is.
+    pub fn raised_limit(&self, table: &Table, now: i64) -> Option<Floor> {
+        let mut limit = Floor::at(now, table.spec.retention?);
+        while limit > table.limit {
             let statuses = self.statuses(table.id).ok()?;
-            let below = statuses.flat_map(|status| status.ages.cohorts.range(..floor));
-            let cut = below.filter(|(_, cohort)| floor.0 <= cohort.newest_time);
+            let below = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
+            let cut = below.filter(|(_, cohort)| limit.0 <= cohort.newest_time);
             match cut.map(|(&outlasts, _)| outlasts).min() {
-                Some(outlasts) => floor = outlasts,
-                None => return Some(floor),
+                Some(outlasts) => limit = outlasts,
+                None => return Some(limit),
             }
         }
         None
     }
 
-    /// Raises a table's floor to where it belongs at the time `now`.
+    /// Raises a table's limit to where it belongs at the time `now`, and its floor past the batches
+    /// below that.
     pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
         // The batches of an alteration's own snapshot are tallied by the steps from before it.
         let table = self.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
-        let Some(floor) = table.and_then(|table| self.raised_floor(table, now)) else { return };
-        self.catalog_mut(at).tables.entry(id).and_modify(|it| Arc::make_mut(it).floor = floor);
+        let Some(table) = table else { return };
+        let Some(limit) = self.raised_limit(table, now) else { return };
+        let floor = if self.is_upgraded { self.floor_past_batches(table, limit) } else { limit };
+        let table = Arc::new(Table { floor, limit, ..Table::clone(table) });
+        self.catalog_mut(at).tables.insert(id, table);
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
             if status.expire(at, floor) {
@@ -133,22 +137,31 @@ impl State {
         }
     }
 
+    /// The lowest floor under which the same batches have expired as under `limit`.
+    fn floor_past_batches(&self, table: &Table, limit: Floor) -> Floor {
+        let statuses = self.statuses(table.id).into_iter().flatten();
+        let due = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
+        let newest = due.map(|(_, cohort)| cohort.newest_time).max().zip(table.spec.retention);
+        let past = newest.map(|(time, retention)| Floor::over(time, retention).min(limit));
+        table.floor.max(past.unwrap_or(Floor::NONE))
+    }
+
+    /// The floor of a new table. In format 3 a table's floor was also its limit.
+    pub(super) fn first_floor(&self, limit: Floor) -> Floor {
+        if self.is_upgraded { Floor::NONE } else { limit }
+    }
+
     /// The floor of a table; none if it has been dropped.
     pub fn floor(&self, table: TableId) -> Floor {
         self.table(table).map_or(Floor::NONE, |table| table.floor)
     }
-
-    /// The newest time in any batch that a table has had.
-    pub fn newest_time(&self, table: TableId) -> Option<i64> {
-        self.statuses(table).ok()?.filter_map(|status| Some(status.extent.times?.last)).max()
-    }
 }
 
-/// The refusal of a batch that the floor has already passed.
+/// The refusal of a batch that the limit has already passed.
 pub fn too_old(table: &Table) -> Error {
-    let floor = chrono::DateTime::from_timestamp_micros(table.floor.0).unwrap_or_default();
+    let limit = chrono::DateTime::from_timestamp_micros(table.limit.0).unwrap_or_default();
     let message = format!(
-        "every row of this batch is from before {floor}, where the retention of {:?} ends",
+        "every row of this batch is from before {limit}, where the retention of {:?} ends",
         table.spec.name
     );
     Error::new(Code::Expired, message)

@@ -12,7 +12,7 @@ use tallyfold_model::{
 use super::{State, transaction::conflict};
 
 /// A transaction that creates a table and fills it must commit within this time.
-pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
+const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration) -> Arc<Hidden> {
     let kept_micros = kept.as_micros().try_into().unwrap_or(i64::MAX);
@@ -29,6 +29,7 @@ impl State {
         grace: Duration,
     ) {
         let views = self.catalog.views_of(id).cloned().collect();
+        let now_micros = self.start_of_grace(now_micros);
         let catalog = self.catalog_mut(at);
         catalog.views.retain(|_, view| view.table != id);
         catalog.tables.entry(id).and_modify(|table| {
@@ -59,6 +60,7 @@ impl State {
         now_micros: i64,
     ) -> TableId {
         let id = TableId(self.next_id());
+        let now_micros = self.start_of_grace(now_micros);
         let hidden = Some(hidden(HiddenReason::Reserved, at, now_micros, RESERVED_FOR));
         let history = History { hidden, ..History::default() };
         let table = Table { history, ..Table::new(id, at, TableSpec { retention: None, ..spec }) };
@@ -72,13 +74,15 @@ impl State {
         at: Snapshot,
         id: TableId,
         spec: TableSpec,
-        floor: Floor,
+        limit: Floor,
     ) -> Result<()> {
+        let floor = self.first_floor(limit);
         let Some(table) = self.catalog_mut(at).tables.get_mut(&id).map(Arc::make_mut) else {
             return Err(conflict(format!("purged the uncommitted table {:?}", spec.name)));
         };
         table.spec = spec;
         table.floor = floor;
+        table.limit = limit;
         self.reveal(at, id);
         Ok(())
     }

@@ -10,6 +10,7 @@ mod alter;
 mod amendment;
 mod batches;
 mod catalog;
+mod clock;
 mod epochs;
 mod expiry;
 mod fences;
@@ -43,12 +44,12 @@ pub use alter::AlterTable;
 pub(crate) use amendment::{Amendment, Stamps};
 pub use batches::{Clause, Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
+pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, TableSeals};
 pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
-pub(crate) use hidden::RESERVED_FOR;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets};
@@ -112,6 +113,7 @@ pub(crate) enum Command {
     /// Ends the rules of format 3. Replicas replay the log from different checkpoints, so a command
     /// of that format must keep its old effect wherever it comes before this one.
     Upgrade,
+    Anchor(Anchor),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -136,6 +138,7 @@ pub(crate) enum Change {
     Transact { steps: Vec<Step>, staged: Staged, now_micros: Option<i64> },
     GiveUp { table: TableId, known: usize, losses: Vec<Loss> },
     ReserveTable { spec: TableSpec, now_micros: i64 },
+    CorrectTime { correction_micros: i64 },
 }
 
 /// What a command answers.
@@ -184,6 +187,8 @@ pub(crate) struct State {
     pub removals: BTreeMap<TableId, Arc<Removals>>,
     /// Whether [`Command::Upgrade`] has been applied.
     pub is_upgraded: bool,
+    /// Present from the first anchor on.
+    pub clock: Option<Arc<Clock>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -233,6 +238,7 @@ impl State {
             }
             Command::Expire(table, now) => self.expire(at, table, now),
             Command::Purge(table, now) => self.purge(at, table, now),
+            Command::Anchor(anchor) => self.anchor(at, anchor),
             Command::Upgrade => self.is_upgraded = true,
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
@@ -295,6 +301,7 @@ impl State {
             Change::ReserveTable { spec, now_micros } => {
                 return Ok(Done::Reserved(self.reserve_table(at, spec, now_micros)));
             }
+            Change::CorrectTime { correction_micros } => self.correct_time(correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
         }
         Ok(Done::Changed(at))

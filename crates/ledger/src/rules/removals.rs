@@ -32,7 +32,7 @@ pub(crate) struct Retraction {
 /// One step in the erasure of a table's removed rows. A step that is late or repeated does nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ErasureStep {
-    /// Notes that the removals so far were made by this time, in microseconds since 1970.
+    /// Notes that the removals so far were made by this steady time, in microseconds.
     Schedule(i64),
     /// Has the workers erase the removals that were scheduled, which end at this snapshot.
     Begin(Snapshot),

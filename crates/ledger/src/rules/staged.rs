@@ -33,7 +33,7 @@ impl State {
             let Some(table) = self.catalog.tables.get(&commit.shard.table).cloned() else {
                 continue;
             };
-            if table.floor.is_above(commit.extent.times) {
+            if table.limit.is_above(commit.extent.times) {
                 return Err(too_old(&table));
             }
             if !self.fences.admits(commit.attempt) {

@@ -245,14 +245,14 @@ impl State {
             match step {
                 Step::CreateTable(spec) => {
                     self.require_free(&spec.name)?;
-                    let floor = now_micros.zip(spec.retention);
-                    let floor = floor.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
+                    let limit = now_micros.zip(spec.retention);
+                    let limit = limit.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
                     match reserved.get(&TableId(FIRST_PENDING_ID + (self.names_made - first_id))) {
                         Some(&id) => {
                             self.next_id();
-                            self.create_reserved(at, id, spec, floor)?;
+                            self.create_reserved(at, id, spec, limit)?;
                         }
-                        None => self.create_table(at, spec, floor, false)?,
+                        None => self.create_table(at, spec, limit, false)?,
                     }
                 }
                 Step::DropTable { id, name } => {

@@ -137,6 +137,7 @@ impl From<Table> for model::Table {
     fn from(old: Table) -> Self {
         Self {
             floor: old.floor,
+            limit: old.floor,
             losses: old.losses,
             history: old.history.into(),
             ..Self::new(old.id, old.created, old.spec)
@@ -146,12 +147,7 @@ impl From<Table> for model::Table {
 
 impl From<History> for model::History {
     fn from(old: History) -> Self {
-        Self {
-            alterations: old.alterations,
-            absences: old.absences,
-            retention_set_micros: old.retention_set_micros,
-            hidden: old.hidden,
-        }
+        Self { alterations: old.alterations, absences: old.absences, hidden: old.hidden }
     }
 }
 

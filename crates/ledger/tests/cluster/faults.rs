@@ -49,7 +49,7 @@ async fn service_is_back_within_two_seconds_however_the_leader_is_lost() {
 async fn a_voter_that_is_deaf_or_restarts_costs_no_election() {
     let mut cluster = Cluster::new(1, 6, 6, |_| {}).await;
     assert_eq!(cluster.leader(0).await, 0);
-    let before = cluster.ledger(0).applied();
+    let before = cluster.ledger(0).elections();
     (0..6).for_each(|i| cluster.network.cut_one_way(NodeId(i), NodeId(5)));
     sleep(ms(5000)).await;
     cluster.restart(4).await;
@@ -57,20 +57,21 @@ async fn a_voter_that_is_deaf_or_restarts_costs_no_election() {
     sleep(ms(5000)).await;
     cluster.network.heal();
     cluster.settle().await;
-    // Each election adds an entry.
-    assert_eq!(soon(cluster.ledger(5).newest()).await.unwrap(), before);
+    soon(cluster.ledger(5).newest()).await.unwrap();
+    assert!(cluster.ledgers().all(|ledger| ledger.elections() == before));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_returns_out_of_the_leader_s_reach_does_not_unseat_it() {
     let mut cluster = Cluster::new(1, 6, 6, |_| {}).await;
-    let before = soon(cluster.ledger(0).newest()).await.unwrap();
+    let before = cluster.ledger(0).elections();
     cluster.network.cut(NodeId(0), NodeId(5));
     cluster.restart(5).await;
     sleep(ms(3000)).await;
     cluster.network.heal();
     cluster.settle().await;
-    assert_eq!(soon(cluster.ledger(5).newest()).await.unwrap(), before);
+    soon(cluster.ledger(5).newest()).await.unwrap();
+    assert!(cluster.ledgers().all(|ledger| ledger.elections() == before));
 }
 
 #[tokio::test(start_paused = true)]

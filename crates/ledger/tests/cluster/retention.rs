@@ -7,34 +7,42 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 
-const SECOND: i64 = 1_000_000;
-const YEAR: i64 = 365 * 86_400 * SECOND;
+pub const SECOND: i64 = 1_000_000;
+pub const YEAR: i64 = 365 * 86_400 * SECOND;
 
 /// Three voters, and a table that keeps batches for ten seconds.
-struct Story {
-    cluster: Cluster,
+pub struct Story {
+    pub cluster: Cluster,
     writer: Writer,
-    shard: Shard,
+    pub shard: Shard,
+    /// The snapshot of the last `ALTER`.
+    pub altered: Snapshot,
     /// When the table was made.
     start: i64,
 }
 
 impl Story {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
+        Self::keeping(10).await
+    }
+
+    pub async fn keeping(seconds: u64) -> Self {
         let cluster = Cluster::new(1, 3, 3, |_| ()).await;
-        let spec = TableSpec { retention: Some(ms(10_000)), ..table("r") };
+        let spec = TableSpec { retention: Some(ms(1000 * seconds)), ..table("r") };
         soon(cluster.ledger(0).transact(Step::CreateTable(spec).into())).await.unwrap();
         let table = cluster.ledger(0).catalog().table("r").unwrap().id;
         let (writer, start) =
             (Writer::open(cluster.ledger(0)).await, cluster.nodes[&0].machine.wall_clock_micros());
-        Self { cluster, writer, shard: Shard { table, partition: PartitionId(0) }, start }
+        let shard = Shard { table, partition: PartitionId(0) };
+        Self { cluster, writer, shard, altered: Snapshot::EMPTY, start }
     }
 
     /// Commits a batch whose newest row is from so many seconds after the start.
-    async fn commit(&self, seq: u64, seconds: i64) -> Result<Outcome> {
+    pub async fn commit(&self, seq: u64, seconds: i64) -> Result<Outcome> {
         let times = Some(TimeSpan { first: 0, last: self.start + seconds * SECOND });
         let commit = Commit {
             shard: self.shard,
+            epoch: self.altered.max(self.writer.request(seq).epoch),
             digest: Digest(i128::from(seconds).to_le_bytes()),
             extent: Extent { times, ..Extent::default() },
             ..self.writer.request(seq)
@@ -42,13 +50,13 @@ impl Story {
         soon(self.writer.ledger.commit(commit)).await
     }
 
-    async fn save(&self, seq: u64, seconds: i64) -> Snapshot {
+    pub async fn save(&self, seq: u64, seconds: i64) -> Snapshot {
         let Ok(Outcome::Saved(snapshot)) = self.commit(seq, seconds).await else { panic!() };
         snapshot
     }
 
     /// The batches that a replica lists at a snapshot, once checked against its counts.
-    async fn listed(&self, node: u32, at: Option<Snapshot>) -> Vec<u64> {
+    pub async fn listed(&self, node: u32, at: Option<Snapshot>) -> Vec<u64> {
         let ledger = self.cluster.ledger(node);
         let at = at.unwrap_or(soon(ledger.newest()).await.unwrap());
         let entries = all_entries(&ledger, self.shard, Span::through(at)).await.unwrap();
@@ -122,7 +130,7 @@ async fn an_idle_cluster_frees_the_records_of_expired_batches_and_of_dropped_tab
 }
 
 #[tokio::test(start_paused = true)]
-async fn clocks_that_jump_ahead_destroy_nothing_unless_most_do_and_the_data_agrees() {
+async fn clocks_that_jump_ahead_destroy_nothing() {
     let mut story = Story::new().await;
     story.save(0, 0).await;
     story.cluster.nodes.values().for_each(|node| node.machine.jump_clock(YEAR));

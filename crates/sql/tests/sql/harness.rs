@@ -69,6 +69,7 @@ impl Database {
             created: Snapshot(1),
             spec,
             floor: Default::default(),
+            limit: Default::default(),
         });
         let view =
             View { id: ViewId(2), name: "hours".into(), table: table.id, select: VIEW.into() };

@@ -15,6 +15,7 @@ mod give_up;
 mod local;
 mod plan;
 mod process;
+mod set_time;
 
 use std::path::{Path, PathBuf};
 
@@ -72,6 +73,8 @@ pub enum Command {
     },
     /// List a table's batches whose every copy is destroyed, and go on without them
     GiveUp(give_up::Args),
+    /// Set the time that retention goes by, after an outage of every voter's machine
+    SetTime(set_time::Args),
 }
 
 #[derive(clap::Args)]
@@ -107,6 +110,7 @@ impl Command {
                 Ok(())
             }
             Self::Init { nodes, credentials } => admin::init(&nodes, &credentials).await,
+            Self::SetTime(args) => set_time::run(args).await,
             Self::GiveUp(args) => give_up::run(args).await,
             Self::Retire { dir: Some(dir), node, .. } => local::retire(&dir, node).await,
             Self::Retire { url, credentials, node, .. } => {

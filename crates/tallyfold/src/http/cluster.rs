@@ -1,4 +1,4 @@
-//! How this node and its cluster are, and the two changes that an operator asks for.
+//! How this node and its cluster are, and the changes that an operator asks for.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_ingest::ClusterStatus;
-use tallyfold_model::{Error, Member};
+use tallyfold_model::{Code, Error, Member};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
@@ -46,6 +46,20 @@ pub async fn init(State(app): Shared, request: Request) -> Reply<Json<Value>> {
     let nodes = founders.len();
     within(TIMEOUT, "the founders did not all answer", app.node.ledger()?.init(founders)).await?;
     Ok(Json(json!({"nodes": nodes})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SetTime {
+    time: String,
+}
+
+pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let SetTime { time } = app.uploads.json(request).await?;
+    let time = chrono::DateTime::parse_from_rfc3339(&time)
+        .map_err(|error| Error::new(Code::BadRequest, format!("the time {time:?}: {error}")))?;
+    let setting = app.node.ledger()?.set_time(time.timestamp_micros());
+    Ok(Json(json!({"snapshot": within(TIMEOUT, Error::NO_LEDGER, setting).await?})))
 }
 
 pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {

@@ -70,7 +70,6 @@ async fn an_offset_outlives_the_batch_that_set_it() {
     let client = cluster.client(0);
     let soon = cluster.rows("SELECT now() + interval '2 seconds'").await;
     append(&client, 0..5, soon[0][0].as_str().unwrap()).await.unwrap();
-    // Retention follows the newest row as well as the clock.
     cluster.put(0, 99, "n,ts\n99,9999-01-01\n").await.unwrap();
     while cluster.rows("SELECT count(*) FROM t").await != json!([[1]]) {}
 

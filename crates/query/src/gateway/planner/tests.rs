@@ -52,14 +52,7 @@ impl Case {
             panic!("the table is not made")
         };
         let id = TableId(1);
-        let table = Arc::new(Table {
-            id,
-            created: Snapshot(1),
-            spec,
-            floor: Default::default(),
-            losses: Default::default(),
-            history: Default::default(),
-        });
+        let table = Arc::new(Table::new(id, Snapshot(1), spec));
         let shard = |number: u32| {
             let last = micros("2027-01-01 12:30:07");
             let times = Some(TimeSpan { first: last - TimeSpan::MICROS_PER_DAY, last });

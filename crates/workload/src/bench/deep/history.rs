@@ -19,7 +19,6 @@ use crate::bench::load::question;
 use crate::bench::query::{Kind, Query};
 use crate::bench::record::Kept;
 use crate::client::{Client, Receipt};
-use crate::clock::{false_clock, libfaketime};
 use crate::meters::{Batch, Feed, Fleet, HOUR_S, REPORT_EVERY_S, Schedule, Sent, now_s};
 
 /// No batch is later than this.
@@ -29,6 +28,7 @@ const LATEST_S: i64 = 48 * HOUR_S;
 pub struct History {
     pub fleet: Arc<Fleet>,
     feed: Arc<Feed>,
+    gateway: Client,
     start_s: i64,
     retention_s: Option<i64>,
     /// How many hours are loaded.
@@ -59,15 +59,16 @@ impl History {
         let feed = Feed::new(schedule, args.load_gateways(rig.gateways()?), &args.table);
 
         let retention_hours = args.deep.retention_hours;
-        let create_table = feed.create_table(retention_hours);
-        match retention_hours {
-            Some(_) => in_the_past(rig, now_s() - start_s, create_table).await?,
-            None => create_table.await?,
+        let gateway = rig.gateways()?.swap_remove(0);
+        if retention_hours.is_some() {
+            set_time(&gateway, start_s).await?;
         }
+        feed.create_table(retention_hours).await?;
         feed.create_rollup().await?;
         Ok(Self {
             fleet,
             feed,
+            gateway,
             start_s,
             retention_s: retention_hours.map(|hours| i64::from(hours) * HOUR_S),
             hours: 0,
@@ -80,6 +81,18 @@ impl History {
 
     /// Loads until the history is `hours` long, and says how many rows that took.
     pub async fn load_until(&mut self, hours: u32) -> Result<u64> {
+        if self.retention_s.is_none() {
+            return self.send_until(hours).await;
+        }
+        let mut rows = 0;
+        while self.hours < hours {
+            rows += self.send_until(self.hours + 1).await?;
+            set_time(&self.gateway, self.end_s()).await?;
+        }
+        Ok(rows)
+    }
+
+    async fn send_until(&mut self, hours: u32) -> Result<u64> {
         let collectors = i64::from(self.fleet.size().collectors);
         let turns_an_hour = collectors * HOUR_S / i64::from(REPORT_EVERY_S);
         let turns = i64::from(self.hours) * turns_an_hour..i64::from(hours) * turns_an_hour;
@@ -192,28 +205,8 @@ impl History {
     }
 }
 
-/// Runs `create_table` while the nodes' clocks are `behind_s` slow.
-///
-/// A table's first retention watermark comes from the clocks, and after that it rises no faster than
-/// the table's data. So a table that was created in the past expires its rows as the history is
-/// loaded, and the nodes can have their true clocks back before anything is measured.
-async fn in_the_past(
-    rig: &Rig,
-    behind_s: i64,
-    create_table: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    /// The ledger looks at the clocks twice a second.
-    const UNTIL_FIRST_WATERMARK: std::time::Duration = std::time::Duration::from_secs(5);
-
-    ensure!(libfaketime().is_some(), "a retention needs libfaketime, which is not installed");
-    let offset = rig.cluster.dir().join("clock-offset");
-    std::fs::write(&offset, format!("-{behind_s}"))?;
-    let restart = |environment: &[_]| {
-        rig.cluster.command(&["down"])?;
-        rig.cluster.command_with(&["up"], environment)
-    };
-    block_in_place(|| restart(&false_clock(offset)))?;
-    create_table.await?;
-    tokio::time::sleep(UNTIL_FIRST_WATERMARK).await;
-    block_in_place(|| restart(&[]))
+/// Retention goes by the time of the data, so that rows expire as later ones are loaded.
+async fn set_time(gateway: &Client, time_s: i64) -> Result<()> {
+    let time = DateTime::from_timestamp(time_s, 0).expect("the history is recent");
+    Ok(gateway.set_time(time).await?)
 }

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, value_name = "HOURS", value_delimiter = ',')]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub checkpoints: Vec<u32>,
-    /// The table's retention. It needs libfaketime
+    /// The table's retention
     #[arg(long, value_name = "HOURS", value_parser = value_parser!(u32).range(2..))]
     pub retention_hours: Option<u32>,
     /// What to measure at each checkpoint, besides saving and storage

@@ -1,0 +1,169 @@
+//! Reads the ledger's [time](crate::rules::Clock) from the voters, and keeps it anchored.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tallyfold_host::Uptime;
+use tallyfold_model::{Error, NodeId, Result};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    cluster::message,
+    node::Node,
+    rules::{Anchor, Clock, Command, TOLERANCE_MICROS},
+    ticks::Lane,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the other voters are waited for once a majority has answered.
+const STRAGGLERS_TIMEOUT: Duration = Duration::from_millis(200);
+/// If every voter's machine goes down, so much time is lost besides that of the outage.
+const ANCHOR_EVERY_MICROS: i64 = 60_000_000;
+
+#[derive(Serialize, Deserialize)]
+struct AskClock;
+message!(AskClock => Clocks, 9, Upkeep, cancellable: true);
+
+#[derive(Serialize, Deserialize)]
+struct Clocks {
+    wall_micros: i64,
+    uptime: Uptime,
+}
+
+/// The time as the voters tell it.
+#[derive(Clone, Copy)]
+pub(crate) struct Time {
+    /// For grace periods and erasures.
+    pub steady_micros: i64,
+    /// For retention. It is no later than most wall clocks, since the first anchor may have been ahead.
+    pub retention_micros: i64,
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.serve(|node, _, AskClock| async move {
+        Ok(Clocks { wall_micros: node.host.wall_clock_micros(), uptime: node.host.uptime() })
+    });
+    node.host.spawn(keep_anchored(node.clone()));
+}
+
+/// The leader anchors the time regularly, and a voter whose machine has booted does so at once.
+async fn keep_anchored(node: Arc<Node>) {
+    let me = node.config.me.id;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let is_leader = *node.leader.borrow() == Some(me);
+        let is_due = match (node.state(|state| state.clock.clone()), own_time(&node)) {
+            (Some(clock), Some(now)) => {
+                is_leader
+                    && now.steady_micros.saturating_sub(clock.anchored_micros)
+                        >= ANCHOR_EVERY_MICROS
+            }
+            (Some(_), None) => {
+                node.life().is_ok_and(|life| life.is_sound() && life.is_in_touch())
+                    && voters(&node).is_ok_and(|voters| voters.contains(&me))
+            }
+            (None, _) => is_leader,
+        };
+        if is_due {
+            // If it fails, the next look finds it still to do.
+            let _ = try_anchor(&node).await;
+        }
+    }
+}
+
+/// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
+fn own_time(node: &Node) -> Option<Time> {
+    let clock = node.state(|state| state.clock.clone())?;
+    let steady_micros = clock.read(node.config.me.id, &node.host.uptime())?;
+    let retention_micros = steady_micros.saturating_add(clock.correction_micros);
+    Some(Time { steady_micros, retention_micros })
+}
+
+/// The time, if it `is_due`. The voters are asked only once this machine thinks so.
+pub(crate) async fn agreed_if(node: &Node, is_due: impl Fn(Time) -> bool) -> Option<Time> {
+    own_time(node).filter(|&time| is_due(time))?;
+    let (_, time) = poll(node).await.ok()?;
+    is_due(time).then_some(time)
+}
+
+/// The time, once it is in the log. It waits until enough voters answer.
+pub(crate) async fn anchor(node: &Node) -> Time {
+    loop {
+        if let Ok(time) = try_anchor(node).await {
+            return time;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn try_anchor(node: &Node) -> Result<Time> {
+    // An old copy of the clock may lack the voters' offsets, or an operator's correction.
+    node.linearizable_read(Lane::Express).await?;
+    let (anchor, time) = poll(node).await?;
+    let (snapshot, _) = node.submit(vec![Command::Anchor(anchor)]).await?;
+    node.reached(snapshot).await;
+    Ok(time)
+}
+
+fn voters(node: &Node) -> Result<Vec<NodeId>> {
+    Ok(node.life()?.raft.metrics().borrow_watched().membership_config.voter_ids().collect())
+}
+
+async fn poll(node: &Node) -> Result<(Anchor, Time)> {
+    let voters = voters(node)?;
+    let ask = |&voter| async move {
+        Some((voter, node.cluster.call(voter, AskClock, CLOCK_TIMEOUT).await.ok()?))
+    };
+    let asked: FuturesUnordered<_> = voters.iter().map(ask).collect();
+    let mut replies = asked.filter_map(std::future::ready);
+    let mut answers: Vec<_> = replies.by_ref().take(voters.len() / 2 + 1).collect().await;
+    let stragglers = async {
+        while let Some(answer) = replies.next().await {
+            answers.push(answer);
+        }
+    };
+    let _ = timeout(STRAGGLERS_TIMEOUT, stragglers).await;
+    let clock = node.state(|state| state.clock.clone());
+    agree(clock.as_deref(), &answers, voters.len())
+        .ok_or_else(|| Error::unavailable("too few voters tell the time"))
+}
+
+fn agree(
+    clock: Option<&Clock>,
+    answers: &[(NodeId, Clocks)],
+    voters: usize,
+) -> Option<(Anchor, Time)> {
+    let walls = || answers.iter().map(|(_, clocks)| clocks.wall_micros);
+    let wall_micros = lower_median(walls()).filter(|_| answers.len() > voters / 2)?;
+    let is_near = |a: i64, b: i64| a.abs_diff(b) <= TOLERANCE_MICROS as u64;
+    let read = |(voter, clocks): &(NodeId, Clocks)| clock?.read(*voter, &clocks.uptime);
+    let steady_micros = match clock {
+        Some(clock) => {
+            lower_median(answers.iter().filter_map(read)).unwrap_or(clock.anchored_micros)
+        }
+        // The time begins at that of the wall clocks, and one that is wrong must not decide it.
+        None => {
+            let agreeing = walls().filter(|&wall| is_near(wall, wall_micros)).count();
+            (agreeing > voters / 2 || answers.len() == voters).then_some(wall_micros)?
+        }
+    };
+    let lacks_offset = |answer: &&_| read(answer).is_none_or(|time| !is_near(time, steady_micros));
+    let offsets = answers.iter().filter(lacks_offset).map(|(voter, Clocks { uptime, .. })| {
+        (*voter, uptime.boot.clone(), steady_micros.saturating_sub(uptime.micros))
+    });
+    let basis = clock.map(|clock| clock.version);
+    let corrected = steady_micros.saturating_add(clock.map_or(0, |clock| clock.correction_micros));
+    Some((
+        Anchor { basis, steady_micros, wall_micros, offsets: offsets.collect() },
+        Time { steady_micros, retention_micros: corrected.min(wall_micros) },
+    ))
+}
+
+fn lower_median(times: impl Iterator<Item = i64>) -> Option<i64> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times.get(times.len().checked_sub(1)? / 2).copied()
+}
