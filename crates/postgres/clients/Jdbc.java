@@ -51,9 +51,28 @@ class Jdbc {
         expect("1", "" + copier.copyIn("COPY jdbc (n) FROM STDIN", new java.io.StringReader("1000\n")));
         var out = new java.io.StringWriter();
         copier.copyOut("COPY (SELECT count(*), sum(n), count(name), sum(kwh), max(ts), sum(v) FROM jdbc) TO STDOUT CSV", out);
-        expect("301,46150,150,45.150,2026-01-01 00:05:00,150\n", out.toString());
+        expect("301,46150,150,45.150,2026-01-01 00:05:00\\+00,150\n", out.toString());
         statement.execute("DROP TABLE jdbc");
       }
+    }
+  }
+
+  /** The driver sends local times with their offsets, and prepares a stale statement again. */
+  static void inAnotherZone(String url) throws Exception {
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Zurich"));
+    try (var db = DriverManager.getConnection(url)) {
+      var statement = db.createStatement();
+      statement.execute("CREATE TABLE zurich (ts TIMESTAMP, day DATE)");
+      var insert = db.prepareStatement("INSERT INTO zurich VALUES (?, ?)");
+      insert.setTimestamp(1, Timestamp.valueOf("2026-01-15 12:00:00"));
+      insert.setDate(2, java.sql.Date.valueOf("2026-03-01"));
+      insert.execute();
+      var all = db.prepareStatement("SELECT * FROM zurich");
+      for (int run = 0; run < 10; run++) {
+        if (run == 8) statement.execute("ALTER TABLE zurich ADD COLUMN note TEXT");
+        expect("2026-01-15 12:00:00.0 2026-03-01", all.executeQuery(), "ts", "day");
+      }
+      statement.execute("DROP TABLE zurich");
     }
   }
 
@@ -110,5 +129,6 @@ class Jdbc {
       db.rollback();
     }
     write(arguments[0]);
+    inAnotherZone(arguments[0]);
   }
 }

@@ -1,7 +1,7 @@
 """ADBC, connectorx, Polars and Ibis, and the SQL that Superset sends."""
 
 import unittest
-from datetime import datetime
+from datetime import datetime, timezone
 from decimal import Decimal
 
 import connectorx, ibis, polars, psycopg, pyarrow
@@ -10,7 +10,7 @@ from adbc_driver_postgresql import dbapi as adbc
 from cluster import Cluster, shared
 
 SUMS = "SELECT district, count(*) AS n, max(ts) AS ts FROM readings GROUP BY 1 ORDER BY 1"
-SUMMED = [("north", 2, datetime(2026, 1, 1, 0, 20, 0, 250000)), ("o'hare", 1, datetime(2026, 1, 1, 2))]
+SUMMED = [("north", 2, datetime(2026, 1, 1, 0, 20, 0, 250000, timezone.utc)), ("o'hare", 1, datetime(2026, 1, 1, 2, tzinfo=timezone.utc))]
 
 
 class Adbc(unittest.TestCase):
@@ -31,7 +31,7 @@ class Adbc(unittest.TestCase):
         self.assertEqual((len(table["table_columns"]), table["table_constraints"]), (8, []))
 
     def test_ingests(self):
-        rows = pyarrow.table({"n": [1, 2], "note": ["a", None], "ts": [datetime(2026, 1, 1), None]})
+        rows = pyarrow.table({"n": [1, 2], "note": ["a", None], "ts": [datetime(2026, 1, 1, tzinfo=timezone.utc), None]})
         with adbc.connect(Cluster(1).url) as db, db.cursor() as cursor:
             cursor.adbc_ingest("ingested", rows)
             db.commit()
@@ -68,4 +68,4 @@ class Frames(unittest.TestCase):
               AND day >= TO_DATE('2026-01-01', 'YYYY-MM-DD')
             GROUP BY DATE_TRUNC('hour', ts) ORDER BY "SUM(kwh)" DESC LIMIT 10000"""
         with psycopg.connect(shared().url) as db:
-            self.assertEqual(db.execute(chart).fetchall(), [(datetime(2026, 1, 1), Decimal("2.250"))])
+            self.assertEqual(db.execute(chart).fetchall(), [(datetime(2026, 1, 1, tzinfo=timezone.utc), Decimal("2.250"))])

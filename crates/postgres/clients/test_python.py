@@ -39,7 +39,7 @@ class Psycopg(unittest.TestCase):
         since = datetime(2026, 1, 1, 1, 15, tzinfo=timezone(timedelta(hours=1)))
         values = dict(unit="day", q=0.5, since=since, districts=["north", "o'hare"], but=[7, 8], most=5)
         for _ in range(7):
-            self.assertEqual(one(self.db, sql, values), (datetime(2026, 1, 1), 2, Decimal("-0.001")))
+            self.assertEqual(one(self.db, sql, values), (datetime(2026, 1, 1, tzinfo=timezone.utc), 2, Decimal("-0.001")))
         self.assertIsNone(one(self.db, sql, values | {"districts": []}))
         self.db.rollback()
 
@@ -47,7 +47,7 @@ class Psycopg(unittest.TestCase):
         sql = "SELECT {0} AT TIME ZONE 'Europe/Zurich', {0} AT TIME ZONE 'Europe/Zurich'"
         values = datetime(2018, 11, 15), datetime(2018, 11, 15, tzinfo=timezone.utc)
         for mark in "%t", "%b":
-            self.assertEqual(one(self.db, sql.format(mark), values), (datetime(2018, 11, 14, 23), datetime(2018, 11, 15, 1)))
+            self.assertEqual(one(self.db, sql.format(mark), values), (datetime(2018, 11, 14, 23, tzinfo=timezone.utc), datetime(2018, 11, 15, 1)))
         self.db.execute("SET TIME ZONE 'Etc/UTC'")
         self.assertRaises(errors.FeatureNotSupported, self.db.execute, "SET TIME ZONE 'Europe/Zurich'")
 
@@ -182,9 +182,9 @@ class Others(unittest.TestCase):
                 query = await db.prepare("""SELECT date_trunc($1, ts), sum(kwh) * $2::int FROM readings
                     WHERE ts > $3 AND feeder = $4 AND kwh < $5 GROUP BY 1 LIMIT $6""")
                 self.assertEqual([it.name for it in query.get_parameters()],
-                                 ["text", "int4", "timestamp", "int4", "numeric", "int8"])
-                row = await query.fetchrow("year", 2, datetime(2020, 1, 1), 1, Decimal(9), 3)
-                self.assertEqual(tuple(row), (datetime(2026, 1, 1), Decimal("3.000")))
+                                 ["text", "int4", "timestamptz", "int4", "numeric", "int8"])
+                row = await query.fetchrow("year", 2, datetime(2020, 1, 1, tzinfo=timezone.utc), 1, Decimal(9), 3)
+                self.assertEqual(tuple(row), (datetime(2026, 1, 1, tzinfo=timezone.utc), Decimal("3.000")))
                 async with db.transaction():
                     rows = db.cursor("SELECT n FROM generate_series(1, 2500) n", prefetch=700)
                     self.assertEqual([row[0] async for row in rows], list(range(1, 2501)))

@@ -29,7 +29,7 @@ class Psql(unittest.TestCase):
     def test_describes(self):
         self.assertEqual(self.lines(r"\d readings")[:5], [
             "meter_id|bigint||not null|", "district|text||not null|", "feeder|integer|||",
-            "ts|timestamp without time zone||not null|", "kwh|numeric(12,3)|||"])
+            "ts|timestamp with time zone||not null|", "kwh|numeric(12,3)|||"])
         self.assertEqual(self.lines(r"\d+ district_hours")[2][:18], "sum|numeric(38,3)|")
         self.assertEqual(len(self.lines(r"\d+ readings")), 8)
         self.assertEqual(self.lines(r"\d system.queries")[0], "id|bigint|||")
@@ -62,7 +62,7 @@ class Psql(unittest.TestCase):
                 THEN quote_ident(table_schema) = (parse_ident({name}))[1]
                   AND quote_ident(table_name) = (parse_ident({name}))[2]
                 ELSE quote_ident(table_name) = {name} AND {on_path} END""")
-            self.assertEqual((len(columns), columns[3]), (8, "ts|timestamp without time zone"))
+            self.assertEqual((len(columns), columns[3]), (8, "ts|timestamp with time zone"))
 
     def test_grafana_draws_a_series(self):
         series = self.lines("""SELECT floor(extract(epoch from ts)/3600)*3600 AS "time", district AS metric,

@@ -10,10 +10,10 @@ from psycopg import errors
 from cluster import Cluster
 
 COLUMNS = "n BIGINT NOT NULL, i INT, name TEXT, kwh DECIMAL(12,3), v DOUBLE PRECISION, ts TIMESTAMP, day DATE, ok BOOLEAN"
-TYPES = ["int8", "int4", "text", "numeric", "float8", "timestamp", "date", "bool"]
+TYPES = ["int8", "int4", "text", "numeric", "float8", "timestamptz", "date", "bool"]
 ROWS = [
-    (1, -7, "tab\t, \"quote\" 'é' \\N\r\n\\.", Decimal("-0.001"), 0.1, datetime(2026, 1, 1, 0, 0, 0, 250), date(1999, 12, 31), True),
-    (2, None, "", Decimal("123456789.125"), float("-inf"), datetime(1970, 1, 1), date(2026, 2, 28), False),
+    (1, -7, "tab\t, \"quote\" 'é' \\N\r\n\\.", Decimal("-0.001"), 0.1, datetime(2026, 1, 1, 0, 0, 0, 250, timezone.utc), date(1999, 12, 31), True),
+    (2, None, "", Decimal("123456789.125"), float("-inf"), datetime(1970, 1, 1, tzinfo=timezone.utc), date(2026, 2, 28), False),
     (3, None, None, None, None, None, None, None),
 ]
 NUMBERS = itertools.count()
@@ -78,7 +78,7 @@ class Insert(Writing):
                 ('a', {n}, 0.0005, '2026-01-01 02:00+02', '2026-01-01 12:00'::timestamp, -1e300, DEFAULT),
                 (NULL, {n}, '7', '2026-01-01'::date, '2026-01-01', 3, -2)""")
             self.assertEqual(done.statusmessage, "INSERT 0 2")
-        midnight, day = datetime(2026, 1, 1), date(2026, 1, 1)
+        midnight, day = datetime(2026, 1, 1, tzinfo=timezone.utc), date(2026, 1, 1)
         wanted = {(None, "a", Decimal("0.001"), -1e300, midnight, day, None), (-2, None, 7, 3, midnight, day, None)}
         for n in 1, 2:
             self.assertEqual({row[1:] for row in self.rows() if row[0] == n}, wanted)

@@ -2,7 +2,7 @@
 //! portal, which is executed for some rows at a time.
 //!
 //! A statement is only its text, and is planned anew for each portal. But a client that has been
-//! told its columns decodes by them ever after, so a portal whose types differ is refused.
+//! told its columns decodes by them ever after, so a portal whose columns differ is refused.
 
 use std::collections::BTreeMap;
 
@@ -36,10 +36,6 @@ pub struct Portal {
     formats: Formats,
     /// Once it has begun to run.
     rows: Option<Rows>,
-}
-
-fn types_of(columns: &[OutputColumn]) -> Vec<u32> {
-    columns.iter().map(|column| postgres_type(&column.data_type).oid).collect()
 }
 
 impl Connection {
@@ -108,7 +104,9 @@ impl Connection {
             // A question is run now rather than planned twice. A change must wait to be executed.
             let mut portal = self.take_portal(&name)?;
             if self.session.gives_rows(&portal.bound)? {
-                portal.rows = Some(self.rows_of(&mut portal).await?);
+                // A format for each column was chosen by the columns that the client knew.
+                let learns_columns = portal.formats.0.len() <= 1;
+                portal.rows = Some(self.rows_of(&mut portal, learns_columns).await?);
             }
             let columns = portal.rows.as_ref().map_or(&[][..], |rows| &rows.columns);
             let description = portal.formats.describe(columns)?;
@@ -121,18 +119,19 @@ impl Connection {
     async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
         let mut statement = self.session.statements.get(&name)?.clone();
         self.session.admit(&statement.sql)?;
-        let Statement { sql, parameter_types, told_types, described } = &mut statement;
+        let mut parameter_types = statement.parameter_types.to_vec();
         if parameter_types.contains(&UNTYPED) {
-            let inferred = self.session.parameter_types(&mut self.link, sql).await?;
-            for (at, inferred) in inferred.into_iter().enumerate() {
-                if let (UNTYPED, Some(inferred)) = (parameter_types[at], inferred) {
-                    (parameter_types[at], told_types[at]) = parameter::read_and_told(&inferred);
+            let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
+            for (oid, inferred) in parameter_types.iter_mut().zip(inferred) {
+                if let (UNTYPED, Some(inferred)) = (*oid, inferred) {
+                    *oid = postgres_type(&inferred).oid;
                 }
             }
         }
-        let columns = self.columns_without_values(sql, parameter_types).await?;
-        *described = Some(types_of(&columns));
-        let told = told_types.iter().map(|&oid| if oid == UNTYPED { TEXT } else { oid });
+        let columns = self.columns_without_values(&statement.sql, &parameter_types).await?;
+        statement.parameter_types = parameter_types[..].into();
+        statement.note_described(&columns);
+        let told = parameter_types.into_iter().map(|oid| if oid == UNTYPED { TEXT } else { oid });
         let told = Backend::ParameterDescription(ParameterDescription::new(told.collect()));
         self.session.statements.replace(name, statement);
         self.link.send(told).await.map(|()| columns)
@@ -155,20 +154,13 @@ impl Connection {
         Err(first_fault.expect("there are examples"))
     }
 
-    async fn rows_of(&mut self, portal: &mut Portal) -> Result<Rows> {
+    async fn rows_of(&mut self, portal: &mut Portal, is_described: bool) -> Result<Rows> {
         if let Some(rows) = portal.rows.take() {
             self.session.admit(&portal.bound)?;
             return Ok(rows);
         }
-        let Statement { sql, described, .. } = &portal.statement;
-        let rows = self.session.run(&mut self.link, &portal.bound, sql).await?;
-        match described {
-            // Drivers know these words, and prepare the statement again.
-            Some(types) if *types != types_of(&rows.columns) => {
-                Err(Report::error("0A000", "cached plan must not change result type"))
-            }
-            _ => Ok(rows),
-        }
+        let rows = self.session.run(&mut self.link, &portal.bound, &portal.statement.sql).await?;
+        portal.statement.check_run(&rows.columns, is_described).map(|()| rows)
     }
 
     pub async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result<()> {
@@ -177,7 +169,7 @@ impl Connection {
             return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
         let was_in_transaction = self.session.status() != Idle;
-        let mut rows = self.rows_of(&mut portal).await?;
+        let mut rows = self.rows_of(&mut portal, false).await?;
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
         let has_more =
             rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;

@@ -1,11 +1,10 @@
 //! A parameter's value as an SQL constant. Every value is either quoted or checked to be a number.
 
-use arrow::datatypes::DataType;
 use bytes::Buf;
 use chrono::DateTime;
 use pgwire::api::Type;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
-use tallyfold_sql::{postgres_type, quoted};
+use tallyfold_sql::{elements, quoted};
 
 use crate::value::{EPOCH_MICROS, NEGATIVE};
 
@@ -13,50 +12,90 @@ use crate::value::{EPOCH_MICROS, NEGATIVE};
 pub const UNTYPED: u32 = 0;
 pub const TEXT: u32 = 25;
 
-/// The type in which to read a parameter that the client left untyped, and the type to tell it.
-/// An instant is described as a column is, as a `TIMESTAMP`, but an offset in its value counts.
-pub fn read_and_told(inferred: &DataType) -> (u32, u32) {
-    let told = postgres_type(inferred).oid;
-    match inferred {
-        DataType::Timestamp(_, None) => (Type::TIMESTAMPTZ.oid(), told),
-        _ => (told, told),
-    }
-}
-
-/// What a value of this type is cast to. Any other is left a quoted constant, to take the type that it meets.
+/// What a value of this type is cast to. A text is left a quoted constant, to take the type that it meets.
 fn our_type(oid: u32) -> Option<&'static str> {
     Some(match Type::from_oid(oid)? {
         Type::BOOL => "BOOLEAN",
         Type::INT2 | Type::INT4 => "INT",
         Type::INT8 | Type::OID => "BIGINT",
-        Type::FLOAT4 | Type::FLOAT8 => "FLOAT8",
+        Type::FLOAT4 => "REAL",
+        Type::FLOAT8 => "FLOAT8",
         Type::NUMERIC => "NUMERIC",
         Type::DATE => "DATE",
         Type::TIME => "TIME",
         Type::TIMESTAMP => "TIMESTAMP",
         Type::TIMESTAMPTZ => "TIMESTAMPTZ",
         Type::INTERVAL => "INTERVAL",
+        Type::BYTEA => "BYTEA",
         _ => return None,
     })
 }
 
+fn is_text(oid: u32) -> bool {
+    let texts = [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::CHAR, Type::UNKNOWN];
+    oid == UNTYPED || texts.iter().any(|text| text.oid() == oid)
+}
+
+/// The type of the items, if this is an array that we can read.
+fn item_type(oid: u32) -> Option<u32> {
+    const ITEMS: [u32; 19] = [
+        16, 17, 18, 19, 20, 21, 23, 25, 26, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186,
+        1700,
+    ];
+    // An array is named after its items.
+    let array = Type::from_oid(oid)?;
+    let name = array.name().strip_prefix('_')?;
+    ITEMS.into_iter().find(|&item| Type::from_oid(item).is_some_and(|of| of.name() == name))
+}
+
 pub fn constant(oid: u32, value: Option<&[u8]>, is_binary: bool) -> Result<String> {
-    let bad = |what| Error::new(Code::BadValue, format!("the value is not a valid {what}"));
-    let name = our_type(oid);
+    let item = item_type(oid);
+    if value.is_some() && item.is_none() && our_type(oid).is_none() && !is_text(oid) {
+        let name = Type::from_oid(oid).map_or(oid.to_string(), |of| of.name().into());
+        return Err(Error::new(Code::Unsupported, format!("there is no type {name}; send text")));
+    }
     let read = |bytes| {
         let text = read(if is_binary { oid } else { TEXT }, bytes);
-        text.ok_or_else(|| bad(name.unwrap_or("text in UTF-8, or list of plain values")))
+        text.ok_or_else(|| {
+            invalid(our_type(oid).unwrap_or("text in UTF-8, or list of plain values"))
+        })
     };
-    let constant = match value.map(read).transpose()? {
+    match (value.map(read).transpose()?, item) {
+        (Some(text), Some(item)) => array_constant(item, &text),
+        (text, _) => plain_constant(oid, text),
+    }
+}
+
+fn invalid(what: &str) -> Error {
+    Error::new(Code::BadValue, format!("the value is not a valid {what}"))
+}
+
+fn plain_constant(oid: u32, text: Option<String>) -> Result<String> {
+    let name = our_type(oid);
+    let constant = match text {
         None => "NULL".into(),
         // Unquoted, a number keeps just the digits that it has.
         Some(text) if name == Some("NUMERIC") => match text.parse::<f64>() {
             Ok(number) if number.is_finite() => text,
-            _ => return Err(bad("DECIMAL")),
+            _ => return Err(invalid("DECIMAL")),
         },
         Some(text) => quoted(&text),
     };
     Ok(name.map(|name| format!("CAST({constant} AS {name})")).unwrap_or(constant))
+}
+
+fn array_constant(item: u32, text: &str) -> Result<String> {
+    Ok(match our_type(item) {
+        None => quoted(text),
+        // Lists of these may be long, and stay short as one text.
+        Some(name @ ("INT" | "BIGINT" | "DATE" | "TIMESTAMP" | "TIMESTAMPTZ")) => {
+            format!("CAST({} AS {name}[])", quoted(text))
+        }
+        Some(_) => {
+            let items = elements(text)?.into_iter().map(|text| plain_constant(item, text));
+            format!("ARRAY[{}]", items.collect::<Result<Vec<_>>>()?.join(","))
+        }
+    })
 }
 
 /// Sets of values with which a statement may plan, to learn its columns before it has real ones.
@@ -64,17 +103,20 @@ pub fn constant(oid: u32, value: Option<&[u8]>, is_binary: bool) -> Result<Strin
 pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
     [None, Some("1"), Some("day")].map(|text| {
         let example = |&oid: &u32| {
-            let value = match our_type(oid) {
-                None if Type::from_oid(oid).is_some_and(|of| is_array(&of)) => None,
-                None => text,
-                Some("INT" | "BIGINT" | "FLOAT8" | "NUMERIC") => Some("1"),
+            let item = item_type(oid);
+            let value = match our_type(item.unwrap_or(oid)) {
+                None if is_text(oid) => text,
+                Some("INT" | "BIGINT" | "REAL" | "FLOAT8" | "NUMERIC") => Some("1"),
                 Some("DATE" | "TIMESTAMP" | "TIMESTAMPTZ") => Some("2000-01-01"),
                 Some("INTERVAL") => Some("1 day"),
-                Some(_) => None,
+                _ => None,
             };
-            constant(oid, value.map(str::as_bytes), false).expect("the examples are valid")
+            match item.filter(|&item| our_type(item).is_some()) {
+                Some(item) => array_constant(item, &format!("{{{}}}", value.unwrap_or("NULL"))),
+                None => plain_constant(oid, value.map(Into::into)),
+            }
         };
-        oids.iter().map(example).collect()
+        oids.iter().map(example).collect::<Result<_>>().expect("the examples are valid")
     })
 }
 
@@ -104,17 +146,17 @@ fn read(oid: u32, mut bytes: &[u8]) -> Option<String> {
             let (micros, days) = (rest.try_get_i64().ok()?, rest.try_get_i32().ok()?);
             format!("{} months {days} days {micros} microseconds", rest.try_get_i32().ok()?)
         }
-        other if is_array(&other) => array(rest)?,
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+        Type::BYTEA => {
+            let digits = std::mem::take(rest).iter().map(|byte| format!("{byte:02x}"));
+            format!("\\x{}", digits.collect::<String>())
+        }
+        _ if item_type(oid).is_some() => array(rest)?,
+        _ if is_text(oid) => {
             str::from_utf8(std::mem::take(rest)).ok().filter(|text| !text.contains('\0'))?.into()
         }
         _ => return None,
     };
     rest.is_empty().then_some(text)
-}
-
-fn is_array(of: &Type) -> bool {
-    of.name().starts_with('_')
 }
 
 /// The text form of a binary `NUMERIC`.
@@ -142,7 +184,7 @@ fn array(rest: &mut &[u8]) -> Option<String> {
     let mut next = || rest.try_get_u32().ok();
     let (dimensions, _has_null, oid) = (next()?, next()?, next()?);
     let count = match dimensions {
-        _ if Type::from_oid(oid).is_some_and(|of| is_array(&of)) => return None,
+        _ if item_type(oid).is_some() => return None,
         0 => 0,
         1 => (next()?, next()?).0,
         _ => return None,

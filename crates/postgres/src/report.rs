@@ -26,11 +26,20 @@ pub struct Report {
     pub detail: Option<String>,
     /// How many characters of the client's text lie before the fault.
     pub position: Option<usize>,
+    /// The function in which PostgreSQL would have failed, where drivers go by that.
+    pub routine: Option<&'static str>,
 }
 
 impl Report {
     pub fn new(severity: Severity, state: &'static str, message: impl Into<String>) -> Self {
-        Self { severity, state, message: message.into(), detail: None, position: None }
+        Self {
+            severity,
+            state,
+            message: message.into(),
+            detail: None,
+            position: None,
+            routine: None,
+        }
     }
 
     pub fn error(state: &'static str, message: impl Into<String>) -> Self {
@@ -131,6 +140,7 @@ impl From<Report> for Backend {
         ];
         fields.extend(report.detail.map(|detail| (b'D', plain(detail))));
         fields.extend(report.position.map(|before| (b'P', (before + 1).to_string())));
+        fields.extend(report.routine.map(|routine| (b'R', routine.into())));
         match report.severity {
             Severity::Notice | Severity::Warning => {
                 Self::NoticeResponse(NoticeResponse::new(fields))

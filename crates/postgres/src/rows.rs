@@ -56,7 +56,7 @@ impl Formats {
             ));
         }
         let field = |(column, is_binary): (&OutputColumn, bool)| {
-            let (name, of) = (column.name.clone(), postgres_type(&column.data_type));
+            let (name, of) = (column.name.clone(), postgres_type(&column.sql_type));
             FieldDescription::new(name, 0, 0, of.oid, of.bytes, of.modifier, is_binary.into())
         };
         let fields = columns.iter().zip(self.are_binary(columns.len())?).map(field).collect();
@@ -142,10 +142,12 @@ impl Rows {
         }
         if let Some((batches, cached)) = self.source.take() {
             let are_binary = formats.are_binary(self.columns.len())?;
-            let format = format!("postgres {:?}", formats.0).into();
-            let encode = move |rows: &RecordBatch| {
-                value::rows(rows, &are_binary, MESSAGE_TYPE_BYTE_DATA_ROW)
-            };
+            let sql_types = self.columns.iter().map(|column| column.sql_type.clone());
+            let forms = Vec::from_iter(sql_types.zip(are_binary));
+            // The same text may have other types under another catalog.
+            let format = format!("postgres {forms:?}").into();
+            let encode =
+                move |rows: &RecordBatch| value::rows(rows, &forms, MESSAGE_TYPE_BYTE_DATA_ROW);
             self.pieces = tallyfold_node::encoded(batches, cached, format, encode);
         }
         let mut sent = 0;

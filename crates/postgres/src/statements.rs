@@ -1,6 +1,13 @@
 //! A session's prepared statements, whether `Parse` or `PREPARE` made them.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tallyfold_sql::{OutputColumn, PostgresType, postgres_type};
 
 use crate::report::{Report, Result};
 
@@ -11,19 +18,55 @@ const MOST_STATEMENT_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub struct Statements(BTreeMap<Option<String>, Statement>);
 
+/// Its portals have clones of it, which share its text and what its client has been told.
 #[derive(Clone)]
 pub struct Statement {
-    pub sql: String,
-    pub parameter_types: Vec<u32>,
-    /// The types of its parameters as the client is told them.
-    pub told_types: Vec<u32>,
-    /// The types of its columns, if the client has been told them.
-    pub described: Option<Vec<u32>>,
+    pub sql: Arc<str>,
+    pub parameter_types: Arc<[u32]>,
+    told: Arc<Mutex<Option<Told>>>,
+}
+
+/// The columns by which a client reads a statement's rows.
+#[derive(Clone, Copy)]
+struct Told {
+    digest: u64,
+    /// Whether it has had the statement described, rather than only one run of it.
+    is_for_good: bool,
 }
 
 impl Statement {
     pub fn new(sql: String, parameter_types: Vec<u32>) -> Self {
-        Self { sql, told_types: parameter_types.clone(), parameter_types, described: None }
+        Self { sql: sql.into(), parameter_types: parameter_types.into(), told: Arc::default() }
+    }
+
+    /// The client is told that the statement has these columns.
+    pub fn note_described(&self, columns: &[OutputColumn]) {
+        *self.told.lock() = Some(Told { digest: self.digest(columns), is_for_good: true });
+    }
+
+    /// Refuses a run that the client would read by other columns. If it `is_described`, a client that
+    /// knows the columns only from an earlier run learns them anew.
+    pub fn check_run(&self, columns: &[OutputColumn], is_described: bool) -> Result<()> {
+        let digest = self.digest(columns);
+        let mut told = self.told.lock();
+        told.take_if(|told| is_described && !told.is_for_good);
+        if told.get_or_insert(Told { digest, is_for_good: false }).digest == digest {
+            return Ok(());
+        }
+        // Drivers prepare the statement again if the error names this function of PostgreSQL.
+        let stale = Report::error("0A000", "cached plan must not change result type");
+        Err(Report { routine: Some("RevalidateCachedQuery"), ..stale })
+    }
+
+    fn digest(&self, columns: &[OutputColumn]) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        for column in columns {
+            let PostgresType { oid, modifier, .. } = postgres_type(&column.sql_type);
+            // The digits of a decimal may depend on those of a parameter's value.
+            let modifier = self.parameter_types.is_empty().then_some(modifier);
+            (&column.name, oid, modifier).hash(&mut hasher);
+        }
+        hasher.finish()
     }
 }
 
@@ -40,7 +83,7 @@ impl Statements {
             return Err(Report::error("42P05", message));
         }
         let bytes = |(name, it): (_, &Statement)| {
-            shown(name).len() + it.sql.len() + 2 * size_of_val(&it.parameter_types[..])
+            shown(name).len() + it.sql.len() + size_of_val(&it.parameter_types[..])
         };
         let all_bytes: usize = self.0.iter().chain([(&name, &statement)]).map(bytes).sum();
         if self.0.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {

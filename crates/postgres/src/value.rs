@@ -8,7 +8,7 @@ use arrow::{
 use bytes::BufMut;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
 use tallyfold_query::EncodedRows;
-use tallyfold_sql::{output_text, postgres_type};
+use tallyfold_sql::{client_text, postgres_type};
 
 /// PostgreSQL counts time from the start of 2000.
 pub const EPOCH_DAYS: i32 = 10_957;
@@ -21,9 +21,17 @@ pub fn unwritable(why: ArrowError) -> Error {
 }
 
 /// Each row as a whole message of some type: a `DataRow`, or the `CopyData` of a binary `COPY`.
-pub fn rows(batch: &RecordBatch, are_binary: &[bool], message_type: u8) -> Result<EncodedRows> {
-    let encode = |(column, &is_binary)| if is_binary { binary(column) } else { text(column) };
-    let columns: Result<Vec<_>, _> = batch.columns().iter().zip(are_binary).map(encode).collect();
+/// `forms` has the SQL type of each column, and whether it is wanted in binary.
+pub fn rows(
+    batch: &RecordBatch,
+    forms: &[(DataType, bool)],
+    message_type: u8,
+) -> Result<EncodedRows> {
+    let encode = |(column, (sql_type, is_binary)): (_, &(_, bool))| match is_binary {
+        true => binary(column, sql_type),
+        false => text(column, sql_type),
+    };
+    let columns: Result<Vec<_>, _> = batch.columns().iter().zip(forms).map(encode).collect();
     let columns = columns.map_err(unwritable)?;
     EncodedRows::write(batch.num_rows(), |row, out| {
         let values_bytes: usize =
@@ -53,18 +61,18 @@ fn each<B: AsRef<[u8]>>(
     (0..column.len()).map(|row| column.is_valid(row).then(|| write(row)).transpose()).collect()
 }
 
-fn text(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
-    Ok(output_text(column)?.into())
+fn text(column: &ArrayRef, sql_type: &DataType) -> Result<BinaryArray, ArrowError> {
+    Ok(client_text(column, sql_type)?.into())
 }
 
-fn binary(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
+fn binary(column: &ArrayRef, sql_type: &DataType) -> Result<BinaryArray, ArrowError> {
     fn fixed<T: ArrowPrimitiveType, B: AsRef<[u8]>>(
         column: &ArrayRef,
         write: impl Fn(T::Native) -> B,
     ) -> Result<BinaryArray, ArrowError> {
         each(column, |row| Ok(write(column.as_primitive::<T>().value(row))))
     }
-    match column.data_type() {
+    match sql_type {
         DataType::Boolean => each(column, |row| Ok([u8::from(column.as_boolean().value(row))])),
         DataType::Binary => Ok(column.as_binary().clone()),
         DataType::Int32 => fixed::<Int32Type, _>(column, i32::to_be_bytes),
@@ -91,7 +99,7 @@ fn binary(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
         DataType::List(item) => each(column, |row| {
             let items = column.as_list::<i32>().value(row);
             let oid = postgres_type(item.data_type()).oid;
-            let cells = binary(&items)?;
+            let cells = binary(&items, item.data_type())?;
             // Dimensions, whether any is NULL, their type, and then how many from which index.
             let header = [
                 (!cells.is_empty()).into(),
@@ -106,8 +114,9 @@ fn binary(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
             Ok(out)
         }),
         DataType::Struct(fields) => {
-            let parts =
-                column.as_struct().columns().iter().map(binary).collect::<Result<Vec<_>, _>>()?;
+            let parts = column.as_struct().columns().iter().zip(fields);
+            let parts = parts.map(|(part, field)| binary(part, field.data_type()));
+            let parts = parts.collect::<Result<Vec<_>, _>>()?;
             each(column, |row| {
                 let mut out = (fields.len() as u32).to_be_bytes().to_vec();
                 for (field, part) in fields.iter().zip(&parts) {
@@ -117,7 +126,7 @@ fn binary(column: &ArrayRef) -> Result<BinaryArray, ArrowError> {
                 Ok(out)
             })
         }
-        _ => text(column),
+        _ => text(column, sql_type),
     }
 }
 

@@ -91,7 +91,7 @@ pub use query::{OutputColumn, Query};
 pub use sandboxed::{
     Explanation, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline, SqlService,
 };
-pub use scalar::{as_text, date_bin, output_text};
+pub use scalar::{as_text, client_text, date_bin};
 pub use sieve::Sieve;
 pub use size::batch_bytes;
 pub use steps::run_whole;
@@ -100,8 +100,8 @@ pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, locate, mentions, parameter_count, query_keyword, quoted, quoted_name,
-    statements, token_places, with_statement_time, words,
+    LONG_TEXT_BYTES, bind, elements, locate, mentions, parameter_count, query_keyword, quoted,
+    quoted_name, statements, token_places, with_statement_time, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

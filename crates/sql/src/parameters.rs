@@ -1,17 +1,42 @@
 //! The types that a statement's parameters should have, for drivers that ask before they send.
+//!
+//! Drivers cut a value to fit the type that they are told. So that type comes from our own typing: the
+//! statement is typed with a marked constant for each parameter, which like any quoted constant takes
+//! the type that it meets, and each such conversion is noted.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use arrow::datatypes::DataType;
 use datafusion::{
+    common::{ScalarValue, metadata::FieldMetadata},
     error::Result,
+    logical_expr,
     sql::sqlparser::ast::{self, Expr, VisitMut, VisitorMut},
 };
 
-use crate::{names::Names, text::parameter_at, types};
+use crate::{names::Names, text::parameter_at, types, typing};
 
-/// A parameter has the type that it is cast to, or that of what it is compared with. One that
-/// stands anywhere else has none, and is read as a quoted constant would be.
+/// Some places want a constant of a certain form: a unit of time, a quantile, a zone.
+const EXAMPLES: [&str; 3] = ["day", "1", "UTC"];
+const MARK: &str = "parameter";
+
+thread_local! {
+    /// Set while a statement is typed for its parameters, which happens on one thread.
+    static TRIAL: RefCell<Option<Trial>> = const { RefCell::new(None) };
+}
+
+struct Trial {
+    example: &'static str,
+    /// The parameters that have been converted, and to which types.
+    conversions: Vec<(Option<usize>, DataType)>,
+}
+
+/// A parameter has the narrowest type that holds all those which it is cast to or meets. One that
+/// meets only texts has none, and is read as a quoted constant would be.
 pub(crate) fn infer(
     mut query: Box<ast::Query>,
     names: Names,
@@ -19,10 +44,45 @@ pub(crate) fn infer(
 ) -> Result<()> {
     let mut found = Found { types, lists: BTreeSet::new() };
     let _ = query.visit(&mut found);
-    for (name, compared) in names.plan(query)?.get_parameter_types()? {
-        found.learn(parameter_at(&name), compared.as_ref().map(types::canonical));
+    let plan = names.plan(query)?;
+    for example in EXAMPLES {
+        let _ends_the_trial = EndOfTrial;
+        TRIAL.set(Some(Trial { example, conversions: Vec::new() }));
+        let is_typed = typing::typed(plan.clone(), names.now_micros).is_ok();
+        for (at, to) in TRIAL.take().into_iter().flat_map(|trial| trial.conversions) {
+            found.learn(at, Some(types::canonical(&to)));
+        }
+        if is_typed {
+            break;
+        }
     }
     Ok(())
+}
+
+/// After a panic too, no later statement must be given examples for values that it lacks.
+struct EndOfTrial;
+
+impl Drop for EndOfTrial {
+    fn drop(&mut self) {
+        TRIAL.set(None);
+    }
+}
+
+/// The constant that stands for the parameter with this name, if its type is being sought.
+pub(crate) fn example(name: &str) -> Option<logical_expr::Expr> {
+    let text = TRIAL.with_borrow(|trial| Some(trial.as_ref()?.example))?;
+    let mark = FieldMetadata::from(BTreeMap::from([(MARK.to_owned(), name.to_owned())]));
+    Some(logical_expr::Expr::Literal(text.into(), Some(mark)))
+}
+
+/// If the value is an [`example`], notes that it is wanted as this type, and gives one that can be.
+pub(crate) fn note_conversion(value: logical_expr::Expr, to: &DataType) -> logical_expr::Expr {
+    let logical_expr::Expr::Literal(_, Some(mark)) = &value else { return value };
+    let Some(name) = mark.inner().get(MARK).filter(|_| *to != DataType::Utf8) else { return value };
+    TRIAL.with_borrow_mut(|trial| {
+        trial.iter_mut().for_each(|it| it.conversions.push((parameter_at(name), to.clone())));
+    });
+    logical_expr::lit(ScalarValue::Utf8(to.is_numeric().then(|| "1".into())))
 }
 
 struct Found<'a> {
@@ -53,12 +113,12 @@ fn named(name: &ast::DataType) -> Option<DataType> {
 impl Found<'_> {
     fn learn(&mut self, at: Option<usize>, learnt: Option<DataType>) {
         if let (Some(at), Some(learnt)) = (at, learnt.filter(|learnt| !learnt.is_null())) {
-            let is_list = self.lists.contains(&at);
-            self.types[at].get_or_insert(if is_list {
-                DataType::new_list(learnt, true)
-            } else {
-                learnt
-            });
+            let is_item = self.lists.contains(&at) && !learnt.is_nested();
+            let learnt = if is_item { DataType::new_list(learnt, true) } else { learnt };
+            let known = self.types[at].get_or_insert(learnt.clone());
+            if let Some(wider) = types::common(known, &learnt) {
+                *known = wider;
+            }
         }
     }
 }
@@ -78,7 +138,7 @@ impl VisitorMut for Found<'_> {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         match expr {
             Expr::Cast { expr, data_type, .. } => self.learn(parameter(expr), named(data_type)),
-            // As a list of one, DataFusion gives it the type of the left side.
+            // As a list of one, it meets the type of the left side.
             Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => {
                 self.lists.extend(parameter(right));
                 let list = vec![(**right).clone()];

@@ -25,7 +25,9 @@ use crate::{
     parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
     session::{self, Session},
-    syntax, typing, wire,
+    syntax,
+    types::{holds, is_wall_clock},
+    typing, wire,
 };
 
 /// What some SQL asks for.
@@ -256,8 +258,14 @@ impl Planner {
     fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
         let plan = names.plan(select)?;
         let readings = Readings::of(&plan, &names.evaluated.take())?;
-        let typed = typing::typed(plan, names.now_micros)?;
-        Query::new(typed, readings, self.session().map_err(crate::error::carry)?)
+        let (typed, sql_types) = typing::typed_with_kinds(plan, names.now_micros)?;
+        let mut query = Query::new(typed, readings, self.session().map_err(crate::error::carry)?)?;
+        for (column, sql_type) in query.columns.iter_mut().zip(sql_types) {
+            if holds(&sql_type, is_wall_clock) {
+                column.sql_type = sql_type;
+            }
+        }
+        Ok(query)
     }
 
     pub(crate) fn session(&self) -> Result<Arc<Session>> {

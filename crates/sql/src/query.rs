@@ -50,6 +50,8 @@ pub struct OutputColumn {
     pub name: String,
     /// A table column's type, or `INTERVAL`, `TIME`, `BYTEA`, or an array or record of those.
     pub data_type: DataType,
+    /// The same, but a wall-clock time has a type of its own here, as in PostgreSQL.
+    pub sql_type: DataType,
     /// What its values promise.
     pub bound: Accuracy,
 }
@@ -62,7 +64,11 @@ impl OutputColumn {
 
     /// A column of a statement that shows something.
     pub fn of_text(name: &str) -> Self {
-        Self { name: name.into(), data_type: DataType::Utf8, bound: Accuracy::Exact }
+        Self::new(name, DataType::Utf8, Accuracy::Exact)
+    }
+
+    fn new(name: &str, data_type: DataType, bound: Accuracy) -> Self {
+        Self { name: name.into(), sql_type: data_type.clone(), data_type, bound }
     }
 
     /// What SQL calls its type.
@@ -136,14 +142,12 @@ impl Query {
     }
 
     fn of(Stage { plan, fragments, side_keys }: Stage, session: Arc<Session>) -> Self {
-        let column = |field: &Arc<Field>| OutputColumn {
-            name: shown_name(field.name()).to_owned(),
-            data_type: if field.data_type().is_null() {
-                DataType::Utf8
-            } else {
-                canonical(field.data_type())
-            },
-            bound: Accuracy::Derived,
+        let column = |field: &Arc<Field>| {
+            let data_type = match field.data_type() {
+                DataType::Null => DataType::Utf8,
+                other => canonical(other),
+            };
+            OutputColumn::new(shown_name(field.name()), data_type, Accuracy::Derived)
         };
         let columns = plan.schema().fields().iter().map(column).collect();
         let prerequisites = VecDeque::new();

@@ -177,7 +177,7 @@ pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usi
 }
 
 /// The elements of an array that is written as PostgreSQL writes it: `{a,"b c",NULL}`.
-pub(crate) fn elements(array: &str) -> Result<Vec<Option<String>>> {
+pub fn elements(array: &str) -> Result<Vec<Option<String>>> {
     let malformed =
         || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
     let inner = array.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));

@@ -79,7 +79,7 @@ pub struct PostgresType {
     pub modifier: i32,
 }
 
-/// PostgreSQL's type for one that a query can return.
+/// PostgreSQL's type for the [`crate::OutputColumn::sql_type`] of a column.
 pub fn postgres_type(data_type: &DataType) -> PostgresType {
     use DataType::*;
     let numbers = |data_type: &DataType| match data_type {
@@ -90,7 +90,8 @@ pub fn postgres_type(data_type: &DataType) -> PostgresType {
         Float64 => (701, 1022, 8),
         Date32 => (1082, 1182, 4),
         Time64(_) => (1083, 1183, 8),
-        Timestamp(..) => (1114, 1115, 8),
+        Timestamp(..) if is_wall_clock(data_type) => (1114, 1115, 8),
+        Timestamp(..) => (1184, 1185, 8),
         Interval(_) => (1186, 1187, 16),
         Decimal128(..) => (1700, 1231, -1),
         Struct(_) => (2249, 2287, -1),

@@ -83,8 +83,8 @@ pub async fn send(
     options: CopyOptions,
 ) -> Result<usize> {
     let (format, count, formats) = formats(&options, answer.columns.len());
-    let cache_key = format!("copy {options:?}").into();
-    let writer = RowWriter::new(options, &answer.columns)?;
+    let writer = RowWriter::new(options.clone(), &answer.columns)?;
+    let cache_key = format!("copy {options:?} {:?}", writer.forms).into();
     link.send(Backend::CopyOutResponse(CopyOutResponse::new(format, count, formats))).await?;
     link.send_encoded(&writer.header_line()?).await?;
 

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::{
+    array::{RecordBatch, StringArray},
+    datatypes::DataType,
+};
 use bytes::BufMut;
 use pgwire::messages::copy::MESSAGE_TYPE_BYTE_COPY_DATA;
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::EncodedRows;
-use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions, OutputColumn, output_text};
+use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions, OutputColumn, client_text};
 
 use super::SIGNATURE;
 use crate::value;
@@ -19,6 +22,8 @@ const FRAME_BYTES: usize = 1 + size_of::<i32>();
 pub struct RowWriter {
     options: CopyOptions,
     names: Arc<[String]>,
+    /// As [`value::rows`] takes them.
+    pub forms: Arc<[(DataType, bool)]>,
     is_always_quoted: Arc<[bool]>,
 }
 
@@ -26,7 +31,14 @@ impl RowWriter {
     pub fn new(options: CopyOptions, columns: &[OutputColumn]) -> Result<Self> {
         let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
         let is_always_quoted = options.force_quote.among(&names)?.into();
-        Ok(Self { options, names: names.into_iter().map(Into::into).collect(), is_always_quoted })
+        let is_binary = options.format == CopyFormat::Binary;
+        let forms = columns.iter().map(|column| (column.sql_type.clone(), is_binary)).collect();
+        Ok(Self {
+            options,
+            forms,
+            names: names.into_iter().map(Into::into).collect(),
+            is_always_quoted,
+        })
     }
 
     /// The message with the columns' names, if one was asked for.
@@ -59,14 +71,13 @@ impl RowWriter {
     pub fn rows(&self, batch: &RecordBatch) -> Result<EncodedRows> {
         if self.options.format == CopyFormat::Binary {
             // A row is laid out as in the extended protocol.
-            return value::rows(
-                batch,
-                &vec![true; batch.num_columns()],
-                MESSAGE_TYPE_BYTE_COPY_DATA,
-            );
+            return value::rows(batch, &self.forms, MESSAGE_TYPE_BYTE_COPY_DATA);
         }
-        let text = |column: &ArrayRef| output_text(column).map_err(value::unwritable);
-        let columns: Vec<StringArray> = batch.columns().iter().map(text).collect::<Result<_>>()?;
+        let text = |(column, (sql_type, _)): (_, &(_, _))| {
+            client_text(column, sql_type).map_err(value::unwritable)
+        };
+        let columns: Vec<StringArray> =
+            batch.columns().iter().zip(&*self.forms).map(text).collect::<Result<_>>()?;
         let mut cursors = Vec::from_iter(columns.iter().map(StringArray::iter));
         EncodedRows::write(batch.num_rows(), |_, out| {
             let values = cursors.iter_mut().map(|cursor| cursor.next().flatten());

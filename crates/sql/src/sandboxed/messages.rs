@@ -147,6 +147,8 @@ pub(super) enum Reply {
 pub(super) struct Outline {
     pub(super) fingerprint: u64,
     pub(super) bounds: Vec<Accuracy>,
+    /// A schema with the [`crate::OutputColumn::sql_type`] of each column, unless that tells nothing new.
+    pub(super) sql_types: Option<Bytes>,
     /// How many subqueries are answered before the query itself. Each of them, and it, is a *stage*.
     pub(super) prerequisites: usize,
     /// Those of the first stage.

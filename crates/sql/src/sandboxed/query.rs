@@ -114,8 +114,13 @@ impl PlannedQuery {
     ) -> Result<Self> {
         let joins = Joins::of(&outline, &catalog).await?;
         let (schema, _) = read_rows(schema)?;
-        let columns = schema.fields().iter().zip(outline.bounds).map(|(field, bound)| {
-            OutputColumn { name: field.name().clone(), data_type: field.data_type().clone(), bound }
+        let sql_types = outline.sql_types.map(read_rows).transpose()?;
+        let sql_types = sql_types.map_or_else(|| schema.clone(), |(types, _)| types);
+        let columns = outline.bounds.into_iter().enumerate().map(|(at, bound)| OutputColumn {
+            name: schema.field(at).name().clone(),
+            data_type: schema.field(at).data_type().clone(),
+            sql_type: sql_types.field(at).data_type().clone(),
+            bound,
         });
         let validity = Readings::decode(&outline.readings)?.validity(source.now_micros)?;
         Ok(Self {

@@ -176,7 +176,13 @@ impl SqlService {
             Ok((count.encode(&plan.catalog.tables[&count.table])?, *row_bytes))
         };
         let later_fragments = plan.stages[1..].iter().flat_map(|stage| &stage.fragments);
+        let columns = &plan.query.columns;
+        let sql_types = columns.iter().any(|it| it.sql_type != it.data_type).then(|| {
+            write_rows(&nameless(columns.iter().map(|it| it.sql_type.clone())), &[])
+                .map(Bytes::from)
+        });
         let outline = Outline {
+            sql_types: sql_types.transpose()?,
             fingerprint: plan.fingerprint,
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
             prerequisites: plan.stages.len() - 1,

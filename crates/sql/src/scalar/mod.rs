@@ -39,7 +39,8 @@ use datafusion::{
 };
 pub(crate) use decimal::{parse as parse_decimal, power_of_ten, rescale};
 pub use format::as_text;
-pub use output::output_text;
+pub use output::client_text;
+use output::output_text;
 use time::calendar;
 pub(crate) use time::{
     calendar::shift, interval::plain as plain_interval, unit::named as unit_named,

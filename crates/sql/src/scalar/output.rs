@@ -9,7 +9,8 @@ use arrow::{
     datatypes::DataType::{self, Utf8},
 };
 
-use super::{Builtin, Evaluated, bytes, convert};
+use super::{Builtin, Evaluated, bytes, convert, time};
+use crate::types::{TIMESTAMP, wall_clock, with_timestamps};
 
 pub(super) const BUILTINS: &[Builtin] = &[Builtin {
     name: "output_text",
@@ -17,9 +18,16 @@ pub(super) const BUILTINS: &[Builtin] = &[Builtin {
     kernel: |call| Ok(Arc::new(output_text(&call.array(0)?)?)),
 }];
 
-/// The values in the text format of PostgreSQL's protocol.
-pub fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
-    match values.data_type() {
+/// The values as text, with each timestamp as a wall-clock time.
+pub(crate) fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
+    client_text(values, &with_timestamps(values.data_type(), &wall_clock()))
+}
+
+/// The values of a column with this [type](crate::OutputColumn::sql_type), in the text format of
+/// PostgreSQL's protocol.
+pub fn client_text(values: &ArrayRef, sql_type: &DataType) -> Evaluated<StringArray> {
+    match sql_type {
+        _ if *sql_type == TIMESTAMP => Ok(time::instants_as_text(values)?.as_string().clone()),
         DataType::Boolean => {
             let letter = |truth| if truth { "t" } else { "f" };
             Ok(values.as_boolean().iter().map(|truth| truth.map(letter)).collect())
@@ -27,12 +35,14 @@ pub fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
         DataType::Binary => {
             Ok(values.as_binary::<i32>().iter().map(|it| it.map(bytes::written)).collect())
         }
-        DataType::List(_) => {
+        DataType::List(item) => {
             let arrays = values.as_list::<i32>().iter();
-            arrays.map(|items| items.as_ref().map(array).transpose()).collect()
+            let text = |items: ArrayRef| client_text(&items, item.data_type()).map(|it| array(&it));
+            arrays.map(|items| items.map(text).transpose()).collect()
         }
-        DataType::Struct(_) => {
-            let fields = values.as_struct().columns().iter().map(output_text);
+        DataType::Struct(types) => {
+            let fields = values.as_struct().columns().iter().zip(types);
+            let fields = fields.map(|(field, of)| client_text(field, of.data_type()));
             let fields = fields.collect::<Evaluated<Vec<_>>>()?;
             let rows = 0..values.len();
             Ok(rows.map(|row| values.is_valid(row).then(|| record(&fields, row))).collect())
@@ -41,7 +51,7 @@ pub fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
     }
 }
 
-fn array(items: &ArrayRef) -> Evaluated<String> {
+fn array(items: &StringArray) -> String {
     let item = |item: Option<&str>| match item {
         None => "NULL".into(),
         Some(item) if item.eq_ignore_ascii_case("NULL") || needs_quotes(item, ['{', '}']) => {
@@ -49,7 +59,7 @@ fn array(items: &ArrayRef) -> Evaluated<String> {
         }
         Some(item) => item.into(),
     };
-    Ok(format!("{{{}}}", output_text(items)?.iter().map(item).collect::<Vec<_>>().join(",")))
+    format!("{{{}}}", items.iter().map(item).collect::<Vec<_>>().join(","))
 }
 
 fn record(fields: &[StringArray], row: usize) -> String {

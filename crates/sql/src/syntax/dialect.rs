@@ -3,6 +3,7 @@
 
 use std::ops::ControlFlow;
 
+use arrow::datatypes::DataType;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
@@ -88,6 +89,7 @@ impl VisitorMut for Dialect<'_> {
             while let Expr::Nested(inner) = &**array {
                 *array = inner.clone();
             }
+            flow(cast_by_items(array))?;
             if let Expr::Cast {
                 expr: text,
                 data_type: ast::DataType::Array(SquareBracket(item, _)),
@@ -234,6 +236,47 @@ fn respell(expr: Expr) -> Result<Expr> {
         Expr::Function(function) => Expr::Function(checked(function)?),
         other => other,
     })
+}
+
+/// Turns a cast of a list into a list of casts, unless that list is a plain text. A parameter brings a
+/// cast of its own, which in `$1::int[]` is followed by another.
+#[recursive::recursive]
+fn cast_by_items(array: &mut Expr) -> Result<()> {
+    let Expr::Cast { expr: list, data_type: ast::DataType::Array(SquareBracket(to, _)), .. } =
+        array
+    else {
+        return Ok(());
+    };
+    while let Expr::Nested(inner) = &**list {
+        *list = inner.clone();
+    }
+    cast_by_items(list)?;
+    let cast = |item: Expr, to: &ast::DataType| {
+        let (expr, data_type) = (item.into(), to.clone());
+        Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None }
+    };
+    let items = match &**list {
+        Expr::Array(items) => items.elem.clone(),
+        Expr::Cast {
+            expr: text, data_type: ast::DataType::Array(SquareBracket(from, _)), ..
+        } if let Expr::Value(constant) = &**text
+            && let Value::SingleQuotedString(items) = &constant.value =>
+        {
+            let [from_type, to_type] = [&**from, &**to].map(|it| crate::types::named(it).ok());
+            let is_integer = |of: &Option<DataType>| of.as_ref().is_some_and(DataType::is_integer);
+            // A long list of ids stays one text.
+            if from_type == to_type || is_integer(&from_type) && is_integer(&to_type) {
+                *list = text.clone();
+                return Ok(());
+            }
+            let items = crate::text::elements(items).map_err(carry)?;
+            items.into_iter().map(|text| cast(element(text), from)).collect()
+        }
+        _ => return Ok(()),
+    };
+    let elem = items.into_iter().map(|item| cast(item, to)).collect();
+    *array = Expr::Array(ast::Array { elem, named: true });
+    Ok(())
 }
 
 /// The value that [`crate::with_statement_time`] has put into a call.

@@ -98,6 +98,7 @@ CREATE FUNCTION format_type AS CASE $1
   WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 20 THEN 'bigint' WHEN 23 THEN 'integer'
   WHEN 25 THEN 'text' WHEN 701 THEN 'double precision' WHEN 1082 THEN 'date'
   WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
+  WHEN 1184 THEN 'timestamp with time zone'
   WHEN 1186 THEN 'interval' WHEN 1009 THEN 'text[]' WHEN 2287 THEN 'record[]'
   WHEN 1700 THEN CASE WHEN $2 > 0
     THEN concat('numeric(', ($2 - 4) / 65536, ',', ($2 - 4) % 65536, ')') ELSE 'numeric' END

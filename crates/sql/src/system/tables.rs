@@ -124,7 +124,9 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     let columns_of = |select: &str| -> Result<Vec<Field>> {
         let plan =
             Names::new(names.catalog, None, names.now_micros).plan(syntax::parse_query(select)?)?;
-        Ok(typing::typed(plan, names.now_micros)?.schema().fields().iter().map(shown).collect())
+        let (plan, sql_types) = typing::typed_with_kinds(plan, names.now_micros)?;
+        let fields = plan.schema().fields().iter().map(shown).zip(sql_types);
+        Ok(fields.map(|(field, sql_type)| field.with_data_type(sql_type)).collect())
     };
     for view in names.catalog.views.values() {
         add(view_oid(view.id), columns_of(&view.select)?);

@@ -30,7 +30,7 @@ use super::{intervals::holds_interval, time};
 use crate::{
     aggregate,
     error::{bad_sql, carry, unsupported},
-    scalar,
+    parameters, scalar,
     size::{constant_bytes, total_bytes},
     template::condition_name,
     types::{
@@ -151,6 +151,7 @@ impl<'a> Typer<'a> {
     }
 
     pub(crate) fn convert(&self, expr: Expr, to: &DataType) -> Result<Expr> {
+        let expr = parameters::note_conversion(expr, to);
         let from = self.type_of(&expr)?;
         match expr {
             _ if from == *to => Ok(expr),
@@ -264,9 +265,8 @@ impl<'a> Typer<'a> {
                 let boolean = Arc::new(Field::new("", DataType::Boolean, true));
                 Ok(Expr::Placeholder(Placeholder::new_with_field(name.into(), Some(boolean))))
             }
-            Expr::Placeholder(parameter) => {
-                Err(bad_sql(format!("the parameter \"{}\" has no value", parameter.id)))
-            }
+            Expr::Placeholder(parameter) => parameters::example(&parameter.id)
+                .ok_or_else(|| bad_sql(format!("the parameter \"{}\" has no value", parameter.id))),
             Expr::Alias(alias) => Ok(*alias.expr),
             Expr::Cast(cast) => self.convert(*cast.expr, cast.field.data_type()),
             Expr::Negative(value) => self.call(scalar::call("*", vec![*value, lit(-1)])),

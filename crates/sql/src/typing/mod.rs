@@ -39,7 +39,19 @@ use crate::{
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
 pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
-    time::erase(typed_within(rounding::as_numerics_round(plan)?, &DFSchema::empty(), now_micros)?)
+    typed_with_kinds(plan, now_micros).map(|(plan, _)| plan)
+}
+
+/// The same, with the types of its columns from when wall-clock times still had one of their own.
+pub(crate) fn typed_with_kinds(
+    plan: LogicalPlan,
+    now_micros: Option<i64>,
+) -> Result<(LogicalPlan, Vec<DataType>)> {
+    let plan = typed_within(rounding::as_numerics_round(plan)?, &DFSchema::empty(), now_micros)?;
+    let types =
+        plan.schema().fields().iter().map(|field| crate::types::canonical(field.data_type()));
+    let types = types.collect();
+    Ok((time::erase(plan)?, types))
 }
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.

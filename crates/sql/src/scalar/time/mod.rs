@@ -14,7 +14,7 @@ mod zone;
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{
-    array::{Array, Date32Array, PrimitiveArray},
+    array::{Array, ArrayRef, Date32Array, PrimitiveArray},
     datatypes::{
         DataType::{self, Date32, Float64, Int32, Int64, Utf8},
         Decimal128Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType as Interval,
@@ -99,7 +99,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "instant_as_text",
         types: |given, _| takes(given, &[TIMESTAMP], Utf8),
-        kernel: |call| format::each::<Timestamp>(&call.array(0)?, text::instant),
+        kernel: |call| instants_as_text(&call.array(0)?),
     },
     Builtin {
         name: "parse_wall_clock",
@@ -297,4 +297,8 @@ fn extreme(call: &Call, beats: Ordering) -> Evaluated {
         }
     }
     Ok(Arc::new(PrimitiveArray::<Interval>::from(best)))
+}
+
+pub(super) fn instants_as_text(instants: &ArrayRef) -> Evaluated {
+    format::each::<Timestamp>(instants, text::instant)
 }
