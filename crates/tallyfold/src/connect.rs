@@ -1,5 +1,7 @@
 //! How the shell and the loader find a cluster, and what it tells them about its tables.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow};
 use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
 use tallyfold_workload::{
@@ -8,6 +10,8 @@ use tallyfold_workload::{
 };
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
+pub const IN_DOUBT: &str = "The statement may or may not take effect. Look before you repeat it.";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -29,7 +33,8 @@ impl Connection {
         Self { clients: args.url.iter().map(|url| args.credentials.client(url)).collect() }
     }
 
-    /// Makes a request of the first gateway that answers. A refusal is the error's [`Failure`].
+    /// Makes a request that is safe to repeat, of the first gateway that answers.
+    /// A refusal is the error's [`Failure`].
     pub async fn request<T>(&self, send: impl AsyncFn(&Client) -> Result<T, Failure>) -> Result<T> {
         let mut silences = Vec::new();
         for client in &self.clients {
@@ -43,6 +48,26 @@ impl Connection {
         }
         let advice = "Name a gateway with --url, or start one with `tallyfold node`.";
         Err(anyhow!("{}\n{advice}", silences.join("\n")))
+    }
+
+    /// The same for a request that must not take effect twice. Only a gateway that has just answered
+    /// gets it, and no other does if that one falls silent.
+    pub async fn request_once<T>(
+        &self,
+        send: impl AsyncFnOnce(&Client) -> Result<T, Failure>,
+    ) -> Result<T> {
+        let probe = async |to: &Client| match to.with_timeout(PROBE_TIMEOUT).get("/healthz").await {
+            Err(silence @ Failure::Unanswered(_)) => Err(silence),
+            _ => Ok(to.clone()),
+        };
+        let client = self.request(probe).await?;
+        match send(&client).await {
+            Err(Failure::Unanswered(why)) => {
+                let cause = why.rsplit(": ").next().unwrap_or_default();
+                Err(anyhow!("{} does not answer: {cause}\n{IN_DOUBT}", client.url()))
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     pub async fn tables(&self) -> Result<Vec<Table>> {

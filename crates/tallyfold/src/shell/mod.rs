@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyfold_workload::client::{Answer, Question};
+use tallyfold_workload::client::{Answer, Client, Question};
 
 use self::statements::Statement;
 use crate::connect::{self, Connection};
@@ -79,11 +79,18 @@ pub async fn run(Args { mut command, options, connect }: Args) -> Result<ExitCod
         }
         command.push(io::read_to_string(io::stdin()).context("reading standard input")?);
     }
-    for statement in command.iter().flat_map(|script| statements::split(script)) {
+    let mut script = command.iter().flat_map(|script| statements::split(script)).peekable();
+    while let Some(statement) = script.next() {
         match shell.perform(&statement).await {
             Ok(Next::Continue) => {}
             Ok(Next::Quit) => break,
-            Err(error) if is_closed_pipe(&error) => break,
+            Err(error) if is_closed_pipe(&error) => {
+                let Some(next) = script.peek() else { break };
+                // Standard error may be the same pipe.
+                let complaint = "error: the output was closed, so the script has stopped before line";
+                writeln!(io::stderr(), "{complaint} {}", next.line).ok();
+                return Ok(ExitCode::FAILURE);
+            }
             Err(error) => {
                 eprintln!("{}", show::error(&error, &statement));
                 return Ok(ExitCode::FAILURE);
@@ -115,7 +122,11 @@ impl Shell {
             timeout_ms: Some(self.options.timeout_ms),
             ..Question::new(sql)
         };
-        let json = self.connection.request(async |to| to.ask_unparsed(&question).await).await?;
+        let send = async |to: &Client| to.ask_unparsed(&question).await;
+        let json = match statements::only_reads(sql) {
+            true => self.connection.request(send).await?,
+            false => self.connection.request_once(send).await?,
+        };
         let answer: Answer = serde_json::from_slice(&json).context("reading the answer")?;
         self.session = Some(answer.session.clone());
         self.saw_partial |= !answer.complete;

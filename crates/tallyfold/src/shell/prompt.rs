@@ -11,6 +11,7 @@ use tallyfold_workload::client::Table;
 use tokio::task::block_in_place;
 
 use super::{Next, Shell, show, statements};
+use crate::connect::IN_DOUBT;
 
 const SHOWN_ROWS: usize = 100;
 const WORDS: &str = "SELECT FROM WHERE GROUP ORDER HAVING LIMIT DISTINCT FILTER WITHIN BETWEEN \
@@ -38,7 +39,10 @@ pub async fn converse(mut shell: Shell) -> Result<()> {
         let next = tokio::select! {
             next = perform_all(&mut shell, &mut terminal, &script) => next,
             _ = tokio::signal::ctrl_c() => {
-                eprintln!(" cancelled");
+                match statements::split(&script).iter().all(|it| statements::only_reads(it.text)) {
+                    true => eprintln!(" cancelled"),
+                    false => eprintln!(" interrupted. {IN_DOUBT}"),
+                }
                 Next::Continue
             }
         };

@@ -15,6 +15,7 @@ mod load;
 mod offsets;
 mod operations;
 mod postgres;
+mod relay;
 mod removals;
 mod retention;
 mod scopes;

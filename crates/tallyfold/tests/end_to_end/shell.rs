@@ -1,8 +1,10 @@
 //! `tallyfold sql`, as a script sees it.
 
+use std::{net::Shutdown, os::{fd::OwnedFd, unix::net::UnixStream}};
+
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, text};
+use crate::{harness::{Cluster, text}, relay::relay};
 
 #[tokio::test]
 async fn a_script_stops_at_its_first_mistake_and_points_at_it() {
@@ -37,4 +39,32 @@ async fn each_format_loses_nothing_and_a_table_cannot_drive_the_terminal() {
     assert!(printed("table", all).contains(" 9007199254740993   \\u{1b}[2J\n"));
     let estimate = printed("table", "SELECT approx_count_distinct(n) AS ns FROM t");
     assert!(estimate.ends_with("32 B of rows\nns is within 2%, at 99% confidence\n"), "{estimate}");
+}
+
+#[tokio::test]
+async fn a_statement_whose_reply_is_lost_is_sent_again_only_if_it_changes_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let gateway = cluster.node(0).http;
+    let urls = format!("{},{gateway}", relay(gateway, |request| !request.contains("/v1/query")));
+    let run = |sql| cluster.run(&["sql", "--url", &urls, "-c", sql], b"");
+    let inserted = run("INSERT INTO t VALUES (1)");
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+    assert!(!inserted.status.success() && text(&inserted.stderr).contains("may or may not"));
+    assert!(run("SELECT * FROM t").status.success());
+}
+
+#[tokio::test]
+async fn a_script_that_was_not_run_to_its_end_is_a_failure() {
+    let cluster = Cluster::start(1);
+    let into_closed_pipe = |script| {
+        // A pipe's other end might live on in a process that another test is just starting.
+        let (closed, _) = UnixStream::pair().unwrap();
+        closed.shutdown(Shutdown::Write).unwrap();
+        let closed = OwnedFd::from(closed);
+        cluster.command(&["sql", "-c", script]).stdout(closed).status().unwrap().success()
+    };
+    assert!(into_closed_pipe("SELECT 1") && !into_closed_pipe("SELECT 1; SELECT 2"));
+    let open_comment = b"/* data/*.csv */ SELECT 1; /* done */";
+    assert!(!cluster.run(&["sql"], open_comment).status.success());
 }
