@@ -1,109 +1,22 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fs::{File, TryLockError}, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::{
-    ObjectStore, ObjectStoreExt,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
-    path::Path,
-};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
+use tokio::time::sleep;
 
-use crate::{Manifest, Part, PartName};
+use crate::{
+    Manifest, Part, PartName,
+    location::{S3_SCHEME, refused},
+};
 
-const S3_SCHEME: &str = "s3://";
 const TABLES_FOLDER: &str = "tables";
-
-/// The settings that the command passes on to workers. Those that name a file or a service of its own
-/// machine would be wrong elsewhere.
-const FORWARDED_VARIABLES: [&str; 12] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_SECRET_ACCESS_KEY",
-    "AWS_SESSION_TOKEN",
-    "AWS_DEFAULT_REGION",
-    "AWS_REGION",
-    "AWS_ENDPOINT",
-    "AWS_ENDPOINT_URL",
-    "AWS_ENDPOINT_URL_S3",
-    "AWS_ALLOW_HTTP",
-    "AWS_VIRTUAL_HOSTED_STYLE_REQUEST",
-    "AWS_SERVER_SIDE_ENCRYPTION",
-    "AWS_SSE_KMS_KEY_ID",
-];
-
-/// How any node reaches a destination. It may hold a secret key, and so has no `Debug`.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Location {
-    /// An absolute path, or `s3://bucket/prefix`.
-    url: String,
-    /// By the names of their environment variables. They override the node's own.
-    #[serde(default)]
-    s3_settings: BTreeMap<String, String>,
-}
-
-impl Location {
-    /// The location that a user means by a folder or a URL, in the environment of this process.
-    pub fn of_argument(text: &str) -> Result<Self> {
-        if text.starts_with(S3_SCHEME) {
-            let setting = |name: &str| Some((name.to_owned(), std::env::var(name).ok()?));
-            let s3_settings = FORWARDED_VARIABLES.into_iter().filter_map(setting).collect();
-            return Ok(Self { url: text.trim_end_matches('/').into(), s3_settings });
-        }
-        if text.contains("://") {
-            return Err(refused(format!("{text} is neither a folder nor s3://bucket/prefix")));
-        }
-        let folder =
-            std::fs::canonicalize(text).map_err(|why| refused(format!("{text}: {why}")))?;
-        let url = folder.to_str().ok_or_else(|| refused(format!("{text} is not UTF-8")))?.into();
-        Ok(Self { url, s3_settings: BTreeMap::new() })
-    }
-
-    /// It reads the disk, for the folder or for certificates, and so may block.
-    pub fn open(&self) -> Result<Destination> {
-        let opened = match self.url.strip_prefix(S3_SCHEME) {
-            Some(path) => self.open_bucket(path),
-            None => LocalFileSystem::new_with_prefix(&self.url).map(|folder| {
-                let folder = folder.with_fsync(true).with_automatic_cleanup(true);
-                (Arc::new(folder) as _, Path::default())
-            }),
-        };
-        let (store, prefix) = opened.map_err(|why| refused(format!("{self}: {why}")))?;
-        Ok(Destination { url: self.url.clone(), store, prefix })
-    }
-
-    fn open_bucket(&self, path: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
-        // It fails only if a provider has been installed before.
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-        tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
-        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-        for (name, value) in &self.s3_settings {
-            builder = builder.with_config(name.to_ascii_lowercase().parse()?, value);
-        }
-        // Whoever names a plain endpoint has chosen to do without TLS.
-        let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-        let is_plain =
-            |key| builder.get_config_value(key).is_some_and(|it| it.starts_with("http://"));
-        if endpoints.iter().any(is_plain) {
-            builder = builder.with_allow_http(true);
-        }
-        Ok((Arc::new(builder.build()?), Path::parse(prefix)?))
-    }
-}
-
-impl fmt::Display for Location {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.url)
-    }
-}
-
-fn refused(message: String) -> Error {
-    Error::new(Code::BadRequest, message)
-}
+/// A folder has no conditional write, so its manifest is replaced only while this file is locked.
+const LOCK_FILE: &str = "manifest.lock";
 
 /// A part's file, as a listing shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,50 +25,133 @@ pub struct StoredFile {
     pub name: PartName,
     /// Its size.
     pub bytes: u64,
+    /// Whether the manifest that the backup began from lists it.
+    #[serde(default)]
+    pub is_listed: bool,
 }
 
-/// An open [`Location`]. Each file appears whole or not at all. Every error names its file.
+/// A manifest as it was read.
+pub struct StoredManifest {
+    /// What it says.
+    pub manifest: Manifest,
+    version: UpdateVersion,
+}
+
+/// An open [`Location`](crate::Location). Each file appears whole or not at all. Every error names its file.
 pub struct Destination {
-    url: String,
-    store: Arc<dyn ObjectStore>,
-    prefix: Path,
+    pub(crate) url: String,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) prefix: Path,
 }
 
 impl Destination {
     /// The manifest, unless no backup has been completed here.
-    pub async fn read_manifest(&self) -> Result<Option<Manifest>> {
+    pub async fn read_manifest(&self) -> Result<Option<StoredManifest>> {
         let path = self.prefix.clone().join(Manifest::FILE);
-        let decode = |bytes: Bytes| Manifest::decode(&bytes).map_err(|it| it.at(self.shown(&path)));
+        let decode = |(bytes, version): (Bytes, _)| {
+            let manifest = Manifest::decode(&bytes).map_err(|it| it.at(self.shown(&path)))?;
+            Ok(StoredManifest { manifest, version })
+        };
         self.read(&path).await?.map(decode).transpose()
     }
 
-    /// Replaces the manifest, which completes a backup.
-    pub async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        self.write(&self.prefix.clone().join(Manifest::FILE), manifest.encode().into()).await
+    /// Completes a backup, unless another has been completed since `previous` was read. It then deletes
+    /// the parts that are no longer listed, and says how many there were.
+    pub async fn complete(
+        &self,
+        previous: Option<&StoredManifest>,
+        manifest: &Manifest,
+    ) -> Result<usize> {
+        // These are listed first, since a file that appears after the manifest may be the next backup's.
+        let mut unlisted = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
+        let unfinished = self.folder().map(|it| unfinished(&it.join(TABLES_FOLDER))).transpose()?;
+        let is_whole = |(path, part): (Path, &Part)| match unlisted.remove(&path) {
+            Some(file) if file.bytes == part.bytes => Ok(()),
+            _ => Err(Error::corrupt("it is missing or incomplete; do all workers share this place?")
+                .at(self.shown(&path))),
+        };
+        let checked = self.paths_in(manifest).try_for_each(is_whole);
+        let lock = self.lock().await?;
+        // A file is also missing if the backup that has been faster has deleted it.
+        let checksum = |stored: Option<&StoredManifest>| stored.map(|it| it.manifest.checksum());
+        if checksum(self.read_manifest().await?.as_ref()) != checksum(previous) {
+            return Err(self.overtaken());
+        }
+        checked?;
+        let mode = match previous {
+            _ if lock.is_some() => PutMode::Overwrite,
+            Some(previous) => PutMode::Update(previous.version.clone()),
+            None => PutMode::Create,
+        };
+        self.write_manifest(manifest, mode).await?;
+        drop(lock);
+
+        for path in unlisted.keys() {
+            match self.store.delete(path).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(why) => return Err(self.failure(path, &why)),
+            }
+        }
+        // One that is gone has been finished meanwhile. One that stays is tried again the next time.
+        unfinished.into_iter().flatten().for_each(|file| _ = std::fs::remove_file(file));
+        Ok(unlisted.len())
     }
 
-    /// The contents of a part, if they are what was written.
-    pub async fn read_part(&self, table: &str, part: &Part) -> Result<Bytes> {
-        let path = self.path_of(table, part.file);
+    async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        let path = self.prefix.clone().join(Manifest::FILE);
+        match self.store.put_opts(&path, manifest.encode().into(), mode.into()).await {
+            Ok(_) => Ok(()),
+            Err(AlreadyExists { .. } | Precondition { .. }) => Err(self.overtaken()),
+            Err(why) => Err(self.failure(&path, &why)),
+        }
+    }
+
+    /// Waits for a folder's lock, which lasts until it is dropped or the process ends.
+    async fn lock(&self) -> Result<Option<File>> {
+        let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else { return Ok(None) };
+        let failure = |why: std::io::Error| refused(format!("{}: {why}", path.display()));
+        let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(Some(file)),
+                Err(TryLockError::WouldBlock) => sleep(Duration::from_millis(100)).await,
+                Err(TryLockError::Error(why)) => return Err(failure(why)),
+            }
+        }
+    }
+
+    fn folder(&self) -> Option<PathBuf> {
+        (!self.url.starts_with(S3_SCHEME)).then(|| PathBuf::from(&self.url))
+    }
+
+    fn overtaken(&self) -> Error {
+        let url = &self.url;
+        Error::new(
+            Code::Conflict,
+            format!("another backup to {url} has finished meanwhile; run this one again"),
+        )
+    }
+
+    /// The contents of a part, if they are what was written. `Corrupt` if they are not.
+    pub async fn read_part(&self, table: &str, name: PartName, size: u64) -> Result<Bytes> {
+        let path = self.path_of(table, name);
         let flaw = match self.read(&path).await? {
             None => "it is missing".into(),
-            Some(bytes) if bytes.len() as u64 != part.bytes => {
-                format!(
-                    "it is damaged: it has {} bytes, and should have {}",
-                    bytes.len(),
-                    part.bytes
-                )
+            Some((bytes, _)) if bytes.len() as u64 != size => {
+                format!("it is damaged: it has {} bytes, and should have {size}", bytes.len())
             }
-            Some(bytes) if PartName::checksum_of(&bytes) != part.file.checksum => {
+            Some((bytes, _)) if PartName::checksum_of(&bytes) != name.checksum => {
                 "it is damaged: its checksum does not match".into()
             }
-            Some(bytes) => return Ok(bytes),
+            Some((bytes, _)) => return Ok(bytes),
         };
         Err(Error::corrupt(flaw).at(self.shown(&path)))
     }
 
     pub(crate) async fn write_part(&self, table: &str, name: PartName, bytes: Bytes) -> Result<()> {
-        self.write(&self.path_of(table, name), bytes).await
+        let path = self.path_of(table, name);
+        self.store.put(&path, bytes.into()).await.map(drop).map_err(|why| self.failure(&path, &why))
     }
 
     /// The files of one table, in the order of their names.
@@ -164,30 +160,6 @@ impl Destination {
         let mut files = Vec::from_iter(listed.into_values());
         files.sort_unstable_by_key(|file| file.name);
         Ok(files)
-    }
-
-    /// Fails unless every part that a manifest lists is here, with its size.
-    pub async fn check_sizes(&self, manifest: &Manifest) -> Result<()> {
-        let stored = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
-        for (path, part) in self.paths_in(manifest) {
-            if stored.get(&path).is_none_or(|file| file.bytes != part.bytes) {
-                return Err(Error::corrupt("it is missing or incomplete").at(self.shown(&path)));
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes the parts that a manifest does not list, and says how many there were.
-    pub async fn delete_unlisted(&self, manifest: &Manifest) -> Result<usize> {
-        let mut unlisted = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
-        self.paths_in(manifest).for_each(|(path, _)| _ = unlisted.remove(&path));
-        for path in unlisted.keys() {
-            self.store.delete(path).await.map_err(|why| self.failure(path, &why))?;
-        }
-        if !self.url.starts_with(S3_SCHEME) {
-            delete_unfinished(&std::path::Path::new(&self.url).join(TABLES_FOLDER))?;
-        }
-        Ok(unlisted.len())
     }
 
     fn paths_in<'a>(&self, manifest: &'a Manifest) -> impl Iterator<Item = (Path, &'a Part)> {
@@ -204,21 +176,22 @@ impl Destination {
     async fn list(&self, folder: &Path) -> Result<BTreeMap<Path, StoredFile>> {
         let parts = self.store.list(Some(folder)).try_filter_map(async |object| {
             let name = object.location.filename().and_then(|name| name.parse().ok());
-            Ok(name.map(|name| (object.location, StoredFile { name, bytes: object.size })))
+            Ok(name.map(|name| (object.location, StoredFile { name, bytes: object.size, is_listed: false })))
         });
         parts.try_collect().await.map_err(|why| self.failure(folder, &why))
     }
 
-    async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
-        match async { self.store.get(path).await?.bytes().await }.await {
-            Ok(bytes) => Ok(Some(bytes)),
+    async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
+        let reading = async {
+            let object = self.store.get(path).await?;
+            let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+            Ok((object.bytes().await?, version))
+        };
+        match reading.await {
+            Ok(read) => Ok(Some(read)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(why) => Err(self.failure(path, &why)),
         }
-    }
-
-    async fn write(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        self.store.put(path, bytes.into()).await.map(drop).map_err(|why| self.failure(path, &why))
     }
 
     fn shown(&self, path: &Path) -> String {
@@ -232,17 +205,18 @@ impl Destination {
     }
 }
 
-/// Deletes the files that workers died while writing. The library names those `NAME#1`, and hides them.
-fn delete_unfinished(tables: &std::path::Path) -> std::io::Result<()> {
+/// The files that workers died while writing. The library names those `NAME#1`, and hides them.
+fn unfinished(tables: &std::path::Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
     for table in std::fs::read_dir(tables).into_iter().flatten() {
         for file in std::fs::read_dir(table?.path()).into_iter().flatten() {
             let file = file?;
             let name = file.file_name();
             let staged = name.to_str().and_then(|name| name.split_once('#'));
             if staged.is_some_and(|(part, _)| part.parse::<PartName>().is_ok()) {
-                std::fs::remove_file(file.path())?;
+                found.push(file.path());
             }
         }
     }
-    Ok(())
+    Ok(found)
 }

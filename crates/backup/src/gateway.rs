@@ -1,18 +1,18 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{
-    Code, Entry, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    Code, Entry, Error, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_net::Net;
 
 use crate::{
-    Location, Manifest, Part, Position, StoredFile, TableManifest, ViewManifest,
-    manifest::{former_columns, last_rename},
+    Location, LostRows, Manifest, Part, Position, StoredFile, TableManifest, ViewManifest,
+    manifest::former_columns,
     worker::{ListedBatch, WritePart},
 };
 
@@ -56,6 +56,9 @@ pub struct PartRequest {
     pub after: Position,
     /// Files that may be this part already. They end at one position, which the part will not pass.
     pub existing: Vec<StoredFile>,
+    /// That of the manifest which this backup will write.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// What came of a [`PartRequest`].
@@ -92,14 +95,17 @@ impl Backups {
         let mut tables = Vec::new();
         let mut shards = Vec::new();
         for table in catalog.visible_tables() {
-            let last_loss = table.losses.last().map_or(Snapshot::EMPTY, |loss| loss.snapshot);
+            let lost = |loss: &Arc<Loss>| LostRows {
+                cohorts: loss.cohorts.clone(),
+                extent: loss.extent.clone(),
+            };
             let offsets = head.offsets(table.id);
             tables.push(TableManifest {
                 id: table.id,
                 spec: table.spec.clone(),
                 former_columns: former_columns(table),
                 floor: table.floor,
-                revised: head.last_removal(table.id).max(last_loss).max(last_rename(table)),
+                losses: table.losses.iter().map(lost).collect(),
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
                 parts: Vec::new(),
             });
@@ -115,6 +121,7 @@ impl Backups {
         let manifest = Manifest {
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
+            generation: 0,
             tables,
             materialized_views: catalog
                 .views
@@ -126,14 +133,40 @@ impl Backups {
         Ok(Outline { manifest, shards })
     }
 
+    /// Has the answers over a table that is being restored name its losses. It is safe to repeat.
+    pub async fn restore_losses(&self, table: &str, losses: Vec<LostRows>) -> Result<()> {
+        self.ledger.newest().await?;
+        let table = self.ledger.catalog().table(table)?.clone();
+        if losses.is_empty() || table.losses_in(Loss::BEFORE_RESTORE).next().is_some() {
+            return Ok(());
+        }
+        let loss = |LostRows { cohorts, extent }| Loss {
+            partition: Loss::BEFORE_RESTORE,
+            cohorts,
+            extent,
+            ..Loss::default()
+        };
+        self.ledger.give_up(&table, losses.into_iter().map(loss).collect()).await.map(drop)
+    }
+
+    /// Makes a plain view without planning it, since what it reads need not exist.
+    pub async fn restore_view(&self, ViewManifest { name, select }: ViewManifest) -> Result<()> {
+        self.ledger.newest().await?;
+        if self.ledger.catalog().plain_views.get(&name).is_some_and(|it| it.select == select) {
+            return Ok(());
+        }
+        let step = Step::CreatePlainView { name, select, or_replace: false };
+        self.ledger.transact(step.into()).await.map(drop)
+    }
+
     /// Has a worker write a part. `Expired` if the snapshot can no longer be backed up.
     pub async fn write_part(&self, request: PartRequest) -> Result<PartReply> {
         let PartRequest { snapshot, shard, .. } = request;
         if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
-        let table = self.table_at(shard.table, snapshot)?;
         let entries = self.entries_of(&request).await?;
+        let table = self.table_at(shard.table, snapshot)?;
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
@@ -164,13 +197,20 @@ impl Backups {
         Err(failure.at(format_args!("partition {}", shard.partition)))
     }
 
-    /// The table, if it is still declared as it was at a snapshot.
+    /// The table, unless it lacks batches that a restore of the snapshot would have to bring back.
     fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<Table> {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
-        if snapshot < table.history.last_altered() {
-            return Err(overtaken(table, "ALTER TABLE"));
+        if table.losses.last().is_some_and(|loss| snapshot < loss.snapshot) {
+            return Err(overtaken(table, "a loss"));
+        }
+        let later = table.history.alterations.iter().filter(|it| snapshot < it.snapshot);
+        let mut retentions = later.map(|alteration| alteration.former_retention);
+        if retentions.any(|former| former != table.spec.retention)
+            && !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
+        {
+            return Err(overtaken(table, "another retention"));
         }
         Ok(Table::clone(table))
     }

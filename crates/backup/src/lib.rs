@@ -10,7 +10,13 @@
 //! the part's batches, and a worker that holds them writes the file. The manifest is written last.
 //!
 //! A part's name has a fingerprint of what it holds. A worker that finds the same fingerprint in the name
-//! of an existing file writes nothing. That one rule makes a backup both incremental and resumable.
+//! of an existing file, and finds that file sound, writes nothing. That one rule makes a backup both
+//! incremental and resumable.
+//!
+//! Backups to one place may overlap, and any of them may stall for ever, so none holds a lease. Each
+//! manifest has a *generation*, and replaces only the one that its backup began from. A file's footer
+//! has the generation that it was written for, so no later backup makes a file of the same name, and
+//! none adopts it unless a manifest has listed it. So what a backup deletes, no later one needs.
 //!
 //! A file's footer lists the identities of its batches, so a restore saves each batch again under its own.
 //!
@@ -18,14 +24,16 @@
 
 mod destination;
 mod gateway;
+mod location;
 mod manifest;
 mod part;
 mod part_file;
 mod worker;
 
-pub use destination::{Destination, Location, StoredFile};
+pub use location::Location;
+pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Outline, PartReply, PartRequest, ShardSize};
-pub use manifest::{Manifest, TableManifest, ViewManifest};
+pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
 pub use part::{Part, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};
 pub use worker::PartWorker;

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Floor, Result, Snapshot, Table, TableId, TableSpec};
+use serde_json::value::RawValue;
+use tallyfold_model::{Amount, Code, Error, Extent, Floor, Result, Snapshot, Table, TableId, TableSpec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Part;
 
-const FORMAT: u32 = 1;
+/// Format 1 had neither generations nor losses, and is still read.
+const FORMAT: u32 = 2;
 
 /// One snapshot of all that clients can see of a cluster, apart from its tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +19,9 @@ pub struct Manifest {
     pub cluster: u32,
     /// The snapshot.
     pub snapshot: Snapshot,
+    /// How many backups to its destination have been completed, with this one.
+    #[serde(default)]
+    pub generation: u64,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.
@@ -37,13 +42,22 @@ pub struct TableManifest {
     pub former_columns: Vec<Vec<String>>,
     /// How far its retention had come.
     pub floor: Floor,
-    /// The snapshot of its last removal, loss or renamed column. While that stays the same, its parts
-    /// change only by expiry.
-    pub revised: Snapshot,
+    /// The batches that had been given up.
+    #[serde(default)]
+    pub losses: Vec<LostRows>,
     /// How far each producer that copies from a log, such as Kafka, had read it.
     pub offsets: BTreeMap<String, u64>,
     /// Its files.
     pub parts: Vec<Part>,
+}
+
+/// What answers say of a [`Loss`](tallyfold_model::Loss).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostRows {
+    /// How much was lost, by the highest floor that it would have outlasted.
+    pub cohorts: BTreeMap<Floor, Amount>,
+    /// The times and `cluster_by` values that it lay within.
+    pub extent: Extent,
 }
 
 /// One view of a backup.
@@ -79,18 +93,29 @@ impl Manifest {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let damaged = |why: serde_json::Error| Error::corrupt(format!("it is damaged: {why}"));
-        let Envelope::<serde::de::IgnoredAny> { format, .. } =
+        let Envelope::<&RawValue> { format, checksum, backup } =
             serde_json::from_slice(bytes).map_err(damaged)?;
-        if format != FORMAT {
-            let message = format!("it has format {format}, and this version reads format {FORMAT}");
+        if !(1..=FORMAT).contains(&format) {
+            let message = format!("it has format {format}, and this version reads 1 to {FORMAT}");
             return Err(Error::new(Code::Unsupported, message));
         }
-        let envelope: Envelope<Self> = serde_json::from_slice(bytes).map_err(damaged)?;
-        if envelope.checksum != envelope.backup.checksum() {
+        if checksum != format!("{:016x}", xxh3_64(&compact(backup.get()))) {
             return Err(Error::corrupt("it is damaged: its checksum does not match"));
         }
-        Ok(envelope.backup)
+        serde_json::from_str(backup.get()).map_err(damaged)
     }
+}
+
+/// JSON without the white space between its tokens, which is what a checksum of any format covers.
+fn compact(json: &str) -> Vec<u8> {
+    let mut is_in_text = false;
+    let mut is_escaped = false;
+    let matters = |&byte: &u8| {
+        is_in_text ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        is_in_text || !byte.is_ascii_whitespace()
+    };
+    json.bytes().filter(matters).collect()
 }
 
 /// See [`TableManifest::former_columns`].
@@ -108,8 +133,12 @@ pub(crate) fn former_columns(table: &Table) -> Vec<Vec<String>> {
     former
 }
 
-/// The snapshot at which one of a table's columns was last renamed. Older files have the old name.
-pub(crate) fn last_rename(table: &Table) -> Snapshot {
-    let rename = table.history.alterations.iter().rfind(|it| !it.former_names.is_empty());
-    rename.map_or(Snapshot::EMPTY, |alteration| alteration.snapshot)
+/// The columns that a table had at a snapshot, in a declaration that otherwise equals the present one.
+pub(crate) fn spec_at(table: &Table, snapshot: Snapshot) -> TableSpec {
+    let mut spec = table.spec.clone();
+    for alteration in table.history.alterations.iter().rev().take_while(|it| snapshot < it.snapshot) {
+        spec.columns.truncate(alteration.former_width);
+        alteration.former_names.iter().for_each(|(at, name)| spec.columns[*at].name = name.clone());
+    }
+    spec
 }

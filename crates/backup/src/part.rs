@@ -37,7 +37,7 @@ pub struct PartName {
     pub through: Position,
     /// How many rows it has.
     pub rows: u64,
-    /// A hash of which batches it has, and of what has been removed from them.
+    /// A hash of which batches it has, and of what is left of them.
     pub(crate) fingerprint: u64,
     /// A hash of the file's bytes.
     pub(crate) checksum: u64,
@@ -103,9 +103,4 @@ pub struct Part {
     pub file: PartName,
     /// The size of that file.
     pub bytes: u64,
-    /// It has the batches after this position, through the one that its name gives.
-    pub after: Position,
-    /// The earliest of the times at which its batches end. It is out of date once the table's
-    /// retention watermark has passed that.
-    pub first_end: Option<i64>,
 }

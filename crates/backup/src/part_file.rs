@@ -7,7 +7,7 @@ use std::vec;
 use arrow::{
     array::{RecordBatch, RecordBatchReader},
     compute::concat_batches,
-    datatypes::SchemaRef,
+    datatypes::{Schema, SchemaRef},
 };
 use bytes::Bytes;
 use parquet::{
@@ -23,6 +23,7 @@ use tallyfold_ingest::Original;
 use tallyfold_model::{BatchId, Code, Error, Result};
 
 const BATCHES_KEY: &str = "tallyfold.batches";
+const GENERATION_KEY: &str = "tallyfold.generation";
 const ROWS_READ_AT_ONCE: usize = 8192;
 
 /// What the footer says of one batch.
@@ -75,9 +76,11 @@ impl PartWriter {
         self.writer.bytes_written() + self.writer.memory_size()
     }
 
-    pub fn finish(mut self) -> Result<Bytes> {
+    pub fn finish(mut self, generation: u64) -> Result<Bytes> {
         let records = serde_json::to_string(&self.records).expect("records are plain data");
         self.writer.append_key_value_metadata(KeyValue::new(BATCHES_KEY.into(), records));
+        let generation = KeyValue::new(GENERATION_KEY.into(), generation.to_string());
+        self.writer.append_key_value_metadata(generation);
         self.writer.into_inner().map(Bytes::from).map_err(unwritable)
     }
 }
@@ -92,6 +95,8 @@ pub struct PartReader {
     records: vec::IntoIter<BatchRecord>,
     /// Rows that have been decoded, and belong to the next batches.
     ahead: RecordBatch,
+    /// That of the manifest for which it was written. Files of format 1 have none.
+    pub(crate) generation: Option<u64>,
 }
 
 impl PartReader {
@@ -99,12 +104,18 @@ impl PartReader {
     pub fn new(contents: Bytes) -> Result<Self> {
         let builder = ParquetRecordBatchReaderBuilder::try_new(contents).map_err(unreadable)?;
         let entries = builder.metadata().file_metadata().key_value_metadata();
-        let entry = entries.into_iter().flatten().find(|entry| entry.key == BATCHES_KEY);
-        let records = entry.and_then(|entry| entry.value.as_deref()).unwrap_or_default();
+        let value = |key| entries?.iter().find(|entry| entry.key == key)?.value.as_deref();
+        let generation = value(GENERATION_KEY).and_then(|text| text.parse().ok());
+        let records = value(BATCHES_KEY).unwrap_or_default();
         let records: Vec<BatchRecord> = serde_json::from_str(records).map_err(unreadable)?;
         let reader = builder.with_batch_size(ROWS_READ_AT_ONCE).build().map_err(unreadable)?;
         let ahead = RecordBatch::new_empty(reader.schema());
-        Ok(Self { reader, records: records.into_iter(), ahead })
+        Ok(Self { reader, records: records.into_iter(), ahead, generation })
+    }
+
+    /// Whether its columns are the first of these.
+    pub(crate) fn fits(&self, schema: &Schema) -> bool {
+        schema.fields().starts_with(self.ahead.schema_ref().fields())
     }
 
     fn take_rows(&mut self, mut count: usize) -> Result<RecordBatch> {
@@ -152,7 +163,7 @@ mod tests {
         for (seq, rows) in (0..).zip(&batches) {
             writer.add(BatchId { producer: "p".into(), seq }, None, rows).unwrap();
         }
-        let read = PartReader::new(writer.finish().unwrap()).unwrap().map(Result::unwrap);
+        let read = PartReader::new(writer.finish(0).unwrap()).unwrap().map(Result::unwrap);
         let (records, rows): (Vec<_>, Vec<_>) = read.unzip();
         assert_eq!(rows, batches);
         assert!(records.iter().map(|record| record.batch.seq).eq(0..sizes.len() as u64));

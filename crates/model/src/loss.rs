@@ -69,6 +69,9 @@ pub struct Loss {
 }
 
 impl Loss {
+    /// The partition of a loss that came with a backup. Answers name it, but no shard has its batches.
+    pub const BEFORE_RESTORE: PartitionId = PartitionId(u32::MAX);
+
     /// Whether it has the batch that this attempt committed at this snapshot.
     pub fn has(&self, snapshot: Snapshot, attempt: Attempt) -> bool {
         self.has_all_of(snapshot) || self.singles.contains_key(&(snapshot, attempt))

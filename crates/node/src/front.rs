@@ -151,17 +151,18 @@ impl Front {
         self.ledger.advance(Advance { table, producer, from: range.start, to: range.end }).await
     }
 
-    /// Saves what a backup has of a batch that had lost rows, and retracts it if it had lost its place
-    /// as well. `body` is an Arrow stream. It is safe to repeat.
+    /// Saves what a backup has of a batch, and retracts it if it had lost its place. `body` is an Arrow
+    /// stream with so many of the table's columns. It is safe to repeat.
     pub async fn restore(
         &self,
         table: &str,
         batch: &BatchId,
-        original: Original,
+        columns: usize,
+        original: Option<Original>,
         body: Bytes,
     ) -> Result<Receipt> {
-        let receipt = self.intake.save_remains(table, batch, original, body).await?;
-        if let Some(replacement) = original.replacement {
+        let receipt = self.intake.restore(table, batch, columns, original, body).await?;
+        if let Some(replacement) = original.and_then(|it| it.replacement) {
             let table = self.ledger.catalog().table(table)?.id;
             self.ledger.removals(table).retract_as_replaced(batch, replacement).await?;
         }

@@ -122,7 +122,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
     config.ingest.budget_bytes = settings.upload_budget_bytes();
-    config.ingest.unpacked_bytes = settings.max_batch_bytes.max(settings.memory_bytes / 16);
+    config.ingest.unpacked_bytes = settings.unpacked_bytes();
     config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);

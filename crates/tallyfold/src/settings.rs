@@ -229,6 +229,11 @@ impl Settings {
         self.upload_budget_bytes.unwrap_or(self.max_batch_bytes.max(self.memory_bytes / 16))
     }
 
+    /// The most memory that the rows of a new batch may take.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.max_batch_bytes.max(self.memory_bytes / 16)
+    }
+
     pub fn query(&self) -> QueryConfig {
         let shares = QueryConfig::within(self.memory_bytes);
         QueryConfig {

@@ -111,16 +111,9 @@ impl Client {
         parse(&self.send(request).await?).map(|reply: Retracted| reply.snapshot)
     }
 
-    /// Saves an Arrow stream as what a backup has of a batch. `original` is the URL's query.
-    pub async fn restore(
-        &self,
-        table: &str,
-        producer: &str,
-        seq: u64,
-        original: &str,
-        body: Bytes,
-    ) -> Result<Receipt, Failure> {
-        let path = format!("/v1/restore/{}/{}/{seq}?{original}", escaped(table), escaped(producer));
+    /// Saves an Arrow stream as what a backup has of the batch that some JSON describes.
+    pub async fn restore(&self, described: &str, body: Bytes) -> Result<Receipt, Failure> {
+        let path = format!("/v1/restore/batch?batch={}", escaped(described));
         Ok(self.save(&path, Format::Arrow, body).await?.receipt)
     }
 
@@ -190,8 +183,9 @@ impl Client {
         batch: &Listed,
         snapshot: u64,
     ) -> Result<Bytes, Failure> {
-        self.get(&format!("{}?snapshot={snapshot}", batch_path(table, &batch.producer, batch.seq)))
-            .await
+        // A URL would fold the producers `.` and `..` away, if they stood in its path.
+        let path = batch_path(table, "-", batch.seq);
+        self.get(&format!("{path}?snapshot={snapshot}&producer={}", escaped(&batch.producer))).await
     }
 
     /// The tables, with their columns and views.

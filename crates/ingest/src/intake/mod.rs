@@ -31,7 +31,7 @@ use tallyfold_net::Net;
 
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
-    stage::SqlProducer, window::Window, writer::Writer,
+    stage::SqlProducer, window::Window, write::Parcel, writer::Writer,
 };
 pub use self::{restore::Original, stage::StagedBatch};
 use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
@@ -51,8 +51,9 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    fn of_duplicate(saved: &Entry) -> Self {
-        Self { snapshot: saved.snapshot, rows: saved.rows, duplicate: true }
+    /// The replay has the rows that the batch was first saved with, of which a restore may have kept fewer.
+    fn of_duplicate(saved: &Entry, replay: &Parcel) -> Self {
+        Self { snapshot: saved.snapshot, rows: replay.rows, duplicate: true }
     }
 }
 
@@ -68,6 +69,9 @@ struct Shared {
     ledger: LedgerClient,
     urls: Urls,
     packer: Packer,
+    /// A restored batch may have been as large as a new one can be, and is paid for both as Arrow
+    /// and as rows.
+    restorer: Packer,
     deltas: DeltaEncoder,
     budget: ByteBudget,
     backlog: Backlog,
@@ -117,6 +121,7 @@ impl Intake {
             ledger,
             urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
             packer: Packer::new(host.clone(), config.unpacked_bytes),
+            restorer: Packer::new(host.clone(), 3 * config.unpacked_bytes),
             deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
             budget: ByteBudget::new(config.budget_bytes),
             backlog: Backlog::default(),
@@ -224,7 +229,7 @@ impl Intake {
                 let former = Arc::new(Table { spec, ..Table::clone(table) });
                 match self.0.packer.pack(&former, batch, format, body).await {
                     Ok((parcel, _)) if saved.digest.is_replayed_by(parcel.digest) => {
-                        return Ok(Receipt::of_duplicate(&saved));
+                        return Ok(Receipt::of_duplicate(&saved, &parcel));
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),
                     _ => {}
@@ -254,7 +259,7 @@ impl Intake {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel, clause, turn).await,
             Some((_, entry)) if entry.digest.is_replayed_by(parcel.digest) => {
-                Ok(Receipt::of_duplicate(&entry))
+                Ok(Receipt::of_duplicate(&entry, &parcel))
             }
             Some(_) => Err(conflict(batch)),
         }

@@ -1,11 +1,13 @@
-//! Restoring a batch of which some or all rows had been removed when the backup was taken.
+//! Restoring a batch, of which some or all rows may have been removed when the backup was taken.
 //!
-//! Its producer may still replay the whole batch, and must be told that it is a duplicate. So what
+//! The producer of such a batch may still replay all of it, and must be told that it is a duplicate. So what
 //! remains of it is saved under a [digest that names both](Digest::of_remains).
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{BatchId, Digest, Entry, Result, TimeSpan};
+use tallyfold_model::{BatchId, Digest, Entry, Result, Table, TimeSpan};
 
 use super::{Intake, Receipt};
 use crate::Format;
@@ -36,21 +38,29 @@ impl Original {
 }
 
 impl Intake {
-    /// Saves an Arrow stream as what remains of a batch. It is safe to repeat.
-    pub async fn save_remains(
+    /// Saves an Arrow stream with so many of the table's columns as what remains of a batch. It is safe
+    /// to repeat.
+    pub async fn restore(
         &self,
         table: &str,
         batch: &BatchId,
-        original: Original,
+        columns: usize,
+        original: Option<Original>,
         body: Bytes,
     ) -> Result<Receipt> {
         let _room = self.0.budget.admit(body.len())?;
         self.0.ledger.newest().await?;
         let table = self.0.ledger.catalog().table(table)?.clone();
         let turn = self.0.window.enter().await?;
-        let (mut parcel, _room) = self.0.packer.pack(&table, batch, Format::Arrow, &body).await?;
-        parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
-        if let Some(last) = original.last_time {
+        // Columns that were added after the batch would be filled with NULL, only to be left out again.
+        let mut narrow = Table::clone(&table);
+        narrow.spec.columns.truncate(columns.max(table.original_width()));
+        let narrow = Arc::new(narrow);
+        let (mut parcel, _room) = self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;
+        if let Some(original) = original {
+            parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
+        }
+        if let Some(last) = original.and_then(|it| it.last_time) {
             let end = TimeSpan { first: last, last };
             parcel.extent.times = Some(parcel.extent.times.map_or(end, |times| times.hull(end)));
         }

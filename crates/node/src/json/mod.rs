@@ -201,6 +201,9 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
     let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
         let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
         described["since"] = json!(loss.snapshot);
+        if loss.partition == Loss::BEFORE_RESTORE {
+            described["partition"] = Value::Null;
+        }
         described
     };
     felt.map(describe).collect()

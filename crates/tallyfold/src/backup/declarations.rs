@@ -9,9 +9,9 @@ pub fn identifier(name: &str) -> String {
 }
 
 /// Creates a table as it first was, and then alters its columns as they were altered.
-pub fn table(table: &TableManifest, name: &str) -> Vec<String> {
+pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
     let spec = &table.spec;
-    let name = identifier(name);
+    let name = identifier(temporary);
     let present = Vec::from_iter(spec.columns.iter().map(|column| column.name.clone()));
     let history = Vec::from_iter(table.former_columns.iter().chain([&present]));
     let declared = |(name, column): (&String, &Column)| {
@@ -43,10 +43,10 @@ pub fn table(table: &TableManifest, name: &str) -> Vec<String> {
         // Two columns may have swapped their names, so each goes by way of a third.
         let renamed = before.iter().zip(*after).enumerate().filter(|(_, (old, new))| old != new);
         let away = renamed.clone().map(|(at, (old, _))| {
-            format!("RENAME COLUMN {} TO restoring_column_{at}", identifier(old))
+            format!("RENAME COLUMN {} TO {temporary}_{at}", identifier(old))
         });
         let back = renamed.map(|(at, (_, new))| {
-            format!("RENAME COLUMN restoring_column_{at} TO {}", identifier(new))
+            format!("RENAME COLUMN {temporary}_{at} TO {}", identifier(new))
         });
         let added = after.iter().zip(&spec.columns).skip(before.len());
         let added = added.map(|column| format!("ADD COLUMN {}", declared(column)));
@@ -56,7 +56,6 @@ pub fn table(table: &TableManifest, name: &str) -> Vec<String> {
     statements
 }
 
-/// `kind` is `VIEW` or `MATERIALIZED VIEW`.
-pub fn view(kind: &str, view: &ViewManifest) -> String {
-    format!("CREATE {kind} {} AS {}", identifier(&view.name), view.select)
+pub fn materialized_view(view: &ViewManifest) -> String {
+    format!("CREATE MATERIALIZED VIEW {} AS {}", identifier(&view.name), view.select)
 }

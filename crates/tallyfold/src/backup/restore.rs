@@ -3,6 +3,9 @@
 //! Tables are filled under temporary names, so nobody can query half of one, and no producer's replay
 //! can overtake the batch that it repeats. Those names follow from the manifest, and saving a batch twice
 //! does no harm, so an interrupted restore is finished by running it again.
+//!
+//! While tables are given their own names, a view marks them as this restore's by listing their ids. A
+//! later run takes a name for its own work only if it finds one of those ids under it.
 
 use std::{
     cell::Cell,
@@ -21,29 +24,27 @@ use arrow::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
-    BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest,
+    BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
-use tallyfold_ingest::Original;
 use tallyfold_model::Code;
-use tallyfold_workload::{
-    client::{Client, Failure, Question},
-    gateways::Gateways,
-};
+use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
 
 use super::{
+    admin::Admin,
     declarations::{self, identifier},
-    outline,
     progress::Progress,
 };
 use crate::{
-    connect::{self, Connection},
+    connect,
+    http::{RestoredBatch, RestoredTable},
     shell::show::count,
 };
 
-const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// The batches of one file that are on their way at once. Each waits for a tick of the ledger.
 const BATCHES_AT_ONCE: usize = 16;
+const OFFSETS_AT_ONCE: usize = 256;
 /// A batch may have been sent compressed, and be too large for a request without.
 const COMPRESS_FROM_BYTES: usize = 4 << 20;
 
@@ -66,13 +67,12 @@ pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let location = Location::of_argument(&args.from)?;
     let source = location.open()?;
-    let manifest = source.read_manifest().await?.with_context(|| {
+    let stored = source.read_manifest().await?.with_context(|| {
         format!("{location}/{} is missing: no backup was completed there", Manifest::FILE)
     })?;
-    let connection = Connection::new(&args.connect);
+    let manifest = stored.manifest;
     let restore = Restore {
-        gateways: Gateways::new(connection.clients.clone()),
-        connection,
+        admin: Admin::new(&args.connect),
         source,
         id: manifest.checksum(),
         manifest,
@@ -101,8 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 struct Restore {
-    connection: Connection,
-    gateways: Gateways,
+    admin: Admin,
     source: Destination,
     manifest: Manifest,
     /// It is a part of every temporary name.
@@ -120,23 +119,17 @@ fn names_in(manifest: &Manifest) -> BTreeSet<String> {
 
 impl Restore {
     async fn run(&self) -> Result<()> {
-        let present = outline(&self.connection).await?.manifest;
-        // This view exists from when all rows are saved until all names are given.
-        let marker = format!("restored_{}", self.id);
-        let is_filled = names_in(&present).contains(&marker);
-        if !is_filled {
-            if let Some(name) = names_in(&self.manifest).intersection(&names_in(&present)).next() {
-                bail!("the cluster has a table or view {name:?} already; nothing was restored");
-            }
-            self.check_files().await?;
+        let present = self.admin.outline().await?.manifest;
+        let taken = &(&names_in(&self.manifest) & &names_in(&present)) - &self.published(&present);
+        if let Some(name) = taken.first() {
+            bail!("the cluster has a table or view {name:?} already; nothing was restored");
         }
+        let mut waiting = Vec::from_iter(&self.manifest.tables);
+        waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
+        self.check_files().await?;
         let finishing = async {
-            if !is_filled {
-                self.fill_tables(&present).await?;
-                self.execute(&format!("CREATE VIEW {marker} AS SELECT true")).await?;
-            }
-            self.publish().await?;
-            self.execute(&format!("DROP VIEW {marker}")).await
+            self.fill_tables(&waiting, &present).await?;
+            self.publish(&waiting).await
         };
         match finishing.await {
             Err(error) => {
@@ -144,6 +137,24 @@ impl Restore {
             }
             done => done,
         }
+    }
+
+    fn marker(&self) -> String {
+        format!("restored_{}", self.id)
+    }
+
+    /// The names that an earlier run has given, and that still stand for what it gave them to.
+    fn published(&self, present: &Manifest) -> BTreeSet<String> {
+        let marker = present.plain_views.iter().find(|view| view.name == self.marker());
+        let Some(marker) = marker else { return BTreeSet::new() };
+        let ids = BTreeSet::from_iter(marker.select.split([' ', '\'']));
+        let tables = present.tables.iter().filter(|table| ids.contains(&*table.id.to_string()));
+        let views = |of: &Manifest| {
+            let all = of.materialized_views.iter().chain(&of.plain_views);
+            BTreeSet::from_iter(all.map(|view| (view.name.clone(), view.select.clone())))
+        };
+        let views = (&views(present) & &views(&self.manifest)).into_iter().map(|(name, _)| name);
+        tables.map(|table| table.spec.name.clone()).chain(views).collect()
     }
 
     fn parts(&self) -> impl Iterator<Item = (&TableManifest, &Part)> {
@@ -162,7 +173,7 @@ impl Restore {
     async fn check_files(&self) -> Result<()> {
         let progress = self.progress("checking");
         let checks = stream::iter(self.parts()).map(async |(table, part)| {
-            let read = self.source.read_part(&table.spec.name, part).await;
+            let read = self.source.read_part(&table.spec.name, part.file, part.bytes).await;
             progress.advance(part.file.rows);
             read.err().map(|error| error.message)
         });
@@ -172,8 +183,8 @@ impl Restore {
         Ok(())
     }
 
-    async fn fill_tables(&self, present: &Manifest) -> Result<()> {
-        for table in &self.manifest.tables {
+    async fn fill_tables(&self, tables: &[&TableManifest], present: &Manifest) -> Result<()> {
+        for table in tables {
             let name = self.temporary_name(table);
             // An earlier run may have stopped between the statements that declare it, before any row.
             match present.tables.iter().find(|it| it.spec.name == name) {
@@ -185,24 +196,34 @@ impl Restore {
                 self.execute(&statement).await?;
             }
         }
+        for table in tables {
+            self.restore_state(table).await.with_context(|| format!("table {}", table.spec.name))?;
+        }
         let progress = self.progress("restoring");
-        let parts = stream::iter(self.parts()).map(async |(table, part)| {
+        let parts = self.parts().filter(|(table, _)| tables.iter().any(|it| it.id == table.id));
+        let parts = stream::iter(parts).map(async |(table, part)| {
             let saved = self.save_part(table, part, &progress).await;
             saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
         });
-        parts.buffer_unordered(self.jobs).try_collect::<()>().await?;
-        for table in &self.manifest.tables {
-            let name = &self.temporary_name(table);
-            let offsets = stream::iter(&table.offsets).map(async |(producer, &offset)| {
-                let advance = |client: &Client| {
-                    let client = client.clone();
-                    async move { client.advance(name, producer, 0..offset).await }
-                };
-                self.gateways.request(advance).await.outcome
-            });
-            offsets.buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
+        parts.buffer_unordered(self.jobs).try_collect().await
+    }
+
+    /// Gives a table what neither its declaration nor its batches say.
+    async fn restore_state(&self, table: &TableManifest) -> Result<()> {
+        let TableManifest { losses, offsets, .. } = table;
+        let offsets = Vec::from_iter(offsets.clone());
+        // Many offsets take several requests.
+        let mut offsets = offsets.chunks(OFFSETS_AT_ONCE);
+        let mut state = RestoredTable {
+            table: self.temporary_name(table),
+            losses: losses.clone(),
+            offsets: offsets.next().unwrap_or_default().to_vec(),
+        };
+        loop {
+            self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+            let Some(more) = offsets.next() else { return Ok(()) };
+            state.offsets = more.to_vec();
         }
-        Ok(())
     }
 
     async fn save_part(
@@ -211,12 +232,14 @@ impl Restore {
         part: &Part,
         progress: &Progress,
     ) -> Result<()> {
-        let contents = self.source.read_part(&table.spec.name, part).await?;
+        let contents = self.source.read_part(&table.spec.name, part.file, part.bytes).await?;
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
         let decoding = spawn_blocking(move || -> Result<()> {
             for batch in PartReader::new(contents)? {
                 let (record, rows) = batch?;
-                if sender.blocking_send((record, body_of(&rows)?)).is_err() {
+                let rows = as_saved(rows, first_width);
+                if sender.blocking_send((record, rows.num_columns(), body_of(&rows)?)).is_err() {
                     break;
                 }
             }
@@ -224,8 +247,8 @@ impl Restore {
         });
         let name = &self.temporary_name(table);
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task));
-        let saves = batches.map(async |(record, body): (BatchRecord, Bytes)| {
-            let saved = self.save_batch(name, &record, &body).await;
+        let saves = batches.map(async |(record, columns, body): (BatchRecord, usize, Bytes)| {
+            let saved = self.save_batch(name, &record, columns, &body).await;
             saved.with_context(|| format!("batch {}", record.batch))?;
             progress.advance(record.rows as u64);
             anyhow::Ok(())
@@ -234,24 +257,20 @@ impl Restore {
         decoding.await?
     }
 
-    async fn save_batch(&self, table: &str, record: &BatchRecord, body: &Bytes) -> Result<()> {
-        let BatchRecord { batch, original, .. } = record;
-        let tried = match original {
-            None => self.gateways.put(table, &batch.producer, batch.seq, body, BATCH_TIMEOUT).await,
-            Some(original) => {
-                let original = &as_query(original);
-                let restore = |client: &Client| {
-                    let client = client.with_timeout(BATCH_TIMEOUT);
-                    async move {
-                        client
-                            .restore(table, &batch.producer, batch.seq, original, body.clone())
-                            .await
-                    }
-                };
-                self.gateways.request(restore).await
-            }
+    async fn save_batch(
+        &self,
+        table: &str,
+        record: &BatchRecord,
+        columns: usize,
+        body: &Bytes,
+    ) -> Result<()> {
+        let BatchRecord { batch, original, .. } = record.clone();
+        let described = RestoredBatch { table: table.into(), batch, columns, original };
+        let described = &serde_json::to_string(&described)?;
+        let restore = |to: Client| async move {
+            to.with_timeout(TIMEOUT).restore(described, body.clone()).await
         };
-        match tried.outcome {
+        match self.admin.request(restore).await {
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
                 self.expired_rows.update(|rows| rows + record.rows as u64);
                 Ok(())
@@ -261,56 +280,44 @@ impl Restore {
     }
 
     /// Gives the tables their own names, and creates the views.
-    async fn publish(&self) -> Result<()> {
-        let present = names_in(&outline(&self.connection).await?.manifest);
-        for table in &self.manifest.tables {
+    async fn publish(&self, tables: &[&TableManifest]) -> Result<()> {
+        let present = self.admin.outline().await?.manifest;
+        let mut own = self.published(&present);
+        own.extend(tables.iter().map(|table| self.temporary_name(table)));
+        let ids = present.tables.iter().filter(|table| own.contains(&table.spec.name));
+        let ids = String::from_iter(ids.map(|table| format!(" {}", table.id)));
+        let marker = self.marker();
+        self.execute(&format!("CREATE OR REPLACE VIEW {marker} AS SELECT '{ids}' AS ids")).await?;
+
+        for table in tables {
             let temporary = self.temporary_name(table);
-            if present.contains(&temporary) {
-                let name = identifier(&table.spec.name);
-                self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
-            }
+            let name = identifier(&table.spec.name);
+            self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }
-        for view in self.manifest.materialized_views.iter().filter(|it| !present.contains(&it.name))
-        {
-            self.execute(&declarations::view("MATERIALIZED VIEW", view)).await?;
+        let is_missing = |view: &&ViewManifest| !own.contains(&view.name);
+        for view in self.manifest.materialized_views.iter().filter(is_missing) {
+            self.execute(&declarations::materialized_view(view)).await?;
         }
-        // A plain view may read one that was made after it, or a table that has been dropped since.
-        let mut waiting = Vec::from_iter(&self.manifest.plain_views);
-        waiting.retain(|view| !present.contains(&view.name));
-        loop {
-            let mut refused = Vec::new();
-            for &view in &waiting {
-                match self.execute(&declarations::view("VIEW", view)).await {
-                    Err(error) if is_refusal(&error) => refused.push((view, error)),
-                    outcome => outcome?,
-                }
-            }
-            if refused.len() == waiting.len() {
-                refused
-                    .iter()
-                    .for_each(|(_, error)| eprintln!("warning: a view is left out: {error:#}"));
-                return Ok(());
-            }
-            waiting = refused.into_iter().map(|(view, _)| view).collect();
+        for view in self.manifest.plain_views.iter().filter(is_missing) {
+            let made = self.admin.post("/v1/restore/view", view, TIMEOUT).await;
+            made.with_context(|| format!("view {}", view.name))?;
         }
+        self.execute(&format!("DROP VIEW {marker}")).await
     }
 
     async fn execute(&self, sql: &str) -> Result<()> {
-        let question = Question::new(sql);
-        let asked = self.connection.request(async |client| client.ask_unparsed(&question).await);
-        asked.await.map(drop).with_context(|| sql.to_owned())
+        self.admin.execute(sql).await.with_context(|| sql.to_owned())
     }
 }
 
-fn as_query(original: &Original) -> String {
-    let mut query = format!("digest_prefix={}", original.digest_prefix);
-    query.extend(original.last_time.map(|time| format!("&last_time={time}")));
-    query.extend(original.replacement.map(|hash| format!("&replacement={hash}")));
-    query
-}
-
-fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(failure @ Failure::Refused(_)) if !failure.is_retryable())
+/// The rows without the columns that were added after them, which would only take room.
+fn as_saved(mut rows: RecordBatch, first_width: usize) -> RecordBatch {
+    while rows.num_columns() > first_width
+        && rows.columns().last().is_some_and(|last| last.null_count() == last.len())
+    {
+        rows.remove_column(rows.num_columns() - 1);
+    }
+    rows
 }
 
 /// The rows as an Arrow stream.

@@ -2,7 +2,7 @@
 
 use std::{
     cell::Cell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -11,25 +11,23 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
     Destination, Location, Manifest, Outline, Part, PartReply, PartRequest, Position, StoredFile,
-    TableManifest,
+    StoredManifest, TableManifest,
 };
-use tallyfold_model::{Code, Floor, Shard, Snapshot};
-use tallyfold_workload::{
-    client::{Client, Failure},
-    gateways::Gateways,
-};
+use tallyfold_model::{Code, Shard, Snapshot};
+use tallyfold_workload::client::Failure;
 use tokio::time::sleep;
 
-use super::{outline, progress::Progress};
+use super::{admin::Admin, progress::Progress};
 use crate::{
-    connect::{self, Connection},
+    connect,
     shell::show::count,
 };
 
 /// A gateway may try three holders in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(960);
-/// An erasure or an `ALTER TABLE` ends a snapshot's backup. The next try keeps all that it did not change.
+/// An erasure, a loss or a shorter retention ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
+const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -46,20 +44,17 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
-    let connection = Connection::new(&args.connect);
-    let first = outline(&connection).await?;
+    let admin = Admin::new(&args.connect);
+    // A wrong address or token should leave no folder behind.
+    admin.outline().await?;
     if !args.to.contains("://") {
         std::fs::create_dir_all(&args.to).context(args.to.clone())?;
     }
     let location = Location::of_argument(&args.to)?;
     let destination = location.open()?;
     let previous = destination.read_manifest().await?;
-    ensure!(
-        previous.as_ref().is_none_or(|it| it.cluster == first.manifest.cluster),
-        "{location} holds a backup of another cluster, which this one would replace; name another place"
-    );
     let backup = Backup {
-        gateways: Gateways::new(connection.clients.clone()),
+        admin,
         location,
         destination,
         previous,
@@ -67,14 +62,15 @@ pub async fn run(args: Args) -> Result<()> {
         written_bytes: Cell::new(0),
     };
     let jobs = args.jobs.into();
-    let written = match backup.write_parts(first, jobs).await {
-        Err(error) if is_overtaken(&error) => backup.catch_up(&connection, error, jobs).await,
+    let written = match backup.write_parts(jobs).await {
+        Err(error) if is_overtaken(&error) => backup.catch_up(error, jobs).await,
         outcome => outcome,
     };
-    let manifest = written.map_err(|error| {
-        anyhow!("{error:#}\nRun this again to resume: finished files are kept.")
+    let manifest = written.map_err(|error| match error.is::<Failure>() {
+        true => anyhow!("{error:#}\nRun this again to resume: finished files are kept."),
+        false => error,
     })?;
-    let deleted = backup.complete(&manifest).await?;
+    let deleted = backup.destination.complete(backup.previous.as_ref(), &manifest).await?;
     backup.report(&manifest, deleted, began.elapsed());
     Ok(())
 }
@@ -85,36 +81,20 @@ fn is_overtaken(error: &anyhow::Error) -> bool {
 }
 
 struct Backup {
-    gateways: Gateways,
+    admin: Admin,
     location: Location,
     destination: Destination,
     /// The manifest that the destination had at the start.
-    previous: Option<Manifest>,
+    previous: Option<StoredManifest>,
     written_files: Cell<u64>,
     written_bytes: Cell<u64>,
 }
 
-/// What the destination has of one table.
-struct Existing {
-    /// In the order of their names.
-    files: Vec<StoredFile>,
-    /// The parts of the previous backup that nothing can have changed, by their partition and start.
-    unchanged: BTreeMap<(Shard, Position), Part>,
-}
-
 impl Backup {
     /// Goes on with a newer snapshot. Erasure waits meanwhile, since it could overtake that one too.
-    async fn catch_up(
-        &self,
-        connection: &Connection,
-        mut overtaken: anyhow::Error,
-        jobs: usize,
-    ) -> Result<Manifest> {
-        let hold = async || {
-            let post = async |client: &Client| client.post("/v1/backup/hold-erasure", &()).await;
-            // Without the hold, the backup is only more likely to be overtaken again.
-            connection.request(post).await.ok();
-        };
+    async fn catch_up(&self, mut overtaken: anyhow::Error, jobs: usize) -> Result<Manifest> {
+        // Without the hold, the backup is only more likely to be overtaken again.
+        let hold = async || _ = self.admin.post("/v1/backup/hold-erasure", &(), HOLD_TIMEOUT).await;
         let renewals = async {
             loop {
                 sleep(HOLD_RENEWAL).await;
@@ -124,7 +104,7 @@ impl Backup {
         let tries = async {
             for _ in 1..MOST_SNAPSHOTS {
                 eprintln!("{overtaken:#}; going on with a newer snapshot");
-                match self.write_parts(outline(connection).await?, jobs).await {
+                match self.write_parts(jobs).await {
                     Err(error) if is_overtaken(&error) => overtaken = error,
                     outcome => return outcome,
                 }
@@ -138,8 +118,10 @@ impl Backup {
         }
     }
 
-    async fn write_parts(&self, outline: Outline, jobs: usize) -> Result<Manifest> {
-        let Outline { mut manifest, shards } = outline;
+    /// Backs up the newest snapshot, and gives its manifest.
+    async fn write_parts(&self, jobs: usize) -> Result<Manifest> {
+        let Outline { mut manifest, shards } = self.admin.outline().await?;
+        manifest.generation = self.generation_after_previous(&manifest)?;
         let mut tables = BTreeMap::new();
         for table in &manifest.tables {
             tables.insert(table.id, (table, self.existing(table, manifest.snapshot).await?));
@@ -154,6 +136,7 @@ impl Backup {
                 shard: size.shard,
                 after: Position::default(),
                 existing: Vec::new(),
+                generation: manifest.generation,
             };
             let parts = self.write_shard(request, existing, &progress).await;
             let parts = parts.with_context(|| format!("table {}", table.spec.name))?;
@@ -169,40 +152,46 @@ impl Backup {
         Ok(manifest)
     }
 
-    async fn existing(&self, table: &TableManifest, snapshot: Snapshot) -> Result<Existing> {
-        let before = self.previous.iter().flat_map(|it| &it.tables).find(|it| it.id == table.id);
-        let listed = before.iter().flat_map(|before| &before.parts);
-        let listed = BTreeMap::from_iter(listed.map(|part| (part.file, part)));
-        let mut files = self.destination.list_parts(&table.spec.name).await?;
-        // A file whose size has changed is damaged, and is written again.
-        files.retain(|file| {
-            file.name.through.snapshot <= snapshot
-                && listed.get(&file.name).is_none_or(|part| part.bytes == file.bytes)
-        });
-        let is_unchanged = |part: &&&Part| {
-            before.is_some_and(|before| before.revised == table.revised)
-                && part.first_end.is_none_or(|end| table.floor <= Floor(end))
-        };
-        let unchanged = files.iter().filter_map(|file| listed.get(&file.name)).filter(is_unchanged);
-        let place =
-            |part: &Part| (Shard { table: table.id, partition: part.file.partition }, part.after);
-        let unchanged = unchanged.map(|&part| (place(part), part.clone())).collect();
-        Ok(Existing { files, unchanged })
+    /// Fails if the previous backup may have rows that this cluster has never had, or has lost.
+    fn generation_after_previous(&self, manifest: &Manifest) -> Result<u64> {
+        let Some(StoredManifest { manifest: previous, .. }) = &self.previous else { return Ok(1) };
+        let location = &self.location;
+        ensure!(
+            previous.cluster == manifest.cluster,
+            "{location} holds a backup of another cluster, which this one would replace; name another place"
+        );
+        ensure!(
+            previous.snapshot <= manifest.snapshot,
+            "{location} holds snapshot {}, and the cluster has gone back to {}; name another place",
+            previous.snapshot,
+            manifest.snapshot
+        );
+        Ok(previous.generation + 1)
+    }
+
+    /// What the destination has of one table, in the order of the names.
+    async fn existing(&self, table: &TableManifest, snapshot: Snapshot) -> Result<Vec<StoredFile>> {
+        let name = &table.spec.name;
+        let before = self.previous.iter().flat_map(|it| &it.manifest.tables);
+        let listed = before.filter(|it| it.spec.name == *name).flat_map(|it| &it.parts);
+        let listed = BTreeSet::from_iter(listed.map(|part| part.file));
+        let mut files = self.destination.list_parts(name).await?;
+        files.retain(|file| file.name.through.snapshot <= snapshot);
+        files.iter_mut().for_each(|file| file.is_listed = listed.contains(&file.name));
+        Ok(files)
     }
 
     async fn write_shard(
         &self,
         mut request: PartRequest,
-        existing: &Existing,
+        existing: &[StoredFile],
         progress: &Progress,
     ) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         loop {
-            request.existing = existing.next_files(request.shard, request.after).to_vec();
-            let reply = match existing.unchanged.get(&(request.shard, request.after)) {
-                Some(part) => PartReply::Kept(part.clone()),
-                None => self.ask(&request).await?,
-            };
+            request.existing = next_files(existing, request.shard, request.after).to_vec();
+            let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
+            let reply = serde_json::from_slice(&reply)?;
             if let PartReply::Written(part) = &reply {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
@@ -216,29 +205,6 @@ impl Backup {
                 }
             };
         }
-    }
-
-    async fn ask(&self, request: &PartRequest) -> Result<PartReply> {
-        let tried = self.gateways.request(|client| {
-            let client = client.with_timeout(PART_TIMEOUT);
-            async move { client.post("/v1/backup/parts", request).await }
-        });
-        Ok(serde_json::from_slice(&tried.await.outcome?)?)
-    }
-
-    /// Puts the new manifest in the place of the old, and says how many files that made needless.
-    async fn complete(&self, manifest: &Manifest) -> Result<usize> {
-        let checksum = |manifest: &Option<Manifest>| manifest.as_ref().map(Manifest::checksum);
-        ensure!(
-            checksum(&self.destination.read_manifest().await?) == checksum(&self.previous),
-            "another backup to {} has finished meanwhile; run this one again",
-            self.location
-        );
-        let unshared =
-            "a file that a worker has written is not here; do they all share this place?";
-        self.destination.check_sizes(manifest).await.context(unshared)?;
-        self.destination.write_manifest(manifest).await?;
-        Ok(self.destination.delete_unlisted(manifest).await?)
     }
 
     fn report(&self, manifest: &Manifest, deleted: usize, elapsed: Duration) {
@@ -259,13 +225,10 @@ impl Backup {
     }
 }
 
-impl Existing {
-    /// The shard's files that end soonest after a position.
-    fn next_files(&self, shard: Shard, after: Position) -> &[StoredFile] {
-        let end = |file: &StoredFile| (file.name.partition, file.name.through);
-        let later =
-            &self.files[self.files.partition_point(|it| end(it) <= (shard.partition, after))..];
-        let first = later.chunk_by(|one, next| end(one) == end(next)).next();
-        first.filter(|files| files[0].name.partition == shard.partition).unwrap_or_default()
-    }
+/// The shard's files that end soonest after a position.
+fn next_files(files: &[StoredFile], shard: Shard, after: Position) -> &[StoredFile] {
+    let end = |file: &StoredFile| (file.name.partition, file.name.through);
+    let later = &files[files.partition_point(|it| end(it) <= (shard.partition, after))..];
+    let first = later.chunk_by(|one, next| end(one) == end(next)).next();
+    first.filter(|files| files[0].name.partition == shard.partition).unwrap_or_default()
 }

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use axum::{
     Json,
-    extract::{Path, Query, Request, State},
+    extract::{Query, Request, State},
 };
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyfold_backup::{Outline, PartReply};
+use tallyfold_backup::{LostRows, Outline, PartReply};
 use tallyfold_ingest::{Original, Receipt};
-use tallyfold_model::{BatchId, Error};
+use tallyfold_model::{BatchId, Code, Error};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
@@ -30,15 +32,59 @@ pub async fn hold_erasure(State(app): Shared) -> Reply<Json<Value>> {
     Ok(Json(json!({})))
 }
 
+/// A batch of a backup. No name is in a path, where `..` would be folded away.
+#[derive(Serialize, Deserialize)]
+pub struct RestoredBatch {
+    pub table: String,
+    pub batch: BatchId,
+    /// How many of the table's columns the body has.
+    pub columns: usize,
+    /// Present if the batch has lost rows.
+    pub original: Option<Original>,
+}
+
+#[derive(Deserialize)]
+pub struct Described {
+    /// The JSON of a [`RestoredBatch`].
+    batch: String,
+}
+
+/// What a backup has of a table besides its declaration and its batches.
+#[derive(Serialize, Deserialize)]
+pub struct RestoredTable {
+    pub table: String,
+    pub losses: Vec<LostRows>,
+    pub offsets: Vec<(String, u64)>,
+}
+
+pub async fn restore_table(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let RestoredTable { table, losses, offsets } = app.uploads.json(request).await?;
+    let front = app.node.front()?;
+    let restoring = async {
+        front.backups.restore_losses(&table, losses).await?;
+        let advance = |(producer, offset)| front.advance(&table, producer, 0..offset);
+        try_join_all(offsets.into_iter().map(advance)).await
+    };
+    within(TIMEOUT, Error::NO_LEDGER, restoring).await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn restore_view(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let restoring = app.node.front()?.backups.restore_view(app.uploads.json(request).await?);
+    within(TIMEOUT, Error::NO_LEDGER, restoring).await?;
+    Ok(Json(json!({})))
+}
+
 pub async fn restore_batch(
     State(app): Shared,
-    Path((table, producer, seq)): Path<(String, String, u64)>,
-    Query(original): Query<Original>,
+    Query(described): Query<Described>,
     request: Request,
 ) -> Reply<Json<Value>> {
-    let upload = app.uploads.batch(request).await?;
-    let batch = BatchId { producer, seq };
-    let restoring = app.node.front()?.restore(&table, &batch, original, upload.bytes.clone());
+    let upload = app.restored_uploads.batch(request).await?;
+    let RestoredBatch { table, batch, columns, original } = serde_json::from_str(&described.batch)
+        .map_err(|why| Error::new(Code::BadRequest, format!("batch: {why}")))?;
+    let restoring =
+        app.node.front()?.restore(&table, &batch, columns, original, upload.bytes.clone());
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", restoring).await?;
     Ok(Json(json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate})))

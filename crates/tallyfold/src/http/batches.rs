@@ -136,6 +136,8 @@ pub async fn list(
 #[serde(deny_unknown_fields)]
 pub struct AsOf {
     snapshot: Option<Snapshot>,
+    /// It takes the place of the one in the path.
+    producer: Option<String>,
 }
 
 pub async fn fetch(
@@ -144,7 +146,7 @@ pub async fn fetch(
     Query(as_of): Query<AsOf>,
     headers: HeaderMap,
 ) -> Reply {
-    let batch = BatchId { producer: name.producer, seq: name.seq };
+    let batch = BatchId { producer: as_of.producer.unwrap_or(name.producer), seq: name.seq };
     let fetching = app.node.front()?.fetcher.fetch(&name.table, &batch, as_of.snapshot);
     let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
     let (content_type, write): (_, fn(&_) -> _) = match text(&headers, header::ACCEPT) {

@@ -31,6 +31,7 @@ use tallyfold_node::Node;
 use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
 
+pub use backup::{RestoredBatch, RestoredTable};
 pub use cluster::Identity;
 pub use metrics::exposition;
 pub use server::Server;
@@ -47,6 +48,8 @@ struct App {
     guard: Guard,
     is_only_for_this_machine: bool,
     uploads: Uploads,
+    /// A batch that came as terse text, or from an `INSERT`, is larger as Arrow than a new one may be.
+    restored_uploads: Uploads,
     metrics: Metrics,
 }
 
@@ -61,9 +64,10 @@ pub fn router(
     guard: Guard,
 ) -> Router {
     let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes());
+    let restored_uploads = Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net, sandboxes);
-    let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, metrics });
+    let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, restored_uploads, metrics });
     Router::new()
         .route("/", get(console::page))
         .route("/console/{*file}", get(console::file))
@@ -84,7 +88,9 @@ pub fn router(
         .route("/v1/backup", get(backup::outline))
         .route("/v1/backup/parts", post(backup::write_part))
         .route("/v1/backup/hold-erasure", post(backup::hold_erasure))
-        .route("/v1/restore/{table}/{producer}/{seq}", put(backup::restore_batch))
+        .route("/v1/restore/batch", put(backup::restore_batch))
+        .route("/v1/restore/table", post(backup::restore_table))
+        .route("/v1/restore/view", post(backup::restore_view))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/cluster/set-time", post(cluster::set_time))

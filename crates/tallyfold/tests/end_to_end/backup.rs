@@ -1,5 +1,7 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
+mod mishaps;
+
 use std::{
     collections::BTreeSet,
     fs,
@@ -208,12 +210,14 @@ async fn only_an_administrator_may_back_up_or_restore() {
     cluster.ask("CREATE TABLE t (n INT)").await;
     let token = cluster.token("create ann --rights read,write,remove");
     let ann = cluster.bearer(0, Some(&token));
-    let outcomes: [Result<(), Failure>; 4] = [
+    let outcomes: [Result<(), Failure>; 6] = [
         ann.get("/v1/backup").await.map(drop),
         ann.post("/v1/backup/parts", &json!({})).await.map(drop),
         ann.post("/v1/backup/hold-erasure", &()).await.map(drop),
-        ann.restore("t", "p", 0, "digest_prefix=0", Default::default()).await.map(drop),
+        ann.restore("{}", Default::default()).await.map(drop),
+        ann.post("/v1/restore/table", &json!({})).await.map(drop),
+        ann.post("/v1/restore/view", &json!({})).await.map(drop),
     ];
-    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 4]);
+    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 6]);
     assert!(cluster.client(0).get("/v1/backup").await.is_ok());
 }

@@ -1,0 +1,95 @@
+//! The requests of a backup and a restore, which only an administrator may make.
+//!
+//! Some take minutes, so a timeout cannot tell a frozen gateway from a busy one. A gateway is therefore
+//! asked for its health while it works, and left for another once it is silent.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde::Serialize;
+use tallyfold_backup::Outline;
+use tallyfold_workload::{
+    client::{Client, Failure, Question},
+    gateways::Gateways,
+};
+use tokio::time::sleep;
+
+use crate::connect::{self, Connection};
+
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Admin {
+    connection: Connection,
+    gateways: Gateways,
+}
+
+impl Admin {
+    pub fn new(args: &connect::Args) -> Self {
+        let connection = Connection::new(args);
+        Self { gateways: Gateways::new(connection.clients.clone()), connection }
+    }
+
+    /// What the cluster holds now.
+    pub async fn outline(&self) -> Result<Outline> {
+        let get = async |to: &Client| watched(to, to.get("/v1/backup")).await;
+        Ok(serde_json::from_slice(&self.connection.request(get).await?)?)
+    }
+
+    /// Runs a statement, at most once.
+    pub async fn execute(&self, sql: &str) -> Result<()> {
+        let question = Question::new(sql);
+        let ask = async |to: &Client| watched(to, to.ask_unparsed(&question)).await;
+        self.connection.request_once(ask).await.map(drop)
+    }
+
+    /// Posts what is safe to repeat.
+    pub async fn post(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<Bytes, Failure> {
+        self.request(|to| async move { to.with_timeout(timeout).post(path, body).await }).await
+    }
+
+    /// Makes a request that is safe to repeat, at one gateway after another.
+    pub async fn request<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn(Client) -> Attempt,
+    ) -> Result<T, Failure> {
+        let attempt = |client: &Client| {
+            let client = client.clone();
+            let work = attempt(client.clone());
+            async move { watched(&client, work).await }
+        };
+        let tried = self.gateways.request(attempt).await;
+        match tried.outcome {
+            // The first try has used up all the patience by working.
+            Err(failure) if failure.is_retryable() && tried.retries == 0 => {
+                self.gateways.request(attempt).await.outcome
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+async fn watched<T>(
+    gateway: &Client,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let silence = async {
+        loop {
+            sleep(PROBE_EVERY).await;
+            let probe = gateway.with_timeout(PROBE_TIMEOUT);
+            if let Err(silence @ Failure::Unanswered(_)) = probe.get("/healthz").await {
+                return silence;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        silence = silence => Err(silence),
+    }
+}

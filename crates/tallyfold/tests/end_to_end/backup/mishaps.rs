@@ -1,0 +1,256 @@
+//! Backups and restores that meet what they did not expect.
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tallyfold_workload::client::{Format, Question};
+use tempfile::TempDir;
+
+use super::{back_up, files, restore, run};
+use crate::{
+    harness::{Cluster, eventually, raw, signal, text},
+    relay::relay,
+};
+
+/// The table `t` with the rows 1, 2 and 3 in the batch `p/1`, and a place for its backup.
+async fn small(nodes: usize, settings: &[&str]) -> (Cluster, TempDir) {
+    let cluster = Cluster::with_settings(nodes, settings);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    cluster.put(0, 1, "n\n1\n2\n3\n").await.unwrap();
+    (cluster, TempDir::new().unwrap())
+}
+
+async fn drop_and_restore(cluster: &Cluster, folder: &Path) {
+    cluster.ask("DROP TABLE t").await;
+    restore(cluster, folder).unwrap();
+}
+
+fn succeeds(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output.stderr));
+}
+
+/// Stops the only node, changes its folder, and starts it again.
+fn while_stopped(cluster: &Cluster, change: impl FnOnce(&Path)) {
+    let node = cluster.node(0);
+    signal(node.pid, Signal::SIGKILL);
+    eventually("the node has stopped", || !crate::harness::is_listening(node.http));
+    change(&cluster.local.dir().join(&node.id).join("data"));
+    succeeds(cluster.command(&["cluster", "start", "--node", &node.id, "--dir"]).arg(cluster.local.dir()));
+}
+
+#[tokio::test]
+async fn a_cluster_that_went_back_keeps_no_file_of_its_other_history() {
+    let (cluster, folder) = small(1, &[]).await;
+    let image = cluster.local.dir().join("image");
+    while_stopped(&cluster, |data| succeeds(Command::new("cp").arg("-a").arg(data).arg(&image)));
+    for seq in 2..6 {
+        cluster.put(0, seq, "n\n1000\n").await.unwrap();
+    }
+    back_up(&cluster, folder.path());
+    while_stopped(&cluster, |data| {
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(&image, data).unwrap();
+    });
+    for seq in 2..42 {
+        cluster.put(0, seq, "n\n10\n").await.unwrap();
+    }
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT count(*), max(n) FROM t").await, json!([[43, 10]]));
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_written_again() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    let file = files(folder.path()).pop_first().unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[20] ^= 1;
+    fs::write(file, bytes).unwrap();
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+}
+
+#[tokio::test]
+async fn a_file_is_not_kept_for_another_table_with_other_remains_of_the_same_batch() {
+    let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE TABLE spare (n BIGINT)").await;
+    cluster.client(0).put("spare", "p", 1, Format::Csv, "n\n1\n2\n3\n".into()).await.unwrap();
+    // The file of the later batch lies past the earlier one.
+    cluster.ask("ALTER TABLE t RENAME TO earlier").await;
+    cluster.ask("ALTER TABLE spare RENAME TO t").await;
+    cluster.ask("DELETE FROM t WHERE n = 1").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t").await;
+    cluster.ask("ALTER TABLE earlier RENAME TO t").await;
+    cluster.ask("DELETE FROM t WHERE n = 2").await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [3]]));
+}
+
+#[tokio::test]
+async fn a_manifest_is_replaced_by_one_backup_at_a_time_and_none_adopts_what_another_deletes() {
+    let (cluster, folder) = small(1, &[]).await;
+    let folder = folder.path();
+    back_up(&cluster, folder);
+    let first = files(folder);
+    let manifest = fs::read(folder.join("manifest.json")).unwrap();
+
+    cluster.put(0, 2, "n\n4\n").await.unwrap();
+    let lock = fs::File::create(folder.join("manifest.lock")).unwrap();
+    lock.lock().unwrap();
+    let mut waiting = cluster.command(&["backup", "--to"]).arg(folder).spawn().unwrap();
+    eventually("the new file is written", || {
+        let is_finished = |file: &&std::path::PathBuf| file.extension().unwrap() == "parquet";
+        files(folder).iter().filter(is_finished).count() > first.len()
+    });
+    let doomed = files(folder).difference(&first).next().unwrap().clone();
+    let doomed_bytes = fs::read(&doomed).unwrap();
+    assert_eq!(fs::read(folder.join("manifest.json")).unwrap(), manifest);
+    drop(lock);
+    assert!(waiting.wait().unwrap().success());
+
+    // A backup that stalls before it deletes a file leaves it lying there, unlisted.
+    cluster.ask("ALTER TABLE t RENAME n TO m").await;
+    back_up(&cluster, folder);
+    fs::write(&doomed, doomed_bytes).unwrap();
+    cluster.ask("ALTER TABLE t RENAME m TO n").await;
+    back_up(&cluster, folder);
+    fs::remove_file(doomed).ok();
+    drop_and_restore(&cluster, folder).await;
+}
+
+#[tokio::test]
+async fn a_backup_outlasts_any_number_of_alterations() {
+    let (cluster, folder) = small(1, &[]).await;
+    let gateway = cluster.node(0).http;
+    let mut names = (0..).map(|n| format!("c{n}"));
+    let url = relay(gateway, move |request| {
+        if request.starts_with("GET /v1/backup ") {
+            let sql = json!({"sql": format!("ALTER TABLE t ADD COLUMN {} INT", names.next().unwrap())});
+            let sql = sql.to_string();
+            let length = sql.len();
+            let head = format!("POST /v1/query HTTP/1.1\r\nhost: localhost\r\ncontent-length: {length}");
+            assert_eq!(raw(gateway, &format!("{head}\r\n\r\n{sql}"), false).0, 200);
+        }
+        true
+    });
+    succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT count(n) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_backup_leaves_a_gateway_that_freezes() {
+    let (cluster, folder) = small(1, &[]).await;
+    let gateway = cluster.node(0).http;
+    let mut is_frozen = false;
+    let frozen = relay(gateway, move |request| {
+        is_frozen |= request.starts_with("POST /v1/backup/parts");
+        while is_frozen {
+            std::thread::park();
+        }
+        true
+    });
+    let urls = format!("{frozen},{gateway}");
+    let mut backup = cluster.command(&["backup", "--url", &urls, "--to"]);
+    let mut backup = backup.arg(folder.path()).spawn().unwrap();
+    eventually("the backup has ended", || backup.try_wait().unwrap().is_some());
+    assert!(backup.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_restored_table_names_its_losses() {
+    let (cluster, folder) = small(1, &[]).await;
+    while_stopped(&cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
+    let give_up = ["cluster", "give-up", "--table", "t", "--confirm", "1"];
+    eventually("the batch is given up", || cluster.run(&give_up, b"").status.success());
+    cluster.put(0, 2, "n\n4\n").await.unwrap();
+    for _generation in 0..2 {
+        back_up(&cluster, folder.path());
+        drop_and_restore(&cluster, folder.path()).await;
+        let answer = cluster.ask("SELECT count(*) FROM t").await;
+        assert_eq!(answer.rows, [[json!(1)]]);
+        assert_eq!(Vec::from_iter(answer.given_up.iter().map(|it| &it["rows"])), [&json!(3)]);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_is_restored_whatever_it_has_grown_to() {
+    let (cluster, folder) = small(1, &["max_batch_bytes=1048576", "memory_bytes=1073741824"]).await;
+    cluster.put(0, 2, &format!("n\n{}", "7\n".repeat(300_000))).await.unwrap();
+    let columns = Vec::from_iter((0..50).map(|n| format!("ADD COLUMN c{n} DECIMAL(12,3)")));
+    cluster.ask(&format!("ALTER TABLE t {}", columns.join(", "))).await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[300_003]]));
+}
+
+#[tokio::test]
+async fn a_producer_that_a_url_would_fold_away_is_restored_and_verified() {
+    let (cluster, folder) = small(1, &[]).await;
+    let request = "PUT /v1/tables/t/batches/%2E%2E/1?from_offset=0 HTTP/1.1\r\nhost: localhost\r\n\
+        content-type: text/csv\r\ncontent-length: 4\r\n\r\nn\n4\n";
+    assert_eq!(raw(cluster.node(0).http, request, false).0, 200);
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.client(0).offsets("t", Some("..")).await.unwrap()[0].offset, 1);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[4]]));
+    succeeds(&mut cluster.command(&["verify", "SELECT count(*) FROM t"]));
+}
+
+#[tokio::test]
+async fn a_view_is_restored_though_its_table_is_absent() {
+    let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE VIEW total AS SELECT count(*) FROM t").await;
+    cluster.ask("DROP TABLE t").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP VIEW total").await;
+    restore(&cluster, folder.path()).unwrap();
+    cluster.ask("UNDROP TABLE t").await;
+    assert_eq!(cluster.rows("SELECT * FROM total").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_takes_only_its_own_tables_for_restored() {
+    let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP VIEW total").await;
+    let url = relay(cluster.node(0).http, |request| !request.contains("CREATE MATERIALIZED"));
+    let interrupted = || {
+        let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
+        assert!(!command.arg(folder.path()).output().unwrap().status.success());
+    };
+    let forget = async || {
+        cluster.client(0).ask(&Question::new("DROP VIEW total")).await.ok();
+        cluster.ask("DROP TABLE t").await;
+    };
+    forget().await;
+    interrupted();
+    restore(&cluster, folder.path()).unwrap();
+
+    forget().await;
+    interrupted();
+    forget().await;
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    assert!(run(&cluster, ["restore", "--from"], folder.path()).unwrap_err().contains("already"));
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT * FROM total").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_backup_of_the_first_format_is_restored() {
+    let cluster = Cluster::start(1);
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup/format-1");
+    restore(&cluster, &folder).unwrap();
+    assert_eq!(cluster.rows("SELECT * FROM quoted ORDER BY 1").await, json!([[1, "a \" b"], [3, "a \" b"]]));
+    assert!(cluster.put(0, 1, "n\n1\n2\n3\n").await.unwrap().duplicate);
+}
