@@ -44,6 +44,22 @@ impl Table {
         }
     }
 
+    /// A text that stays the same for as long as its name and those of its columns mean what they do.
+    pub fn version(&self) -> String {
+        let renames = self.history.alterations.iter().filter(|it| !it.former_names.is_empty());
+        format!("{}.{}", self.id, renames.count())
+    }
+
+    /// Fails if a client has read its rows by another [version](Self::version) than the present one.
+    pub fn require_version(&self, version: Option<&str>) -> Result<()> {
+        if version.is_none_or(|version| version == self.version()) {
+            return Ok(());
+        }
+        let name = &self.spec.name;
+        let message = format!("{name:?} is another table by now, or a column has been renamed");
+        Err(Error::new(Code::BadRow, message))
+    }
+
     /// Whether clients can see it now.
     pub fn is_visible(&self) -> bool {
         self.history.hidden.is_none()

@@ -10,7 +10,7 @@ use tallyfold_host::Host;
 use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
-    BatchId, Catalog, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
@@ -54,6 +54,12 @@ pub struct Listed {
     pub snapshot: Snapshot,
     /// Where it lives.
     pub partition: PartitionId,
+    /// The hash of its rows.
+    #[serde(skip)]
+    pub digest: Digest,
+    /// Whether it had been retracted or truncated by the snapshot, which leaves its identity taken.
+    #[serde(skip)]
+    pub is_removed: bool,
 }
 
 impl Front {
@@ -65,7 +71,6 @@ impl Front {
 
     /// A table's batches in `(after, snapshot]`, in pages, partition by partition; and that
     /// snapshot, which by default is the newest. The list is whole only if no page is an error.
-    /// It leaves out the batches that were retracted or truncated by that snapshot.
     pub async fn list(
         &self,
         table: &str,
@@ -113,7 +118,9 @@ impl Front {
         }
         self.check_retained(shard.table, span)?;
         let end = entries.last().map(|entry| entry.snapshot);
-        let listed = entries.into_iter().filter(|entry| !removed.has(entry)).map(|entry| Listed {
+        let listed = entries.into_iter().map(|entry| Listed {
+            is_removed: removed.has(&entry),
+            digest: entry.digest,
             producer: entry.batch.producer,
             seq: entry.batch.seq,
             rows: entry.rows,

@@ -75,8 +75,25 @@ impl Connection {
     }
 }
 
-/// As much of a table's declaration as checking rows needs.
-pub fn spec_of(table: &Table) -> Result<TableSpec> {
+/// What a tool knows of a table whose rows it reads by itself.
+#[derive(PartialEq)]
+pub struct KnownTable {
+    /// As much of its declaration as checking rows needs.
+    pub spec: TableSpec,
+    /// Each batch names it, so that none is saved under columns for which it was not read.
+    pub version: String,
+    /// Whether its batches could ever expire.
+    pub has_times: bool,
+}
+
+impl KnownTable {
+    pub fn of(table: &Table) -> Result<Self> {
+        let version = table.version.clone();
+        Ok(Self { spec: spec_of(table)?, version, has_times: table.time_column.is_some() })
+    }
+}
+
+fn spec_of(table: &Table) -> Result<TableSpec> {
     let column = |TableColumn { name, sql_type, nullable }: &TableColumn| {
         let column_type = type_named(sql_type);
         let column_type = column_type.with_context(|| format!("unknown type {sql_type}"))?;

@@ -29,6 +29,7 @@ pub struct Client {
     http: reqwest::Client,
     url: String,
     timeout: Option<Duration>,
+    table_version: Option<String>,
 }
 
 impl Client {
@@ -38,12 +39,17 @@ impl Client {
     }
 
     pub(crate) fn over(http: reqwest::Client, url: String) -> Self {
-        Self { http, url, timeout: None }
+        Self { http, url, timeout: None, table_version: None }
     }
 
     /// The same client, giving up on each request after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: Some(timeout), ..self.clone() }
+    }
+
+    /// The same client, whose batches are saved only in a table of this [version](Table::version).
+    pub fn for_version(&self, version: &str) -> Self {
+        Self { table_version: Some(version.into()), ..self.clone() }
     }
 
     /// Where requests go.
@@ -97,8 +103,20 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Saved, Failure> {
+        self.replace_other(table, (producer, seq), (producer, replaced), format, body).await
+    }
+
+    /// Saves a batch in the place of any other. Each is named by its producer and seq.
+    pub async fn replace_other(
+        &self,
+        table: &str,
+        (producer, seq): (&str, u64),
+        (other, replaced): (&str, u64),
+        format: Format,
+        body: Bytes,
+    ) -> Result<Saved, Failure> {
         let path = batch_path(table, producer, seq);
-        self.save(&format!("{path}?replaces={}/{replaced}", escaped(producer)), format, body).await
+        self.save(&format!("{path}?replaces={}/{replaced}", escaped(other)), format, body).await
     }
 
     /// Retracts a batch, and gives the first snapshot that does without it.
@@ -145,7 +163,9 @@ impl Client {
     }
 
     async fn save(&self, path: &str, format: Format, body: Bytes) -> Result<Saved, Failure> {
-        let url = format!("{}{path}", self.url);
+        let joint = if path.contains('?') { '&' } else { '?' };
+        let version = self.table_version.as_ref().map(|it| format!("{joint}table_version={it}"));
+        let url = format!("{}{path}{}", self.url, version.unwrap_or_default());
         let request = self.http.put(url).header("content-type", format.content_type()).body(body);
         let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
         let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
@@ -194,12 +214,17 @@ impl Client {
         struct Catalog {
             tables: Vec<Table>,
         }
-        parse(&self.get("/v1/tables").await?).map(|catalog: Catalog| catalog.tables)
+        parse(&self.get("/v1/tables?versions=true").await?).map(|catalog: Catalog| catalog.tables)
     }
 
     /// The batches of the newest snapshot.
     pub async fn all_batches(&self, table: &str) -> Result<Vec<Listed>, Failure> {
         self.list(table, "").await
+    }
+
+    /// The batches whose identities are taken, also if they have been removed.
+    pub async fn identities(&self, table: &str) -> Result<Vec<Identity>, Failure> {
+        self.list(table, "?identities=true").await
     }
 
     /// The batches first held by the snapshots in `(after, snapshot]`.
@@ -212,7 +237,7 @@ impl Client {
         self.list(table, &format!("?snapshot={snapshot}&after={after}")).await
     }
 
-    async fn list(&self, table: &str, query: &str) -> Result<Vec<Listed>, Failure> {
+    async fn list<T: DeserializeOwned>(&self, table: &str, query: &str) -> Result<Vec<T>, Failure> {
         let lines = self.get(&format!("/v1/tables/{}/batches{query}", escaped(table))).await?;
         lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(parse).collect()
     }
@@ -502,6 +527,9 @@ pub struct Stats {
 pub struct Table {
     /// Its name.
     pub name: String,
+    /// It changes when the name passes to another table, or a column is renamed.
+    #[serde(default)]
+    pub version: String,
     /// Its columns, in order.
     pub columns: Vec<TableColumn>,
     /// The name of its column of times.
@@ -546,6 +574,18 @@ pub struct Listed {
     pub snapshot: u64,
     /// Where it lives.
     pub partition: u64,
+}
+
+/// A batch whose identity is taken.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Identity {
+    /// What any listing says of it.
+    #[serde(flatten)]
+    pub listed: Listed,
+    /// The hash of its rows, in hexadecimal.
+    pub digest: String,
+    /// Whether it has been retracted, replaced or truncated.
+    pub removed: bool,
 }
 
 /// How far a producer has come in the log that it copies from.

@@ -154,6 +154,19 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
+        self.save_in_version(table, None, batch, clause, format, body).await
+    }
+
+    /// The same, and only if the table has this [version](Table::version).
+    pub async fn save_in_version(
+        &self,
+        table: &str,
+        version: Option<&str>,
+        batch: BatchId,
+        clause: Option<&Clause>,
+        format: Format,
+        body: Bytes,
+    ) -> Result<Receipt> {
         let Shared { config, ledger, budget, backlog, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
@@ -170,7 +183,7 @@ impl Intake {
         let _admitted = backlog.admit().ok_or_else(behind)?;
         tokio::select! {
             biased;
-            verdict = self.decide(table, batch, clause, format, body) => verdict,
+            verdict = self.decide(table, version, batch, clause, format, body) => verdict,
             error = ledger.cut_off() => Err(error),
         }
     }
@@ -178,13 +191,17 @@ impl Intake {
     async fn decide(
         &self,
         table: &str,
+        version: Option<&str>,
         batch: BatchId,
         clause: Option<&Clause>,
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
         let ledger = &self.0.ledger;
-        let look_up = || ledger.catalog().table(table).cloned();
+        let look_up = || {
+            let table = ledger.catalog().table(table)?.clone();
+            table.require_version(version).map(|()| table)
+        };
         let mut known = look_up();
         let mut is_newest = false;
         loop {

@@ -44,6 +44,7 @@ pub struct RestoredBatch {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Described {
     /// The JSON of a [`RestoredBatch`].
     batch: String,

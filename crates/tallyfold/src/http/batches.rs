@@ -40,11 +40,12 @@ pub struct Conditions {
     from_offset: Option<u64>,
     /// `{producer}/{seq}`.
     replaces: Option<String>,
+    table_version: Option<String>,
 }
 
 impl Conditions {
-    fn clause(self, rights: &Rights) -> Reply<Option<Clause>> {
-        let Some(replaced) = self.replaces else {
+    fn clause(&self, rights: &Rights) -> Reply<Option<Clause>> {
+        let Some(replaced) = &self.replaces else {
             return Ok(self.from_offset.map(Clause::FromOffset));
         };
         rights.require(Right::Remove)?;
@@ -72,15 +73,15 @@ pub async fn save(
         let conditions =
             conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
         let clause = conditions.0.clause(&rights)?;
-        Ok((app.node.intake()?, name.0, clause, format(request.headers())?))
+        Ok((app.node.intake()?, name.0, conditions.0.table_version, clause, format(request.headers())?))
     };
-    let (intake, Name { table, producer, seq }, clause, format) = match understood() {
+    let (intake, Name { table, producer, seq }, version, clause, format) = match understood() {
         Ok(understood) => understood,
         Err(why) => return Err(body::decline(request, why).await),
     };
     let upload = app.uploads.batch(request).await?;
     let batch = BatchId { producer: producer.clone(), seq };
-    let saving = intake.save_with(&table, batch, clause.as_ref(), format, upload.bytes.clone());
+    let saving = intake.save_in_version(&table, version.as_deref(), batch, clause.as_ref(), format, upload.bytes.clone());
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
     let home = intake.home_url(&table, &producer).await;
@@ -117,17 +118,32 @@ pub struct Range {
     snapshot: Option<Snapshot>,
     #[serde(default)]
     after: Snapshot,
+    /// Whether to list removed batches too, and to give each batch's digest.
+    #[serde(default)]
+    identities: bool,
 }
 
 pub async fn list(
     State(app): Shared,
+    Extension(rights): Extension<Rights>,
     Path(table): Path<String>,
     Query(range): Query<Range>,
 ) -> Reply {
+    // A digest confirms a guess at a batch's rows, as only a replay does otherwise.
+    if range.identities {
+        rights.require(Right::Write)?;
+    }
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);
     let (snapshot, pages) = within(TIMEOUT, Error::NO_LEDGER, listing).await?;
-    let line = |batch: &Listed| format!("{}\n", json!(batch));
-    let lines = pages.map_ok(move |page| page.iter().map(line).collect::<String>().into());
+    let line = move |batch: &Listed| {
+        let mut line = json!(batch);
+        if range.identities {
+            line["digest"] = hex::encode(batch.digest.0).into();
+            line["removed"] = batch.is_removed.into();
+        }
+        (range.identities || !batch.is_removed).then(|| format!("{line}\n"))
+    };
+    let lines = pages.map_ok(move |page| page.iter().filter_map(line).collect::<String>().into());
     let response = body::respond("application/x-ndjson", lines).await?;
     Ok(([("tallyfold-snapshot", snapshot.to_string())], response).into_response())
 }

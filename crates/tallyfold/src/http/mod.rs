@@ -137,9 +137,9 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
 fn has_unknown_parameters(method: &Method, route: &str, query: Option<&str>) -> bool {
     let takes_some = matches!(
         (method.as_str(), route),
-        ("GET", "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets")
+        ("GET", "/v1/tables" | "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets")
             | ("GET" | "PUT", "/v1/tables/{table}/batches/{producer}/{seq}")
-            | ("PUT", "/v1/restore/{table}/{producer}/{seq}")
+            | ("PUT", "/v1/restore/batch")
     );
     route.starts_with("/v1/") && !takes_some && query.is_some_and(|query| !query.is_empty())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{
     Extension, Json,
-    extract::{Request, State},
+    extract::{Query, Request, State},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -57,13 +57,27 @@ pub async fn ask(
     Ok(response)
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wanted {
+    #[serde(default)]
+    versions: bool,
+}
+
 pub async fn tables(
     State(app): Shared,
+    Query(wanted): Query<Wanted>,
     Extension(rights): Extension<Rights>,
 ) -> Reply<Json<Value>> {
     let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
     let catalog = rights.visible(catalog);
-    let tables = catalog.visible_tables().map(|table| describe(table, &catalog));
+    let tables = catalog.visible_tables().map(|table| {
+        let mut described = describe(table, &catalog);
+        if wanted.versions {
+            described["version"] = table.version().into();
+        }
+        described
+    });
     Ok(Json(json!({"tables": Value::from_iter(tables)})))
 }
 

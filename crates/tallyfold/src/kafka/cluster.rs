@@ -38,7 +38,7 @@ impl Cluster {
     /// The columns that a table has now, if it exists.
     pub async fn table(&self, name: &str) -> Result<Option<TableSpec>> {
         let tables = self.request(|client| async move { client.tables().await }).await?;
-        tables.iter().find(|table| table.name == name).map(connect::spec_of).transpose()
+        tables.iter().find(|table| table.name == name).map(|it| Ok(connect::KnownTable::of(it)?.spec)).transpose()
     }
 
     pub async fn execute(&self, sql: &str) -> Result<()> {

@@ -12,7 +12,7 @@ use arrow::{
 use chrono::Utc;
 use serde_json::{Map, Value};
 use tallyfold_ingest::Format;
-use tallyfold_model::{Column, ColumnType, TableSpec};
+use tallyfold_model::{Column, ColumnType};
 use tallyfold_workload::client::Question;
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     piece::Rows,
     text::Text,
 };
-use crate::connect::{Connection, plain_table, spec_of};
+use crate::connect::{Connection, KnownTable, plain_table};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -51,11 +51,11 @@ pub async fn table(
     name: &str,
     args: &Args,
     input: &Input,
-) -> Result<TableSpec> {
+) -> Result<KnownTable> {
     let find = async || -> Result<_> {
         let tables = connection.tables().await?;
         let named = |name: &str| tables.iter().find(|table| table.name == name);
-        named(name).or_else(|| named(&name.to_lowercase())).map(spec_of).transpose()
+        named(name).or_else(|| named(&name.to_lowercase())).map(KnownTable::of).transpose()
     };
     if let Some(table) = find().await? {
         return Ok(table);

@@ -1,100 +1,204 @@
-//! What a file's batches are called, and where they are cut.
+//! What a file's batches are called, and what the table remembers of them.
 //!
 //! A file is known by its name, without its folder, and its first row. So it may be moved and may
 //! grow, while `2023/sales.csv` and `2024/sales.csv` are two files. A batch's `seq` is the number of
 //! rows before it.
 //!
-//! Batches end at places that depend only on the rows before them, and also where a saved batch
-//! begins or ends, as one does where the file once ended. Two runs that overlap in time therefore
-//! send the same batches, or collide on a `seq` and are refused. They never save a row twice.
+//! A removed batch keeps its identity, but an expired one leaves no trace. Its rows would come back in
+//! one batch with newer ones. So wherever a batch that can expire ends at no regular place, a batch
+//! without rows, which never expires, marks the *cut*.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
-use tallyfold_workload::client::Listed;
+use arrow::array::RecordBatch;
+use tallyfold_model::{BatchId, Digest};
+use tallyfold_workload::client::{Identity, Listed};
 
-use super::piece::{Piece, Rows};
 use crate::connect::Connection;
 
-const MOST_ROWS: usize = 1 << 16;
-/// With [`MOST_BYTES`], keeps the batch of a wide table well below the 64 MiB that a gateway takes.
-const MOST_VALUES: usize = 1 << 20;
-const MOST_BYTES: usize = 8 << 20;
 /// A producer may stick to one partition, so a large file is sent under several.
 const ROWS_A_PRODUCER: u64 = 1 << 18;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
+const LONGEST_LABEL: usize = 64;
+const CUTS: &str = "cuts";
 
 /// One file's identity.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source {
-    /// Fit for a URL and a person. The hash has the whole name.
-    name: String,
+    /// The file's name if that is fit for a URL, and otherwise a text that stands for that name alone.
+    pub label: String,
+    /// Of the label and the first row.
     hash: String,
 }
 
+/// As much of a name as is fit for a URL and a person.
+fn plain(name: &str) -> String {
+    let plain = |c: char| if c.is_ascii_alphanumeric() || ".-".contains(c) { c } else { '_' };
+    name.chars().map(plain).take(LONGEST_LABEL).collect()
+}
+
 impl Source {
-    pub fn new(name: &str, first_row: &[u8]) -> Self {
+    fn new(name: &str, first_row: &[u8]) -> Self {
+        let label = match plain(name) {
+            // A label is its own, so that `--as` can name a file by it.
+            label if label == name => label,
+            label => {
+                let hash = &blake3::hash(name.as_bytes()).to_hex()[..16];
+                format!("{}-{hash}", &label[..label.len().min(LONGEST_LABEL - hash.len() - 1)])
+            }
+        };
+        Self::hashing(&label, first_row)
+    }
+
+    /// Earlier versions hashed every name as it was, so a file may have been loaded under that.
+    fn hashing(name: &str, first_row: &[u8]) -> Self {
         let hash = blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), first_row);
-        let plain = |c: char| if c.is_ascii_alphanumeric() || ".-".contains(c) { c } else { '_' };
-        Self { name: name.chars().map(plain).take(64).collect(), hash: hash.to_hex()[..16].into() }
+        Self { label: plain(name), hash: hash.to_hex()[..16].into() }
     }
 
-    /// The producer and seq of the batch that begins after so many rows.
-    pub fn batch(&self, rows_before: u64) -> (String, u64) {
-        let part = rows_before / ROWS_A_PRODUCER;
-        (format!("load~{}~{}~{part}", self.name, self.hash), rows_before)
+    /// The batch that begins after so many rows.
+    pub fn batch(&self, rows_before: u64) -> BatchId {
+        self.named(rows_before / ROWS_A_PRODUCER, rows_before)
     }
 
-    fn of_producer(producer: &str) -> Option<Self> {
-        match producer.split('~').collect::<Vec<_>>()[..] {
-            ["load", name, hash, _] => Some(Self { name: name.into(), hash: hash.into() }),
-            _ => None,
-        }
+    /// The batch that replaces half a line, once the line has grown to so many bytes.
+    pub fn grown_line(&self, rows_before: u64, bytes: usize) -> BatchId {
+        self.named(format_args!("line{bytes}"), rows_before)
+    }
+
+    /// The batch that marks a cut.
+    pub fn cut(&self, rows_before: u64) -> BatchId {
+        self.named(CUTS, rows_before)
+    }
+
+    fn named(&self, part: impl std::fmt::Display, seq: u64) -> BatchId {
+        BatchId { producer: format!("load~{}~{}~{part}", self.label, self.hash), seq }
     }
 }
 
-/// The rows of a file that are saved: each batch's end, by its start.
-pub type Spans = BTreeMap<u64, u64>;
+/// The rows of a file that one batch was saved with.
+#[derive(Clone)]
+pub struct Span {
+    pub batch: BatchId,
+    pub end: u64,
+    pub digest: Digest,
+    pub is_removed: bool,
+}
+
+impl Span {
+    /// A batch that was restored is listed with the rows that had not been removed.
+    pub fn may_be_longer(&self) -> bool {
+        self.digest.is_of_remains()
+    }
+
+    /// Whether it was saved with these very rows. Columns that were added since are all NULL.
+    pub fn was_saved_with(&self, rows: &RecordBatch) -> bool {
+        let narrower = |rows: &RecordBatch| {
+            let last = rows.num_columns().checked_sub(1).filter(|&last| last > 0)?;
+            let is_unused = rows.column(last).null_count() == rows.num_rows();
+            is_unused.then(|| rows.project(&Vec::from_iter(0..last)).ok())?
+        };
+        std::iter::successors(Some(rows.clone()), narrower)
+            .any(|rows| self.digest.is_replayed_by(tallyfold_codec::digest(&rows)))
+    }
+
+    /// How many rows it was saved with, if they were the first of these.
+    pub fn length_in(&self, rows: &RecordBatch) -> Option<usize> {
+        let least = (self.end - self.batch.seq) as usize;
+        let most = if self.may_be_longer() { rows.num_rows() } else { least };
+        let lengths = [most].into_iter().chain(least..most);
+        let mut lengths = lengths.filter(|length| (1..=rows.num_rows()).contains(length));
+        lengths.find(|&length| self.was_saved_with(&rows.slice(0, length)))
+    }
+}
+
+/// What a table remembers of one file.
+#[derive(Clone, Default)]
+pub struct Record {
+    /// By the number of rows before them.
+    pub spans: BTreeMap<u64, Span>,
+    pub cuts: BTreeSet<u64>,
+}
+
+impl Record {
+    fn counts(&self) -> bool {
+        self.spans.values().any(|span| !span.is_removed)
+    }
+}
 
 /// All that has been loaded into one table.
 #[derive(Default)]
 pub struct Saved {
-    files: BTreeMap<Source, Spans>,
+    files: BTreeMap<Source, Record>,
     /// Those that this run has come across.
     met: BTreeSet<Source>,
 }
 
 impl Saved {
     pub async fn list(connection: &Connection, table: &str) -> Result<Self> {
-        let listing = connection
-            .request(async |to| to.with_timeout(LISTING_TIMEOUT).all_batches(table).await);
+        let listing =
+            connection.request(async |to| to.with_timeout(LISTING_TIMEOUT).identities(table).await);
+        let mut listed = listing.await.context("listing the batches")?;
+        // Where half a line has been replaced, the batch that counts comes last and stays.
+        listed.sort_by_key(|it| (!it.removed, it.listed.snapshot));
         let mut saved = Self::default();
-        for Listed { producer, seq, rows, .. } in listing.await.context("listing the batches")? {
-            if let Some(source) = Source::of_producer(&producer) {
-                saved.add(&source, seq..seq.saturating_add(rows));
+        for Identity { listed: Listed { producer, seq, rows, .. }, digest, removed } in listed {
+            let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
+                continue;
+            };
+            let record = saved.record_mut(&Source { label: label.into(), hash: hash.into() });
+            if part == CUTS {
+                record.cuts.insert(seq);
+                continue;
             }
+            let digest = Digest(hex::FromHex::from_hex(digest)?);
+            let end = seq.saturating_add(rows);
+            let span = Span { batch: BatchId { producer, seq }, end, digest, is_removed: removed };
+            record.spans.insert(seq, span);
         }
         Ok(saved)
     }
 
-    pub fn add(&mut self, source: &Source, rows: Range<u64>) {
-        self.files.entry(source.clone()).or_default().insert(rows.start, rows.end);
+    /// The identity of a file, which is the one that it was loaded under if it has been.
+    pub fn source(&self, name: &str, first_row: &[u8]) -> Source {
+        let earlier = Source::hashing(name, first_row);
+        if self.files.contains_key(&earlier) { earlier } else { Source::new(name, first_row) }
     }
 
-    pub fn spans(&self, source: &Source) -> Spans {
+    pub fn record(&self, source: &Source) -> Record {
         self.files.get(source).cloned().unwrap_or_default()
+    }
+
+    pub fn record_mut(&mut self, source: &Source) -> &mut Record {
+        self.files.entry(source.clone()).or_default()
     }
 
     /// Notes a file of this run, and says whether it may be a saved one whose first row has changed:
     /// an export with the newest rows on top, say. It cannot be one that this run has met as well.
-    pub fn meet(&mut self, source: &Source) -> bool {
+    pub fn meet(&mut self, name: &str, source: &Source) -> bool {
         self.met.insert(source.clone());
-        let is_suspect = |other: &Source| other.name == source.name && !self.met.contains(other);
-        !self.files.contains_key(source) && self.files.keys().any(is_suspect)
+        let labels = [&source.label, &plain(name)];
+        let is_suspect = |(other, record): (&Source, &Record)| {
+            labels.contains(&&other.label) && !self.met.contains(other) && record.counts()
+        };
+        !self.files.contains_key(source) && self.files.iter().any(is_suspect)
+    }
+
+    /// The files that a new one may be under another name, since they have its first row. Each comes
+    /// with its first batch, unless that has expired.
+    pub fn namesakes(&self, source: &Source, first_row: &[u8]) -> Vec<(&Source, Option<&Span>)> {
+        if self.files.contains_key(source) {
+            return Vec::new();
+        }
+        let others = self.files.iter().filter(|&(other, record)| {
+            (record.counts() || record.spans.is_empty())
+                && Source::hashing(&other.label, first_row) == *other
+        });
+        others.map(|(other, record)| (other, record.spans.get(&0))).collect()
     }
 }
 
@@ -104,56 +208,4 @@ pub fn changed(how: &str) -> anyhow::Error {
         "{how} since it was loaded, and saved rows cannot be changed.\n\
          If it is another file with the same name and first row, give it its own with --as NAME."
     )
-}
-
-/// A file's pieces, in order, up to the first error.
-pub struct Cutter {
-    rows: Box<dyn Rows>,
-    saved: Spans,
-    most_rows: usize,
-    position: u64,
-    /// The rows and bytes since the last place at which any run would cut.
-    filled: (usize, usize),
-    has_ended: bool,
-}
-
-impl Cutter {
-    pub fn new(rows: Box<dyn Rows>, columns: usize, saved: Spans) -> Self {
-        let most_rows = MOST_ROWS.min(MOST_VALUES / columns.max(1));
-        Self { rows, saved, most_rows, position: 0, filled: (0, 0), has_ended: false }
-    }
-
-    fn cut(&mut self) -> Result<Option<Piece>> {
-        let start = self.position;
-        let saved_end = self.saved.get(&start).copied();
-        let next_saved = self.saved.range(start..).next().map(|(&next, _)| next);
-        while let Some(bytes) = self.rows.advance()? {
-            self.position += 1;
-            self.filled = (self.filled.0 + 1, self.filled.1 + bytes);
-            let is_full = self.filled.0 >= self.most_rows || self.filled.1 >= MOST_BYTES;
-            if is_full {
-                self.filled = (0, 0);
-            }
-            if Some(self.position) == saved_end.or(next_saved) || (is_full && saved_end.is_none()) {
-                return self.rows.take(start..self.position).map(Some);
-            }
-        }
-        self.has_ended = true;
-        match self.saved.last_key_value() {
-            Some((_, &end)) if end > self.position => {
-                Err(changed(&format!("it has shrunk from {end} rows to {}", self.position)))
-            }
-            _ => (self.position > start).then(|| self.rows.take(start..self.position)).transpose(),
-        }
-    }
-}
-
-impl Iterator for Cutter {
-    type Item = Result<Piece>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let piece = if self.has_ended { Ok(None) } else { self.cut() };
-        self.has_ended |= piece.is_err();
-        piece.transpose()
-    }
 }

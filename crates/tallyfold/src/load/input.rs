@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Cursor, IsTerminal, Read},
+    io::{self, BufReader, Cursor, IsTerminal, Read, Seek, SeekFrom},
     os::fd::AsFd,
     path::Path,
 };
@@ -11,9 +11,10 @@ use anyhow::{Context, Result, ensure};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyfold_ingest::Format as Body;
+use tallyfold_model::TableSpec;
 
 use super::{
-    parquet::{self, Parquet},
+    parquet::Parquet,
     piece::Rows,
     text::Text,
 };
@@ -65,6 +66,32 @@ impl Input {
         Ok(Self { shown, name, content, progress })
     }
 
+    /// Something that stands for its first row. Without one, its header must still fit the table.
+    pub fn first_row(&self, table: &TableSpec) -> Result<Option<Vec<u8>>> {
+        let mut rows = self.opening_rows()?;
+        let first_row = rows.first_row()?;
+        if first_row.is_none() {
+            let is_cut_short =
+                matches!(&self.content, Content::Text { opening, .. } if opening.len() == OPENING_BYTES);
+            ensure!(!is_cut_short, "its first 16 MiB have no row");
+            let header = rows.take(0..0)?;
+            if !header.body.trim_ascii().is_empty() {
+                header.check(table)?;
+            }
+        }
+        Ok(first_row)
+    }
+
+    /// At least the rows of its first batch, which [`Self::rows`] gives again. The last may be cut short.
+    pub fn opening_rows(&self) -> Result<Box<dyn Rows>> {
+        Ok(match &self.content {
+            Content::Text { format, opening, .. } => {
+                Box::new(Text::new(Cursor::new(opening.clone()), *format)?)
+            }
+            Content::Parquet(file) => Box::new(Parquet::new(file, ProgressBar::hidden())?),
+        })
+    }
+
     /// The rows, and a bar that shows how far they have been read.
     pub fn rows(self) -> Result<(Box<dyn Rows>, ProgressBar)> {
         let progress = self.progress;
@@ -72,12 +99,7 @@ impl Input {
             Content::Text { format, opening, rest } => {
                 Box::new(Text::new(BufReader::new(Cursor::new(opening).chain(rest)), format)?)
             }
-            Content::Parquet(file) => {
-                let file = parquet::open(&file)?;
-                progress.set_length(file.metadata().file_metadata().num_rows().unsigned_abs());
-                progress.set_position(0);
-                Box::new(Parquet::new(file, progress.clone())?)
-            }
+            Content::Parquet(file) => Box::new(Parquet::new(&file, progress.clone())?),
         };
         let template = if progress.length().is_some() { BAR } else { "{spinner} {prefix} {msg}" };
         progress.set_style(ProgressStyle::with_template(template)?);
@@ -88,16 +110,26 @@ impl Input {
 }
 
 impl Content {
-    fn of(file: File, format: Option<Format>, progress: &ProgressBar) -> io::Result<Self> {
+    fn of(mut file: File, format: Option<Format>, progress: &ProgressBar) -> io::Result<Self> {
         let metadata = file.metadata()?;
         if metadata.is_file() {
             progress.set_length(metadata.len());
         }
+        let start = if metadata.is_file() { file.stream_position()? } else { 0 };
         let mut rest: Box<dyn Read + Send> = Box::new(progress.wrap_read(file.try_clone()?));
         let mut opening = read_opening(&mut rest)?;
         let is_gzip = opening.starts_with(&[0x1f, 0x8b]);
         if is_gzip {
-            rest = Box::new(MultiGzDecoder::new(Cursor::new(opening).chain(rest)));
+            if !metadata.is_file() {
+                file = spool(Cursor::new(opening).chain(rest))?;
+            }
+            // Its checksum comes last, and no row may be saved before that has vouched for it.
+            file.seek(SeekFrom::Start(start))?;
+            io::copy(&mut MultiGzDecoder::new(&file), &mut io::sink())?;
+            let length = file.stream_position()? - start;
+            file.seek(SeekFrom::Start(start))?;
+            progress.set_position(0);
+            rest = Box::new(MultiGzDecoder::new(progress.wrap_read(file.try_clone()?.take(length))));
             opening = read_opening(&mut rest)?;
         }
         let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);
@@ -111,13 +143,15 @@ impl Content {
             Format::Ndjson => Self::Text { format: Body::Ndjson, opening, rest },
             Format::Parquet if metadata.is_file() && !is_gzip => Self::Parquet(file),
             // Parquet is read from its end.
-            Format::Parquet => {
-                let mut spool = tempfile::tempfile()?;
-                io::copy(&mut Cursor::new(opening).chain(rest), &mut spool)?;
-                Self::Parquet(spool)
-            }
+            Format::Parquet => Self::Parquet(spool(Cursor::new(opening).chain(rest))?),
         })
     }
+}
+
+fn spool(mut reader: impl Read) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(&mut reader, &mut file)?;
+    Ok(file)
 }
 
 fn read_opening(reader: impl Read) -> io::Result<Vec<u8>> {

@@ -3,44 +3,37 @@
 //! The loader keeps no notes of its own. A batch's identity says which file it came from and at which
 //! row it begins ([`identity`]), so the table's list of batches tells what is already there. A run
 //!
-//! 1. cuts the file into pieces, along the edges of the batches that are saved;
+//! 1. cuts the file into pieces ([`cutter`]), along the edges of the batches that are saved;
 //! 2. checks them in order, so that nothing after a bad row is sent, and the row can be deleted;
 //! 3. sends the saved ones again, which makes the cluster compare them with what it has;
 //! 4. and only then sends the new ones.
 
 mod create;
+mod cutter;
 mod identity;
 mod input;
 mod parquet;
 mod piece;
+mod send;
 mod text;
 
-use std::{
-    cell::Cell, mem::replace, ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
-use indicatif::{ProgressBar, ProgressDrawTarget};
-use tallyfold_model::{Code, TableSpec};
-use tallyfold_workload::{
-    client::{Failure, Receipt},
-    gateways::Gateways,
-};
-use tokio::{task::spawn_blocking, time::Instant};
+use arrow::compute::concat_batches;
+use indicatif::ProgressDrawTarget;
+use tallyfold_workload::gateways::Gateways;
+use tokio::time::Instant;
 
 use self::{
-    identity::{Cutter, Saved, Source},
+    cutter::{Cutter, MOST_ROWS},
+    identity::{Record, Saved, Source, Span},
     input::{Format, Input},
-    piece::Batch,
+    send::Load,
 };
-use crate::{
-    connect::{self, Connection},
-    shell::show::count,
-};
+use crate::connect::{self, Connection, KnownTable};
 
 const MOST_JOBS: usize = 32;
-const BATCH_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
 #[command(after_help = "A file is known by its name and its first row. Loading it again adds \
@@ -78,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut inputs = args.files.iter().map(|path| Input::open(path, args.format));
     let first = inputs.next().expect("there is a default")?;
     let table = Arc::new(create::table(&connection, &args.table, &args.create, &first).await?);
-    let mut saved = Saved::list(&connection, &table.name).await?;
+    let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         table,
         gateways: Gateways::new(connection.clients),
@@ -92,147 +85,73 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 struct Loader {
-    table: Arc<TableSpec>,
+    table: Arc<KnownTable>,
     gateways: Gateways,
     jobs: usize,
     may_share_names: bool,
 }
 
-/// One file on its way.
-struct Load<'a> {
-    loader: &'a Loader,
-    source: Source,
-    progress: ProgressBar,
-    new_rows: Cell<u64>,
-    old_rows: Cell<u64>,
-    /// Those of batches that lie wholly beyond the table's retention.
-    expired_rows: Cell<u64>,
-    snapshot: Cell<u64>,
-}
-
 impl Loader {
     async fn load(&self, input: Input, alias: Option<&str>, saved: &mut Saved) -> Result<()> {
         let (began, shown) = (Instant::now(), input.shown.clone());
-        let name = alias.unwrap_or(&input.name).to_owned();
-        let (mut rows, progress) = input.rows().context(shown.clone())?;
-        let Some(first_row) = rows.first_row().context(shown.clone())? else {
+        let Some(source) = self.identify(&input, alias, saved).context(shown.clone())? else {
             println!("{shown}: no rows");
             return Ok(());
         };
-        let source = Source::new(&name, &first_row);
-        ensure!(
-            !saved.meet(&source) || self.may_share_names || name == input::STDIN,
-            "{shown}: a file of this name, but with another first row, was loaded before.\n\
-             If this is not that file changed, but has other rows, add --another."
-        );
+        let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
-        let (new_rows, old_rows, expired_rows, snapshot) = Default::default();
-        let load =
-            Load { loader: self, source, progress, new_rows, old_rows, expired_rows, snapshot };
-        let cutter = Cutter::new(rows, self.table.columns.len(), saved.spans(&load.source));
-        let outcome = load.send_all(cutter, saved).await;
-        load.progress.finish_and_clear();
+        let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
+        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
+        progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {
             bail!("{shown}: {error:#}\n{summary}. Running this again never counts a row twice.");
         }
-        let (snapshot, seconds) = (load.snapshot.get(), began.elapsed().as_secs_f64());
+        let (snapshot, seconds) = (load.snapshot(), began.elapsed().as_secs_f64());
         println!("{shown}: {summary} · snapshot {snapshot} · {seconds:.1} s");
         Ok(())
     }
 
-    /// The cutter's pieces, read and checked on other threads, in their order.
-    fn batches(&self, cutter: Cutter) -> impl Stream<Item = Result<Batch>> + use<> {
-        let (sender, mut receiver) = tokio::sync::mpsc::channel(self.jobs);
-        let table = self.table.clone();
-        let runtime = tokio::runtime::Handle::current();
-        // Not one of the runtime's threads, which would be awaited even if standard input never ends.
-        std::thread::spawn(move || {
-            let _entered = runtime.enter();
-            for piece in cutter {
-                let table = table.clone();
-                if sender.blocking_send(spawn_blocking(move || piece?.check(&table))).is_err() {
-                    break;
-                }
-            }
-        });
-        stream::poll_fn(move |cx| receiver.poll_recv(cx)).then(async |checking| checking.await?)
-    }
-}
-
-impl Load<'_> {
-    async fn send_all(&self, cutter: Cutter, saved: &mut Saved) -> Result<()> {
-        let known = saved.spans(&self.source);
-        let known_end = known.last_key_value().map_or(0, |(_, &end)| end);
-        let mut batches = pin!(self.loader.batches(cutter).fuse());
-
-        // An interrupted run leaves gaps, fewer than its jobs. They are filled only once the rows
-        // after them have proved to be where they were.
-        let mut gaps = Vec::new();
-        let is_last = |batch: &Batch| batch.rows.end >= known_end;
-        let earlier = stream::try_unfold((&mut batches, known.is_empty()), async |(all, ended)| {
-            let next = if ended { None } else { all.try_next().await? };
-            Ok(next.map(|batch| (is_last(&batch), batch)).map(|(last, it)| (it, (all, last))))
-        });
-        let earlier = earlier.try_filter_map(|batch| {
-            if known.contains_key(&batch.rows.start) || gaps.len() == MOST_JOBS {
-                return ready(Ok(Some(batch)));
-            }
-            gaps.push(batch);
-            ready(Ok(None))
-        });
-        self.send(earlier, saved).await?;
-        self.send(stream::iter(gaps).map(Ok).chain(batches), saved).await
+    /// The identity of a file that has rows. It fails if that is in doubt.
+    fn identify(&self, input: &Input, alias: Option<&str>, saved: &mut Saved) -> Result<Option<Source>> {
+        let Some(first_row) = input.first_row(&self.table.spec)? else { return Ok(None) };
+        let name = alias.unwrap_or(&input.name);
+        let source = saved.source(name, &first_row);
+        ensure!(
+            !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
+            "a file of this name, but with another first row, was loaded before.\n\
+             If this is not that file changed, but has other rows, add --another."
+        );
+        let namesakes = if alias.is_none() { saved.namesakes(&source, &first_row) } else { Vec::new() };
+        if let Some(Source { label, .. }) = self.first_alike(input, &namesakes)? {
+            bail!(
+                "it begins like a file that was loaded as {label}.\n\
+                 If it is that file, say --as {label}. If not, give it a name of its own with --as NAME."
+            );
+        }
+        Ok(Some(source))
     }
 
-    /// Stops at the first failure, once the batches before it are saved.
-    async fn send(
+    /// One of some files whose first batch this one begins with, or may, as that batch has expired.
+    fn first_alike<'a>(
         &self,
-        batches: impl Stream<Item = Result<Batch>>,
-        saved: &mut Saved,
-    ) -> Result<()> {
-        let mut failed = false;
-        let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
-        let sending = sound.map(async |batch| self.save(batch?).await);
-        let mut receipts = pin!(sending.buffered(self.loader.jobs));
-        while let Some(rows) = receipts.try_next().await? {
-            saved.add(&self.source, rows);
+        input: &Input,
+        files: &[(&'a Source, Option<&Span>)],
+    ) -> Result<Option<&'a Source>> {
+        if files.is_empty() {
+            return Ok(None);
         }
-        Ok(())
-    }
-
-    async fn save(&self, Batch { rows, place, arrow }: Batch) -> Result<Range<u64>> {
-        let Loader { table, gateways, .. } = self.loader;
-        let (producer, seq) = self.source.batch(rows.start);
-        let tried = gateways.put(&table.name, &producer, seq, &arrow, BATCH_TIMEOUT).await;
-        let tally = match tried.outcome {
-            Ok(Receipt { snapshot, duplicate, .. }) => {
-                self.snapshot.update(|newest| newest.max(snapshot));
-                // After a retry, a duplicate may be this run's own first attempt.
-                if duplicate && tried.retries == 0 { &self.old_rows } else { &self.new_rows }
-            }
-            Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
-                &self.expired_rows
-            }
-            Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => {
-                return Err(identity::changed(&format!("something in {place} has changed")));
-            }
-            Err(failure) => bail!("{place} may not be saved: {failure}"),
-        };
-        tally.update(|before| before + rows.end - rows.start);
-        self.progress.set_message(self.summary());
-        Ok(rows)
-    }
-
-    fn summary(&self) -> String {
-        let added = count(self.new_rows.get(), "row", "rows");
-        let mut summary = format!("{added} added to {}", self.loader.table.name);
-        for (rows, fate) in [(&self.old_rows, "there already"), (&self.expired_rows, "too old")] {
-            if rows.get() > 0 {
-                summary += &format!(", {} {fate}", count(rows.get(), "was", "were"));
-            }
-        }
-        summary
+        let spec = &self.table.spec;
+        // A bad row then hides only the batches that would have had it.
+        let cuts = files.iter().filter_map(|(_, first)| Some((*first)?.end)).collect();
+        let record = Record { cuts, ..Record::default() };
+        let pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), record);
+        let pieces = pieces.map_while(Result::ok).map(|(piece, _)| piece);
+        let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
+        let checked = Vec::from_iter(pieces.map_while(|piece| piece.read(spec).ok()));
+        let rows = concat_batches(&spec.arrow_schema(), &checked)?;
+        let is_alike = |first: Option<&Span>| first.is_none_or(|it| it.length_in(&rows).is_some());
+        Ok(files.iter().find(|(_, first)| is_alike(*first)).map(|(source, _)| *source))
     }
 }

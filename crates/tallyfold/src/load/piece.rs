@@ -9,6 +9,8 @@ use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
 
 const UNPACKED_BYTES: usize = 256 << 20;
+/// Every beginning of a line may have to be tried, in a time that grows with the square of this.
+const LONGEST_HALF_LINE: usize = 64 << 10;
 
 /// A file, read a row at a time.
 pub trait Rows: Send {
@@ -18,11 +20,17 @@ pub trait Rows: Send {
     /// Passes over one row, and says roughly how many bytes it has.
     fn advance(&mut self) -> Result<Option<usize>>;
 
+    /// Whether the next row is a last line without its line break, of which there may be more to come.
+    fn is_at_open_line(&mut self) -> Result<bool> {
+        Ok(false)
+    }
+
     /// The rows passed over since the last piece, which are these of the file's.
     fn take(&mut self, rows: Range<u64>) -> Result<Piece>;
 }
 
 /// Rows as the file has them, made into a body that can stand alone.
+#[derive(Clone)]
 pub struct Piece {
     pub rows: Range<u64>,
     pub format: Format,
@@ -38,18 +46,43 @@ pub struct Batch {
     pub rows: Range<u64>,
     /// Such as `lines 2 to 900`.
     pub place: String,
-    pub arrow: Bytes,
+    pub values: RecordBatch,
+    /// How the file has it, if it is a single row of CSV.
+    pub line: Option<Piece>,
+}
+
+impl Batch {
+    /// So many of its rows, and the others if there are any.
+    pub fn split(self, rows: usize) -> (Self, Option<Self>) {
+        let middle = self.rows.start + rows as u64;
+        if middle >= self.rows.end {
+            return (self, None);
+        }
+        let part = |rows: Range<u64>| {
+            let values = self.values.slice((rows.start - self.rows.start) as usize, rows.clone().count());
+            Self { rows, place: self.place.clone(), values, line: None }
+        };
+        (part(self.rows.start..middle), Some(part(middle..self.rows.end)))
+    }
+
+    /// What a single row would have been, had it been read before its line was written to the end.
+    pub fn half_lines(&self, table: &TableSpec) -> impl Iterator<Item = RecordBatch> {
+        self.line.iter().flat_map(move |line| {
+            let halves = (1..line.body.len()).rev().map(|length| line.body.slice(..length));
+            halves.filter_map(move |body| Piece { body, ..line.clone() }.read(table).ok())
+        })
+    }
 }
 
 impl Piece {
     pub fn check(self, table: &TableSpec) -> Result<Batch> {
-        let checked = self.read(table)?;
+        let values = self.read(table)?;
         let place = format!("{}s {} to {}", self.unit(), self.places.start, self.places.end - 1);
         // The next batch's identity rests on this count.
         let counted = self.rows.end - self.rows.start;
-        ensure!(checked.num_rows() as u64 == counted, "{place} cannot be cut into rows");
-        let arrow = arrow_stream(&checked.schema(), &[checked])?;
-        Ok(Batch { rows: self.rows, place, arrow })
+        ensure!(values.num_rows() as u64 == counted, "{place} cannot be cut into rows");
+        let is_line = counted == 1 && self.format == Format::Csv && self.body.len() <= LONGEST_HALF_LINE;
+        Ok(Batch { rows: self.rows.clone(), place, values, line: is_line.then_some(self) })
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use serde::de::IgnoredAny;
 use tallyfold_ingest::Format;
 
 use super::piece::{Piece, Rows};
@@ -60,6 +61,11 @@ impl<R: BufRead> Text<R> {
             Self { reader, format, header, header_lines, blank_is_row, body, lines, ahead };
         if format == Format::Csv {
             text.read_record()?;
+            // Either would be taken for a header, and leave no rows.
+            let is_array = serde_json::from_slice::<Vec<IgnoredAny>>(&text.body).is_ok();
+            ensure!(!is_array, "it is a JSON array; write each object on a line of its own");
+            let has_bare_return = text.body.trim_ascii_end().contains(&b'\r') && text.lines.end == 2;
+            ensure!(!has_bare_return, "its lines end in CR, and must end in LF or CRLF");
             // Data frames write their index first, without a name.
             if let [b',', ..] | [b'"', b'"', b',', ..] = text.body[..] {
                 text.body.splice(..if text.body[0] == b'"' { 2 } else { 0 }, *b"index");
@@ -126,10 +132,17 @@ impl<R: BufRead + Send> Rows for Text<R> {
         self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))
     }
 
+    fn is_at_open_line(&mut self) -> Result<bool> {
+        self.ahead = self.advance()?;
+        Ok(self.format == Format::Csv && self.ahead.is_some() && !self.body.ends_with(b"\n"))
+    }
+
     fn take(&mut self, rows: Range<u64>) -> Result<Piece> {
-        let body = std::mem::replace(&mut self.body, self.header.clone()).into();
-        let places = self.lines.clone();
-        self.lines.start = self.lines.end;
+        let ahead = self.body.split_off(self.body.len() - self.ahead.unwrap_or(0));
+        let lines_ahead = ahead.split_inclusive(|&byte| byte == b'\n').count() as u64;
+        let body = std::mem::replace(&mut self.body, [&self.header[..], &ahead].concat()).into();
+        let places = self.lines.start..self.lines.end - lines_ahead;
+        self.lines.start = places.end;
         Ok(Piece { rows, format: self.format, body, places, header_lines: self.header_lines })
     }
 }

@@ -1,5 +1,7 @@
 //! `tallyfold load` counts every row once, whatever happens to it or to its file.
 
+mod again;
+
 use std::{io::Write, ops::Range, process::Stdio, sync::Arc};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};

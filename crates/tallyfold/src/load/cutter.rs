@@ -1,0 +1,84 @@
+//! Where a file's batches are cut.
+//!
+//! Batches end at *regular* places, which depend only on the rows before them, and also where a saved
+//! batch begins or ends, as one does where the file once ended. Two runs that overlap in time therefore
+//! send the same batches, or collide on a `seq` and are refused. They never save a row twice.
+//!
+//! A last line without its line break may be half of one. It is a batch of its own, so that it alone
+//! can be replaced once the line has grown.
+
+use anyhow::Result;
+
+use super::{
+    identity::{Record, changed},
+    piece::{Piece, Rows},
+};
+
+pub const MOST_ROWS: usize = 1 << 16;
+/// With [`MOST_BYTES`], keeps the batch of a wide table well below the 64 MiB that a gateway takes.
+const MOST_VALUES: usize = 1 << 20;
+const MOST_BYTES: usize = 8 << 20;
+
+/// A file's pieces, in order, up to the first error. Each comes with whether its end is regular.
+pub struct Cutter {
+    rows: Box<dyn Rows>,
+    saved: Record,
+    most_rows: usize,
+    position: u64,
+    /// The rows and bytes since the last regular place.
+    filled: (usize, usize),
+    has_ended: bool,
+}
+
+impl Cutter {
+    pub fn new(rows: Box<dyn Rows>, columns: usize, saved: Record) -> Self {
+        let most_rows = MOST_ROWS.min(MOST_VALUES / columns.max(1));
+        Self { rows, saved, most_rows, position: 0, filled: (0, 0), has_ended: false }
+    }
+
+    fn cut(&mut self) -> Result<Option<(Piece, bool)>> {
+        let start = self.position;
+        let span = self.saved.spans.get(&start);
+        let least_end = span.map_or(start, |span| span.end).max(start + 1);
+        let next_span = self.saved.spans.range(least_end..).next().map(|(&next, _)| next);
+        let next_cut = self.saved.cuts.range(least_end..).next().copied();
+        let end = match span {
+            Some(span) if !span.may_be_longer() => Some(least_end),
+            _ => next_span.into_iter().chain(next_cut).min(),
+        };
+        let is_new = span.is_none();
+        while let Some(bytes) = self.rows.advance()? {
+            self.position += 1;
+            self.filled = (self.filled.0 + 1, self.filled.1 + bytes);
+            let is_full = self.filled.0 >= self.most_rows || self.filled.1 >= MOST_BYTES;
+            if is_full {
+                self.filled = (0, 0);
+            }
+            if Some(self.position) == end
+                || (is_full && self.position >= least_end)
+                || (is_new && self.rows.is_at_open_line()?)
+            {
+                return Ok(Some((self.rows.take(start..self.position)?, is_full)));
+            }
+        }
+        self.has_ended = true;
+        match self.saved.spans.last_key_value() {
+            Some((&last, span)) if span.end.max(last + 1) > self.position => {
+                let end = span.end.max(last + 1);
+                Err(changed(&format!("it has shrunk from {end} rows to {}", self.position)))
+            }
+            _ if self.position == start => Ok(None),
+            _ => Ok(Some((self.rows.take(start..self.position)?, false))),
+        }
+    }
+}
+
+impl Iterator for Cutter {
+    type Item = Result<(Piece, bool)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let piece = if self.has_ended { Ok(None) } else { self.cut() };
+        self.has_ended |= piece.is_err();
+        piece.transpose()
+    }
+}

@@ -1,0 +1,169 @@
+//! Loads that meet a file or a table which is no longer what it was.
+
+use std::{io::Write, process::Stdio, sync::Arc};
+
+use flate2::{Compression, write::GzEncoder};
+use parquet::{
+    data_type::{Int96, Int96Type},
+    file::writer::SerializedFileWriter,
+    schema::parser::parse_message_type,
+};
+use serde_json::json;
+use tallyfold_workload::client::Format;
+
+use super::{BATCH, batches, csv, holds_once_each, load, says};
+use crate::harness::{Cluster, eventually, text};
+
+fn gzipped(text: &str) -> Vec<u8> {
+    let mut gzip = GzEncoder::new(Vec::new(), Compression::none());
+    gzip.write_all(text.as_bytes()).unwrap();
+    gzip.finish().unwrap()
+}
+
+#[tokio::test]
+async fn a_running_load_saves_nothing_by_columns_that_have_been_replaced() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (kwh DECIMAL(12,0), s TEXT)").await;
+    let mut running = cluster.command(&["load", "t"]).stdin(Stdio::piped()).spawn().unwrap();
+    let mut pipe = running.stdin.take().unwrap();
+    let rows = format!("7,{}\n", "x".repeat(1000)).repeat(17_000);
+    write!(pipe, "kwh,s\n{rows}").unwrap();
+    while batches(&cluster).await.is_empty() {
+        assert!(running.try_wait().unwrap().is_none(), "the load gave up");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    cluster.ask("ALTER TABLE t RENAME kwh TO whole, ADD COLUMN kwh DECIMAL(12,3)").await;
+    pipe.write_all(b"0.499,late\n").ok();
+    drop(pipe);
+    assert!(!running.wait().unwrap().success());
+    assert_eq!(cluster.rows("SELECT count(kwh) FROM t").await, json!([[0]]));
+}
+
+#[tokio::test]
+async fn the_timestamps_of_spark_do_not_wrap_around() {
+    let schema = Arc::new(parse_message_type("message m { required int96 until; }").unwrap());
+    let mut file = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    let julian_days = [2_440_588, 5_373_484].map(|day| Int96::from(vec![0, 0, day]));
+    column.typed::<Int96Type>().write_batch(&julian_days, None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    let cluster = Cluster::start(1);
+    load(&cluster, "p", &file.into_inner().unwrap(), &[]).unwrap();
+    let days = cluster.rows("SELECT until::date FROM t ORDER BY 1").await;
+    assert_eq!(days, json!([["1970-01-01"], ["9999-12-31"]]));
+}
+
+#[tokio::test]
+async fn nothing_of_a_gzipped_file_is_saved_before_its_checksum_is_read() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT, s TEXT)").await;
+    let sound = gzipped(&csv(0..20_000).replace('x', &"x".repeat(1000)));
+    let mut damaged = sound.clone();
+    damaged[3500] ^= 1;
+    says(load(&cluster, "a.gz", &damaged, &[]).unwrap_err(), "checksum");
+    assert!(!cluster.run(&["load", "t"], &damaged).status.success());
+    assert!(batches(&cluster).await.is_empty());
+    assert!(cluster.run(&["load", "t"], &sound).status.success());
+    holds_once_each(&cluster, 20_000).await;
+}
+
+#[tokio::test]
+async fn half_a_line_is_replaced_once_it_has_grown() {
+    let cluster = Cluster::start(1);
+    let whole = "n,amount\n1,1000\n2,2500\r\n3,4000\n";
+    for length in [19, 20, 20, 22, 24, 28, whole.len(), whole.len()] {
+        load(&cluster, "a.csv", &whole.as_bytes()[..length], &[]).unwrap();
+    }
+    let rows = cluster.rows("SELECT * FROM t ORDER BY n").await;
+    assert_eq!(rows, json!([[1, 1000], [2, 2500], [3, 4000]]));
+    for other in [whole.replace("2500", "25"), whole.replace("2500", "2599")] {
+        says(load(&cluster, "a.csv", other.as_bytes(), &[]).unwrap_err(), "has changed");
+    }
+}
+
+#[tokio::test]
+async fn removed_rows_are_called_so_and_do_not_stop_a_file_that_has_grown() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a.csv", csv(0..3).as_bytes(), &[]).unwrap();
+    cluster.ask("TRUNCATE t").await;
+    says(load(&cluster, "a.csv", csv(0..4).as_bytes(), &[]).unwrap(), "3 were loaded before and removed");
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[3]]));
+    cluster.ask("TRUNCATE t").await;
+    says(load(&cluster, "a.csv", csv(7..9).as_bytes(), &[]).unwrap(), "2 rows added");
+}
+
+#[tokio::test]
+async fn expired_rows_do_not_come_back_with_new_ones() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    let old = "day\n2020-01-01\n2020-01-02\n";
+    load(&cluster, "a.csv", old.as_bytes(), &[]).unwrap();
+    cluster.put(0, 1, "day\n9999-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("the file's rows expired", || text(&cluster.run(&count, b"").stdout) == "count\n1\n");
+    let grown = format!("{old}9999-01-02\n");
+    says(load(&cluster, "a.csv.1", grown.as_bytes(), &[]).unwrap_err(), "--as a.csv");
+    says(load(&cluster, "a.csv", grown.as_bytes(), &[]).unwrap(), "1 row added to t, 2 were too old");
+}
+
+#[tokio::test]
+async fn a_file_may_grow_after_a_restore_that_lacks_some_of_its_rows() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a.csv", csv(0..5).as_bytes(), &[]).unwrap();
+    load(&cluster, "a.csv", csv(0..10).as_bytes(), &[]).unwrap();
+    cluster.ask("DELETE FROM t WHERE n < 5 OR n IN (7, 9)").await;
+    assert!(cluster.run(&["backup", "--to", "backup"], b"").status.success());
+    cluster.ask("DROP TABLE t").await;
+    assert!(cluster.run(&["restore", "--from", "backup"], b"").status.success());
+    let edited = csv(0..12).replace("\n7,x", "\n7,y");
+    says(load(&cluster, "a.csv", edited.as_bytes(), &[]).unwrap_err(), "has changed");
+    load(&cluster, "a.csv", csv(0..12).as_bytes(), &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[5], [6], [8], [10], [11]]));
+
+    let producer = batches(&cluster).await.remove(0).producer;
+    let replay = cluster.client(0).put("t", &producer, 5, Format::Csv, csv(5..10).into()).await;
+    assert_eq!(replay.unwrap().rows, 5);
+}
+
+#[tokio::test]
+async fn a_renamed_file_is_not_taken_for_a_new_one() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "понедельник.csv", csv(0..10).as_bytes(), &[]).unwrap();
+    let rotated = gzipped(&csv(0..BATCH + 1));
+    let complaint = load(&cluster, "monday.gz", &rotated, &[]).unwrap_err();
+    let label = complaint.split("say --as ").nth(1).unwrap().split(". ").next().unwrap();
+    load(&cluster, "monday.gz", &rotated, &["--as", label]).unwrap();
+    holds_once_each(&cluster, BATCH + 1).await;
+    let other = csv(0..10).replace("\n5,x", "\n5,y");
+    says(load(&cluster, "tuesday.csv", other.as_bytes(), &[]).unwrap(), "10 rows added");
+}
+
+#[tokio::test]
+async fn names_in_any_script_are_told_apart_and_keep_their_earlier_identities() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "север.csv", b"n\n0\n", &[]).unwrap();
+    load(&cluster, "запад.csv", b"n\n1\n", &[]).unwrap();
+    says(load(&cluster, "запад.csv", b"n\n9\n", &[]).unwrap_err(), "--another");
+
+    let hash = blake3::keyed_hash(blake3::hash("юг.csv".as_bytes()).as_bytes(), b"2");
+    let earlier = format!("load~__.csv~{}~0", &hash.to_hex()[..16]);
+    cluster.client(0).put("t", &earlier, 0, Format::Csv, "n\n2\n".into()).await.unwrap();
+    load(&cluster, "юг.csv", b"n\n2\n3\n", &[]).unwrap();
+    holds_once_each(&cluster, 4).await;
+}
+
+#[tokio::test]
+async fn rows_are_not_taken_for_a_header() {
+    let cluster = Cluster::start(1);
+    for file in ["[{\"n\": 1}, {\"n\": 2}]", "n\r1\r2\r"] {
+        load(&cluster, "a", file.as_bytes(), &[]).unwrap_err();
+    }
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    load(&cluster, "a", b"17\n", &[]).unwrap_err();
+    for file in ["n\n", ""] {
+        says(load(&cluster, "a", file.as_bytes(), &[]).unwrap(), "no rows");
+    }
+}
