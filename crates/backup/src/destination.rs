@@ -1,6 +1,12 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
-use std::{collections::BTreeMap, fs::{File, TryLockError}, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::{File, TryLockError},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -67,8 +73,10 @@ impl Destination {
         let unfinished = self.folder().map(|it| unfinished(&it.join(TABLES_FOLDER))).transpose()?;
         let is_whole = |(path, part): (Path, &Part)| match unlisted.remove(&path) {
             Some(file) if file.bytes == part.bytes => Ok(()),
-            _ => Err(Error::corrupt("it is missing or incomplete; do all workers share this place?")
-                .at(self.shown(&path))),
+            _ => {
+                Err(Error::corrupt("it is missing or incomplete; do all workers share this place?")
+                    .at(self.shown(&path)))
+            }
         };
         let checked = self.paths_in(manifest).try_for_each(is_whole);
         let lock = self.lock().await?;
@@ -109,7 +117,9 @@ impl Destination {
 
     /// Waits for a folder's lock, which lasts until it is dropped or the process ends.
     async fn lock(&self) -> Result<Option<File>> {
-        let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else { return Ok(None) };
+        let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else {
+            return Ok(None);
+        };
         let failure = |why: std::io::Error| refused(format!("{}: {why}", path.display()));
         let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
         loop {
@@ -176,7 +186,9 @@ impl Destination {
     async fn list(&self, folder: &Path) -> Result<BTreeMap<Path, StoredFile>> {
         let parts = self.store.list(Some(folder)).try_filter_map(async |object| {
             let name = object.location.filename().and_then(|name| name.parse().ok());
-            Ok(name.map(|name| (object.location, StoredFile { name, bytes: object.size, is_listed: false })))
+            Ok(name.map(|name| {
+                (object.location, StoredFile { name, bytes: object.size, is_listed: false })
+            }))
         });
         parts.try_collect().await.map_err(|why| self.failure(folder, &why))
     }

@@ -30,9 +30,9 @@ mod part;
 mod part_file;
 mod worker;
 
-pub use location::Location;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Outline, PartReply, PartRequest, ShardSize};
+pub use location::Location;
 pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
 pub use part::{Part, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};

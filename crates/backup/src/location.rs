@@ -17,7 +17,8 @@ use tallyfold_model::{Code, Error, Result};
 use crate::Destination;
 
 pub(crate) const S3_SCHEME: &str = "s3://";
-const ENDPOINTS: [AmazonS3ConfigKey; 2] = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+const ENDPOINTS: [AmazonS3ConfigKey; 2] =
+    [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
 
 /// The settings that the command passes on to workers. Those that name a file or a service of its own
 /// machine would be wrong elsewhere.
@@ -84,7 +85,8 @@ impl Location {
         check_label("the bucket", bucket)?;
         let mut given = Vec::new();
         for (name, value) in &self.s3_settings {
-            let known = FORWARDED_VARIABLES.contains(&name.as_str()).then(|| name.to_ascii_lowercase());
+            let known =
+                FORWARDED_VARIABLES.contains(&name.as_str()).then(|| name.to_ascii_lowercase());
             let key = known.and_then(|name| name.parse::<AmazonS3ConfigKey>().ok());
             let key = key.ok_or_else(|| refused(format!("a backup takes no setting {name:?}")))?;
             if name.ends_with("_REGION") {
@@ -96,7 +98,8 @@ impl Location {
         let is_elsewhere = given.iter().any(|(key, value)| {
             ENDPOINTS.contains(key) && own.get_config_value(key).as_ref() != Some(value)
         });
-        let has_keys = has(AmazonS3ConfigKey::AccessKeyId) && has(AmazonS3ConfigKey::SecretAccessKey);
+        let has_keys =
+            has(AmazonS3ConfigKey::AccessKeyId) && has(AmazonS3ConfigKey::SecretAccessKey);
         if is_elsewhere && !has_keys {
             return Err(refused(format!(
                 "{self}: a node uses its own credentials only with its own endpoint; \

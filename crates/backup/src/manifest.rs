@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tallyfold_model::{Amount, Code, Error, Extent, Floor, Result, Snapshot, Table, TableId, TableSpec};
+use tallyfold_model::{
+    Amount, Code, Error, Extent, Floor, Result, Snapshot, Table, TableId, TableSpec,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Part;
@@ -136,7 +138,8 @@ pub(crate) fn former_columns(table: &Table) -> Vec<Vec<String>> {
 /// The columns that a table had at a snapshot, in a declaration that otherwise equals the present one.
 pub(crate) fn spec_at(table: &Table, snapshot: Snapshot) -> TableSpec {
     let mut spec = table.spec.clone();
-    for alteration in table.history.alterations.iter().rev().take_while(|it| snapshot < it.snapshot) {
+    for alteration in table.history.alterations.iter().rev().take_while(|it| snapshot < it.snapshot)
+    {
         spec.columns.truncate(alteration.former_width);
         alteration.former_names.iter().for_each(|(at, name)| spec.columns[*at].name = name.clone());
     }

@@ -19,7 +19,8 @@ use tokio::{sync::Semaphore, time::timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Destination, Part, PartName, PartReader, PartReply, PartRequest, Position, StoredFile, manifest::spec_at, part_file::PartWriter,
+    Destination, Part, PartName, PartReader, PartReply, PartRequest, Position, StoredFile,
+    manifest::spec_at, part_file::PartWriter,
 };
 
 /// A file is made in memory, and ends with the batch that takes it past this size.

@@ -410,6 +410,11 @@ impl Ledger {
         staged: Staged,
     ) -> Result<Snapshot> {
         let steps = transaction.steps().to_vec();
+        for step in &steps {
+            if let Step::Advance { advance, .. } = step {
+                check_producer(&advance.producer)?;
+            }
+        }
         let now_micros = match steps.iter().any(Step::needs_clock) {
             true => Some(time::anchor(&self.0).await.retention_micros),
             false => None,

@@ -10,7 +10,8 @@ use tallyfold_host::Host;
 use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
-    BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span,
+    TableId,
 };
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;

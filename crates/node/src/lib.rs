@@ -37,7 +37,7 @@ pub use cadence::Cadence;
 pub use facts::Facts;
 pub use front::{Front, Listed};
 pub use tokens::TOKEN_LEASE;
-pub use writes::Writes;
+pub use writes::{Append, Writes};
 
 use self::tokens::Tokens;
 

@@ -147,6 +147,28 @@ impl Client {
         self.post(&path, &request).await.map(drop)
     }
 
+    /// Saves the rows of a range of offsets, and its rejects in the table that they come with, in one
+    /// snapshot. Both are Arrow streams, but `rows` may be empty.
+    pub async fn append_with_rejects(
+        &self,
+        table: &str,
+        producer: &str,
+        Range { start, end }: Range<u64>,
+        rows: &[u8],
+        (rejects_table, rejects): (&str, &[u8]),
+    ) -> Result<(), Failure> {
+        let path = format!(
+            "/v1/tables/{}/offsets/{}?from={start}&to={end}&rows_bytes={}&rejects_table={}",
+            escaped(table),
+            escaped(producer),
+            rows.len(),
+            escaped(rejects_table),
+        );
+        self.send(self.putting(&path, Format::Arrow, [rows, rejects].concat().into()))
+            .await
+            .map(drop)
+    }
+
     /// The offsets of a table's producers, or of one of them.
     pub async fn offsets(
         &self,
@@ -162,11 +184,15 @@ impl Client {
         parse(&self.get(&path).await?).map(|listing: Listing| listing.offsets)
     }
 
-    async fn save(&self, path: &str, format: Format, body: Bytes) -> Result<Saved, Failure> {
+    fn putting(&self, path: &str, format: Format, body: Bytes) -> RequestBuilder {
         let joint = if path.contains('?') { '&' } else { '?' };
         let version = self.table_version.as_ref().map(|it| format!("{joint}table_version={it}"));
         let url = format!("{}{path}{}", self.url, version.unwrap_or_default());
-        let request = self.http.put(url).header("content-type", format.content_type()).body(body);
+        self.http.put(url).header("content-type", format.content_type()).body(body)
+    }
+
+    async fn save(&self, path: &str, format: Format, body: Bytes) -> Result<Saved, Failure> {
+        let request = self.putting(path, format, body);
         let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
         let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
         let home = home.map(String::from);

@@ -56,7 +56,8 @@ impl Intake {
         let mut narrow = Table::clone(&table);
         narrow.spec.columns.truncate(columns.max(table.original_width()));
         let narrow = Arc::new(narrow);
-        let (mut parcel, _room) = self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;
+        let (mut parcel, _room) =
+            self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;
         if let Some(original) = original {
             parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
         }

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
@@ -21,7 +22,7 @@ use super::{
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{copies::Fetch, steward::losses::TakeInventory};
+use crate::{Format, copies::Fetch, steward::losses::TakeInventory};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -78,6 +79,16 @@ impl Intake {
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
+        let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
+        let (attempt, commit) = copier.copy().await?;
+        Ok(StagedBatch { commit, table: table.clone(), attempt })
+    }
+
+    /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
+    pub async fn stage_stream(&self, table: &Arc<Table>, body: &Bytes) -> Result<StagedBatch> {
+        let batch = self.0.sql_producer.next_batch(table.id);
+        let _room = self.0.budget.admit(body.len())?;
+        let (parcel, _room) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         let (attempt, commit) = copier.copy().await?;
         Ok(StagedBatch { commit, table: table.clone(), attempt })

@@ -89,6 +89,19 @@ impl State {
         Ok(Done::Changed(at))
     }
 
+    /// The same for a transaction, whose rows would count twice if a second try went through.
+    pub(super) fn advance_once(&mut self, at: Snapshot, advance: Advance) -> Result<()> {
+        let Advance { table, producer, from, to } = advance;
+        if to <= from {
+            return Err(Error::new(Code::BadRequest, "rows must move their producer's offset on"));
+        }
+        match self.offset_to_move(table, &producer)? {
+            actual if actual == from => self.set_offset(at, table, producer, to),
+            actual => return Err(wrong_offset(&producer, from, actual)),
+        }
+        Ok(())
+    }
+
     /// A producer's offset, unless the table is gone or has no room for a new producer.
     fn offset_to_move(&self, table: TableId, producer: &str) -> Result<u64> {
         self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;

@@ -19,7 +19,7 @@ use tallyfold_model::{
     Catalog, Code, Error, Floor, Predicate, Result, Snapshot, Table, TableId, TableSpec, ViewId,
 };
 
-use super::{AlterTable, Records, Staged, State};
+use super::{Advance, AlterTable, Records, Staged, State};
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
 const FIRST_PENDING_ID: u32 = 1 << 29;
@@ -112,6 +112,15 @@ pub enum Step {
         name: String,
         /// Which rows, unless all.
         predicate: Option<Predicate>,
+    },
+    /// Moves a producer's offset, which must be at the start of the range, over the transaction's rows.
+    Advance {
+        /// The move.
+        advance: Advance,
+        /// The table's name, for the error.
+        name: String,
+        /// How often the table had been altered when the rows were read.
+        alterations: usize,
     },
 }
 
@@ -302,6 +311,10 @@ impl State {
                     }
                     self.require_free(&name)?;
                     self.create_plain_view(at, name, select)?;
+                }
+                Step::Advance { advance, name, alterations } => {
+                    self.require_unaltered(advance.table, alterations, &name)?;
+                    self.advance_once(at, advance)?;
                 }
                 Step::DropPlainView(name) => {
                     if self.catalog_mut(at).plain_views.remove(&name).is_none() {

@@ -8,6 +8,7 @@
 //! Nothing has to be undone. A transaction that is rolled back, or whose gateway dies, leaves only
 //! uncommitted copies, which the replicas delete once their attempts are fenced.
 
+mod append;
 mod buffer;
 mod commit;
 mod insert;
@@ -21,6 +22,7 @@ use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
 use tallyfold_query::{Answer, Question};
 use tokio::time::Instant;
 
+pub use self::append::Append;
 use self::buffer::Buffer;
 pub(crate) use self::own_rows::RowsSoFar;
 use crate::{Front, ask::before};

@@ -28,7 +28,7 @@ pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
 pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
     rights.require(match step {
         Step::Unchanged { .. } => Right::Read,
-        Step::Insert { .. } => Right::Write,
+        Step::Insert { .. } | Step::Advance { .. } => Right::Write,
         Step::CreateTable(_)
         | Step::SoftDropTable { .. }
         | Step::UndropTable { .. }

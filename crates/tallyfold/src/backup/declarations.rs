@@ -42,12 +42,11 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
     for [before, after] in history.array_windows() {
         // Two columns may have swapped their names, so each goes by way of a third.
         let renamed = before.iter().zip(*after).enumerate().filter(|(_, (old, new))| old != new);
-        let away = renamed.clone().map(|(at, (old, _))| {
-            format!("RENAME COLUMN {} TO {temporary}_{at}", identifier(old))
-        });
-        let back = renamed.map(|(at, (_, new))| {
-            format!("RENAME COLUMN {temporary}_{at} TO {}", identifier(new))
-        });
+        let away = renamed
+            .clone()
+            .map(|(at, (old, _))| format!("RENAME COLUMN {} TO {temporary}_{at}", identifier(old)));
+        let back = renamed
+            .map(|(at, (_, new))| format!("RENAME COLUMN {temporary}_{at} TO {}", identifier(new)));
         let added = after.iter().zip(&spec.columns).skip(before.len());
         let added = added.map(|column| format!("ADD COLUMN {}", declared(column)));
         let changes = Vec::from_iter(away.chain(back).chain(added)).join(", ");

@@ -197,7 +197,9 @@ impl Restore {
             }
         }
         for table in tables {
-            self.restore_state(table).await.with_context(|| format!("table {}", table.spec.name))?;
+            self.restore_state(table)
+                .await
+                .with_context(|| format!("table {}", table.spec.name))?;
         }
         let progress = self.progress("restoring");
         let parts = self.parts().filter(|(table, _)| tables.iter().any(|it| it.id == table.id));

@@ -18,10 +18,7 @@ use tallyfold_workload::client::Failure;
 use tokio::time::sleep;
 
 use super::{admin::Admin, progress::Progress};
-use crate::{
-    connect,
-    shell::show::count,
-};
+use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(960);

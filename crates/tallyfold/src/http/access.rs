@@ -63,7 +63,7 @@ fn authorize(rights: &Rights, method: &Method, route: &str) -> Result<()> {
         ("GET", "/v1/tables" | "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets") => {
             Ok(())
         }
-        ("PUT", BATCH) | ("POST", "/v1/tables/{table}/offsets/{producer}") => {
+        ("PUT", BATCH) | ("POST" | "PUT", "/v1/tables/{table}/offsets/{producer}") => {
             rights.require(Right::Write)
         }
         ("DELETE", BATCH) => rights.require(Right::Remove),

@@ -73,7 +73,13 @@ pub async fn save(
         let conditions =
             conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
         let clause = conditions.0.clause(&rights)?;
-        Ok((app.node.intake()?, name.0, conditions.0.table_version, clause, format(request.headers())?))
+        Ok((
+            app.node.intake()?,
+            name.0,
+            conditions.0.table_version,
+            clause,
+            format(request.headers())?,
+        ))
     };
     let (intake, Name { table, producer, seq }, version, clause, format) = match understood() {
         Ok(understood) => understood,
@@ -81,7 +87,14 @@ pub async fn save(
     };
     let upload = app.uploads.batch(request).await?;
     let batch = BatchId { producer: producer.clone(), seq };
-    let saving = intake.save_in_version(&table, version.as_deref(), batch, clause.as_ref(), format, upload.bytes.clone());
+    let saving = intake.save_in_version(
+        &table,
+        version.as_deref(),
+        batch,
+        clause.as_ref(),
+        format,
+        upload.bytes.clone(),
+    );
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
     let home = intake.home_url(&table, &producer).await;

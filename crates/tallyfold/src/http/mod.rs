@@ -64,10 +64,12 @@ pub fn router(
     guard: Guard,
 ) -> Router {
     let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes());
-    let restored_uploads = Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
+    let restored_uploads =
+        Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net, sandboxes);
-    let app = Arc::new(App { node, guard, is_only_for_this_machine, uploads, restored_uploads, metrics });
+    let app =
+        Arc::new(App { node, guard, is_only_for_this_machine, uploads, restored_uploads, metrics });
     Router::new()
         .route("/", get(console::page))
         .route("/console/{*file}", get(console::file))
@@ -82,7 +84,10 @@ pub fn router(
             put(batches::save).get(batches::fetch).delete(batches::retract),
         )
         .route("/v1/tables/{table}/offsets", get(offsets::list))
-        .route("/v1/tables/{table}/offsets/{producer}", post(offsets::advance))
+        .route(
+            "/v1/tables/{table}/offsets/{producer}",
+            post(offsets::advance).put(offsets::append_with_rejects),
+        )
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/backup", get(backup::outline))
@@ -139,7 +144,7 @@ fn has_unknown_parameters(method: &Method, route: &str, query: Option<&str>) -> 
         (method.as_str(), route),
         ("GET", "/v1/tables" | "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets")
             | ("GET" | "PUT", "/v1/tables/{table}/batches/{producer}/{seq}")
-            | ("PUT", "/v1/restore/batch")
+            | ("PUT", "/v1/restore/batch" | "/v1/tables/{table}/offsets/{producer}")
     );
     route.starts_with("/v1/") && !takes_some && query.is_some_and(|query| !query.is_empty())
 }

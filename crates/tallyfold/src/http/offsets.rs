@@ -1,13 +1,16 @@
-//! The offsets of producers that copy from a log: listing them, and moving one without a batch.
+//! The offsets of producers that copy from a log: listing them, and moving one without a batch or
+//! with batches of two tables.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, Request, State},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyfold_ledger::Offset;
-use tallyfold_model::Error;
+use tallyfold_model::{Code, Error, Rights};
+use tallyfold_node::Append;
+use tallyfold_query::Question;
 
 use super::{Reply, Shared, TIMEOUT, within};
 
@@ -47,5 +50,39 @@ pub async fn advance(
     let advancing = app.node.front()?.advance(&table, producer, from..to);
     let otherwise = "the offset may or may not have moved; ask again";
     let snapshot = within(TIMEOUT, otherwise, advancing).await?;
+    Ok(Json(json!({"snapshot": snapshot})))
+}
+
+/// The body has an Arrow stream of `rows_bytes` for the table, and then one for `rejects_table`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WithRejects {
+    from: u64,
+    to: u64,
+    rows_bytes: usize,
+    rejects_table: String,
+    table_version: Option<String>,
+}
+
+pub async fn append_with_rejects(
+    State(app): Shared,
+    Extension(rights): Extension<Rights>,
+    Path((table, producer)): Path<(String, String)>,
+    Query(asked): Query<WithRejects>,
+    request: Request,
+) -> Reply<Json<Value>> {
+    let WithRejects { from, to, rows_bytes, rejects_table, table_version } = asked;
+    let upload = app.uploads.batch(request).await?;
+    if rows_bytes > upload.bytes.len() {
+        return Err(Error::new(Code::BadRequest, "rows_bytes is more than the body has").into());
+    }
+    let rows = (rows_bytes > 0).then(|| (table.clone(), upload.bytes.slice(..rows_bytes)));
+    let rejects = (rejects_table, upload.bytes.slice(rows_bytes..));
+    let bodies = rows.into_iter().chain([rejects]).collect();
+    let append = Append { table, table_version, producer, offsets: from..to, bodies };
+    let question = Question { rights, timeout: TIMEOUT, ..Question::new("") };
+    let appending = app.node.front()?.append(append, &question);
+    let snapshot =
+        within(TIMEOUT, "the rows may or may not be saved; ask again", appending).await?;
     Ok(Json(json!({"snapshot": snapshot})))
 }

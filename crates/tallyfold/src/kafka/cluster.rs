@@ -5,14 +5,13 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use tallyfold_model::TableSpec;
 use tallyfold_workload::{
     client::{Client, Failure, Format, Question},
     gateways::Gateways,
 };
 
 use super::persist;
-use crate::connect::{self, Connection};
+use crate::connect::{self, Connection, KnownTable};
 
 /// All partitions wait while a request to a frozen node does, so this is shorter than a client's usual.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -36,9 +35,9 @@ impl Cluster {
     }
 
     /// The columns that a table has now, if it exists.
-    pub async fn table(&self, name: &str) -> Result<Option<TableSpec>> {
+    pub async fn table(&self, name: &str) -> Result<Option<KnownTable>> {
         let tables = self.request(|client| async move { client.tables().await }).await?;
-        tables.iter().find(|table| table.name == name).map(|it| Ok(connect::KnownTable::of(it)?.spec)).transpose()
+        tables.iter().find(|table| table.name == name).map(KnownTable::of).transpose()
     }
 
     pub async fn execute(&self, sql: &str) -> Result<()> {
@@ -61,19 +60,46 @@ impl Cluster {
     /// Saves the rows of a range of offsets, given as an Arrow stream.
     pub async fn append(
         &self,
-        table: &str,
+        KnownTable { spec, version, .. }: &KnownTable,
         producer: &str,
         offsets: &Range<u64>,
         body: &Bytes,
     ) -> Result<Appended, Failure> {
+        let table = &spec.name;
         let attempt = |client: &Client| {
-            let client = client.with_timeout(TIMEOUT);
+            let client = client.with_timeout(TIMEOUT).for_version(version);
             async move {
                 client.append(table, producer, offsets.clone(), Format::Arrow, body.clone()).await
             }
         };
         let save = || async { self.gateways.save(table, producer, attempt).await.outcome };
         verdict(persist("saving a batch", save, Failure::is_retryable).await)
+    }
+
+    /// The same together with dead letters and their table's name. `rows` may be empty.
+    pub async fn append_with_rejects(
+        &self,
+        KnownTable { spec, version, .. }: &KnownTable,
+        producer: &str,
+        offsets: &Range<u64>,
+        rows: &[u8],
+        rejects: (&str, &[u8]),
+    ) -> Result<Appended, Failure> {
+        let append = |client: Client| async move {
+            let client = client.for_version(version);
+            client.append_with_rejects(&spec.name, producer, offsets.clone(), rows, rejects).await
+        };
+        verdict(self.request(append).await)
+    }
+
+    /// Raises an offset to a value, unless it is there or beyond.
+    pub async fn raise(&self, table: &str, producer: &str, to: u64) -> Result<()> {
+        loop {
+            let from = self.offset(table, producer).await?;
+            if from >= to || self.advance(table, producer, &(from..to)).await? == Appended::Saved {
+                return Ok(());
+            }
+        }
     }
 
     /// Passes over a range of offsets that has no rows to save.

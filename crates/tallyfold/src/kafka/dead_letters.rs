@@ -1,23 +1,18 @@
 //! The table that takes bad records.
 //!
-//! The rejects of a batch are saved before its rows, so none is lost if the consumer dies in between.
-//! This table has offsets of its own, so its next life does not save them again. Such an offset says
-//! that every record below it *which this decoder rejects* has been saved. After an `ALTER TABLE` other
-//! records may be bad, so the decoder's fingerprint is part of the producer's name.
+//! A batch's rejects are committed together with its rows and its offset, so each record has one fate.
+//! Nothing about a record may keep its dead letter from being saved: not its size, nor its time.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use arrow::array::{
     ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
 use bytes::Bytes;
-use tallyfold_workload::client::arrow_stream;
+use chrono::Utc;
 
-use super::{
-    cluster::{Appended, Cluster, is_refusal},
-    decoder::Reject,
-};
+use super::{cluster::Cluster, decoder::Reject};
 
 const COLUMNS: &str = "kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, \
                        produced TIMESTAMP, key TEXT, value TEXT, error TEXT";
@@ -25,59 +20,48 @@ const COLUMNS: &str = "kafka_topic TEXT, kafka_partition INT, kafka_offset BIGIN
 /// A key or a value is cut short here, so that every dead letter fits in a batch.
 const LONGEST_VALUE_BYTES: usize = 1 << 20;
 
-pub struct DeadLetters {
-    cluster: Arc<Cluster>,
-    table: String,
+/// Makes the table unless it exists.
+pub async fn create(cluster: &Cluster, table: &str) -> Result<()> {
+    if cluster.table(table).await?.is_none() {
+        let quoted = table.replace('"', "\"\"");
+        let create = format!("CREATE TABLE IF NOT EXISTS \"{quoted}\" ({COLUMNS})");
+        cluster.execute(&create).await.context(create)?;
+    }
+    Ok(())
 }
 
-impl DeadLetters {
-    /// Makes the table unless it exists.
-    pub async fn open(cluster: Arc<Cluster>, table: String) -> Result<Self> {
-        if cluster.table(&table).await?.is_none() {
-            let quoted = table.replace('"', "\"\"");
-            let create = format!("CREATE TABLE IF NOT EXISTS \"{quoted}\" ({COLUMNS})");
-            cluster.execute(&create).await.context(create)?;
-        }
-        Ok(Self { cluster, table })
-    }
-
-    /// Saves those of one partition's rejects, in order, that no consumer has saved yet.
-    pub async fn save(&self, producer: &str, mut rejects: &[Reject]) -> Result<()> {
-        let Self { cluster, table } = self;
-        let mut most = rejects.len();
-        let mut overtaken_at = None;
-        loop {
-            let from = cluster.offset(table, producer).await?;
-            ensure!(
-                overtaken_at != Some(from),
-                "a batch of {producer:?} in {table:?} is in the way"
-            );
-            rejects = &rejects[rejects.partition_point(|it| (it.record.offset as u64) < from)..];
-            let batch = &rejects[..most.min(rejects.len())];
-            let Some(last) = batch.last() else { return Ok(()) };
-            let offsets = from..last.record.offset as u64 + 1;
-            match cluster.append(table, producer, &offsets, &arrow_stream(&rows(batch)?)?).await {
-                Ok(Appended::Saved) if batch.len() == rejects.len() => return Ok(()),
-                Ok(Appended::Saved) => {}
-                Ok(Appended::Overtaken) => overtaken_at = Some(from),
-                Err(failure) if is_refusal(&failure, "too_large") && batch.len() > 1 => {
-                    most = batch.len() / 2;
-                }
-                Err(failure) => return Err(failure).context(format!("the table {table:?}")),
-            }
-        }
-    }
+/// How dead letters are written.
+#[derive(Clone, Copy)]
+pub struct Form {
+    /// Keys, values and errors are cut short here.
+    pub longest_bytes: usize,
+    /// Whether they get the present time, since their own are older than their table's retention.
+    pub is_restamped: bool,
 }
 
-fn rows(rejects: &[Reject]) -> Result<RecordBatch> {
+impl Form {
+    pub const USUAL: Self = Self { longest_bytes: LONGEST_VALUE_BYTES, is_restamped: false };
+}
+
+pub fn rows(rejects: &[Reject], form: Form) -> Result<RecordBatch> {
+    let printable = |bytes: &Bytes| printable(bytes, form.longest_bytes);
+    let now = form.is_restamped.then(|| Utc::now().timestamp_micros());
+    let error = |Reject { record, why }: &Reject| {
+        let why = why[..why.floor_char_boundary(form.longest_bytes)].replace('\0', "\\0");
+        match now {
+            Some(_) => format!("{why} (its own timestamp was {} ms)", record.timestamp),
+            None => why,
+        }
+    };
     let records = || rejects.iter().map(|reject| &reject.record);
     let topics = StringArray::from_iter_values(records().map(|it| &*it.topic));
     let partitions = Int32Array::from_iter_values(records().map(|it| it.partition));
     let offsets = Int64Array::from_iter_values(records().map(|it| it.offset));
-    let times = TimestampMicrosecondArray::from_iter(records().map(|it| micros(it.timestamp)));
+    let times =
+        TimestampMicrosecondArray::from_iter(records().map(|it| now.or(micros(it.timestamp))));
     let keys = StringArray::from_iter(records().map(|it| it.key.as_ref().map(printable)));
     let values = StringArray::from_iter(records().map(|it| it.value.as_ref().map(printable)));
-    let errors = rejects.iter().map(|reject| reject.why.replace('\0', "\\0"));
+    let errors = rejects.iter().map(error);
     let columns: [(_, ArrayRef); 7] = [
         ("kafka_topic", Arc::new(topics)),
         ("kafka_partition", Arc::new(partitions)),
@@ -97,11 +81,9 @@ fn micros(millis: i64) -> Option<i64> {
 }
 
 /// Bytes that a `TEXT` cannot hold are written as PostgreSQL writes a `BYTEA`.
-fn printable(bytes: &Bytes) -> String {
+fn printable(bytes: &Bytes, longest_bytes: usize) -> String {
     match str::from_utf8(bytes) {
-        Ok(text) if !text.contains('\0') => {
-            text[..text.floor_char_boundary(LONGEST_VALUE_BYTES)].into()
-        }
-        _ => format!("\\x{}", hex::encode(&bytes[..bytes.len().min(LONGEST_VALUE_BYTES)])),
+        Ok(text) if !text.contains('\0') => text[..text.floor_char_boundary(longest_bytes)].into(),
+        _ => format!("\\x{}", hex::encode(&bytes[..bytes.len().min(longest_bytes)])),
     }
 }

@@ -11,7 +11,9 @@ use arrow::{array::RecordBatch, compute::concat_batches};
 use krafka::ConsumerRecord;
 use serde_json::value::RawValue;
 use tallyfold_ingest::{Format, check};
-use tallyfold_model::{Error, TableSpec};
+use tallyfold_model::Error;
+
+use crate::connect::KnownTable;
 
 /// Some records that do not read as one body are split into so many parts.
 const PARTS: usize = 16;
@@ -28,7 +30,7 @@ pub enum RecordFormat {
 
 #[derive(PartialEq)]
 pub struct Decoder {
-    table: TableSpec,
+    pub table: KnownTable,
     format: RecordFormat,
     /// What stands before the records in a body.
     header: String,
@@ -47,12 +49,12 @@ pub struct Reject {
 
 impl Decoder {
     pub fn new(
-        table: TableSpec,
+        table: KnownTable,
         format: RecordFormat,
         columns: Option<Vec<String>>,
     ) -> Result<Self> {
         ensure!(columns.is_none() || format == RecordFormat::Csv, "--columns is only for CSV");
-        let all = || table.columns.iter().map(|column| column.name.clone()).collect();
+        let all = || table.spec.columns.iter().map(|column| column.name.clone()).collect();
         let quoted = |name: String| format!("\"{}\"", name.replace('"', "\"\""));
         let header = match format {
             RecordFormat::Json => String::new(),
@@ -64,7 +66,7 @@ impl Decoder {
     }
 
     /// The same for a table whose columns may have changed.
-    pub fn for_table(&self, table: TableSpec) -> Result<Self> {
+    pub fn for_table(&self, table: KnownTable) -> Result<Self> {
         Self { table, format: self.format, header: self.header.clone() }.checked()
     }
 
@@ -74,46 +76,43 @@ impl Decoder {
         Ok(self)
     }
 
-    /// Two decoders with the same fingerprint reject the same records.
-    pub fn fingerprint(&self) -> String {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(format!("{:?} {}", self.table.name, self.header).as_bytes());
-        for column in &self.table.columns {
-            let described = format!("{:?} {} {}", column.name, column.column_type, column.nullable);
-            hasher.update(described.as_bytes());
-        }
-        hex::encode(&hasher.finalize().as_bytes()[..6])
-    }
-
-    /// Every record must have a value.
-    pub fn decode(&self, records: &[ConsumerRecord]) -> Result<Decoded> {
+    /// Every record must have a value. Gives nothing if their rows together would take too much memory.
+    pub fn decode(&self, records: &[ConsumerRecord]) -> Result<Option<Decoded>> {
         let mut rejects = Vec::new();
         let rows = self.rows_of(records, &mut rejects)?;
-        Ok(Decoded { rows, rejects })
+        Ok(rows.map(|rows| Decoded { rows, rejects }))
     }
 
     fn rows_of(
         &self,
         records: &[ConsumerRecord],
         rejects: &mut Vec<Reject>,
-    ) -> Result<RecordBatch> {
-        let schema = self.table.arrow_schema();
+    ) -> Result<Option<RecordBatch>> {
+        let schema = self.table.spec.arrow_schema();
         if let [record] = records {
-            return Ok(self.read_alone(text_of(record)).unwrap_or_else(|why| {
+            return Ok(Some(self.read_alone(text_of(record)).unwrap_or_else(|why| {
                 rejects.push(Reject { record: record.clone(), why });
                 RecordBatch::new_empty(schema)
-            }));
+            })));
         }
         // A line gives at most one row, and fewer if an open quote has swallowed its neighbour.
         if !records.iter().any(|record| text_of(record).contains(&b'\n'))
             && let Ok(rows) = self.read(records.iter().map(text_of))
             && rows.num_rows() == records.len()
         {
-            return Ok(rows);
+            return Ok(Some(rows));
         }
-        let parts = records.chunks(records.len().div_ceil(PARTS));
-        let parts = parts.map(|part| self.rows_of(part, rejects)).collect::<Result<Vec<_>>>()?;
-        Ok(concat_batches(&schema, &parts)?)
+        let mut parts = Vec::new();
+        let mut bytes = 0;
+        for part in records.chunks(records.len().div_ceil(PARTS)) {
+            let Some(rows) = self.rows_of(part, rejects)? else { return Ok(None) };
+            bytes += tallyfold_sql::batch_bytes(&rows);
+            if bytes > LARGEST_ROWS_BYTES {
+                return Ok(None);
+            }
+            parts.push(rows);
+        }
+        Ok(Some(concat_batches(&schema, &parts)?))
     }
 
     fn read_alone(&self, text: &[u8]) -> Result<RecordBatch, String> {
@@ -137,7 +136,7 @@ impl Decoder {
             RecordFormat::Json => Format::Ndjson,
             RecordFormat::Csv => Format::Csv,
         };
-        check(&self.table, format, &body.into(), LARGEST_ROWS_BYTES)
+        check(&self.table.spec, format, &body.into(), LARGEST_ROWS_BYTES)
     }
 }
 
@@ -169,7 +168,8 @@ mod tests {
     fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
         let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
         let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
-        Decoder::new(plain_table("t", vec![n, note]), format, columns)
+        let spec = plain_table("t", vec![n, note]);
+        Decoder::new(KnownTable { spec, version: String::new(), has_times: false }, format, columns)
     }
 
     /// Decodes the values with every length of batch, and expects the same rows and rejects of each.
@@ -183,7 +183,7 @@ mod tests {
             let mut saved: Vec<i32> = Vec::new();
             let mut rejected = Vec::new();
             for batch in records.chunks(length) {
-                let Decoded { rows, rejects } = decoder.decode(batch).unwrap();
+                let Decoded { rows, rejects } = decoder.decode(batch).unwrap().unwrap();
                 saved.extend(rows.column(0).as_primitive::<Int32Type>().values());
                 rejected.extend(rejects.iter().map(|reject| reject.record.offset));
             }

@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! brokers ──▶ reader ──rounds of chunks──▶ writer ──▶ decoder ──rows──▶ the table
-//!               ▲                            │           └──rejects──▶ the dead-letter table, first
+//!               ▲                            │           └──rejects──▶ the dead-letter table, in the same commit
 //!               └──────── progress ◀─────────┘
 //! ```
 //!
@@ -27,14 +27,15 @@ mod writer;
 use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
 use self::{
-    cluster::Cluster, dead_letters::DeadLetters, decoder::Decoder, progress::Progress,
-    reader::Reader, topic::Topic, writer::Writer,
+    cluster::Cluster, decoder::Decoder, progress::Progress, reader::Reader, topic::Topic,
+    writer::Writer,
 };
 use crate::{connect, log};
 
@@ -94,13 +95,10 @@ async fn consume(args: Args) -> Result<()> {
     let spec = cluster.table(&args.table).await?;
     let spec = spec.with_context(|| format!("there is no table {:?}", args.table))?;
     let decoder = Decoder::new(spec, args.format, args.columns)?;
-    let dead_letters = match args.dead_letter_table {
-        Some(table) => {
-            ensure!(table != args.table, "the dead letters need a table of their own");
-            Some(DeadLetters::open(cluster.clone(), table).await?)
-        }
-        None => None,
-    };
+    if let Some(table) = &args.dead_letter_table {
+        ensure!(*table != args.table, "the dead letters need a table of their own");
+        dead_letters::create(&cluster, table).await?;
+    }
 
     let name = args.name.unwrap_or_else(|| format!("kafka:{}", args.topic));
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
@@ -110,7 +108,8 @@ async fn consume(args: Args) -> Result<()> {
         topic: topic.clone(),
         table: args.table.clone(),
         decoder: Arc::new(decoder).into(),
-        dead_letters,
+        dead_letter_table: args.dead_letter_table,
+        epochs: Mutex::default(),
         progress: progress.clone(),
     };
     let reader = Reader::new(args.reading, topic.clone(), cluster, args.table, progress.clone());

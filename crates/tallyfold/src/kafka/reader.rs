@@ -3,10 +3,18 @@
 //! A partition's chunks follow each other without a gap, though their records need not: compaction,
 //! aborted transactions and the markers of transactions all use up offsets. Only committed records are
 //! read. The one gap that loses data, where Kafka's retention has overtaken the table, is an error.
+//!
+//! So is a record below the table's offset that the table has never seen, since Kafka has lost the end
+//! of the log and filled it anew. To find one, reading begins where the last saved leader epoch ends.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use krafka::{
     ConsumerRecord, KrafkaError,
@@ -34,6 +42,7 @@ const MOST_RECORDS_IN_A_POLL: i32 = 131_072;
 const POLL_WAIT: Duration = Duration::from_millis(100);
 /// Brokers that are up are read on while the list of partitions is out of reach.
 const METADATA_PATIENCE: Duration = Duration::from_secs(1);
+const UNREADABLE: &str = "undecodable record batch";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -57,6 +66,16 @@ pub struct Chunk {
     pub partition: Partition,
     pub offsets: Range<u64>,
     pub records: Vec<ConsumerRecord>,
+    /// The leader epoch of its last record, with or without a value.
+    pub epoch: Option<u64>,
+}
+
+/// What ends a round early. All that was read before it is sound.
+enum Interruption {
+    /// These partitions lack their next offset.
+    OutOfRange(Vec<Partition>),
+    /// A batch of records is damaged, or unpacks to too much.
+    Unreadable(KrafkaError),
 }
 
 pub struct Reader {
@@ -68,6 +87,10 @@ pub struct Reader {
     progress: Arc<Progress>,
     /// For each partition, what has been read of it in this round.
     chunks: BTreeMap<Partition, Chunk>,
+    /// The partitions that are being read below their chunks, where they should have no record.
+    checking: BTreeSet<Partition>,
+    /// How many partitions the topic had when the table first read it.
+    first_partitions: Option<u64>,
 }
 
 impl Reader {
@@ -90,7 +113,17 @@ impl Reader {
             .max_buffered_records(MOST_RECORDS_IN_A_POLL)
             .build()
             .await?;
-        Ok(Self { args, topic, consumer, cluster, table, progress, chunks: BTreeMap::new() })
+        Ok(Self {
+            args,
+            topic,
+            consumer,
+            cluster,
+            table,
+            progress,
+            chunks: BTreeMap::new(),
+            checking: BTreeSet::new(),
+            first_partitions: None,
+        })
     }
 
     pub async fn run(mut self, rounds: mpsc::Sender<Vec<Chunk>>) -> Result<()> {
@@ -102,14 +135,24 @@ impl Reader {
             false => None,
         };
         loop {
-            let out_of_range = self.read_round().await?;
+            let interruption = self.read_round().await?;
             let round = self.end_round().await?;
             if !round.is_empty() && rounds.send(round).await.is_err() {
                 return Ok(());
             }
+            let out_of_range = match interruption {
+                None => Vec::new(),
+                Some(Interruption::OutOfRange(partitions)) => partitions,
+                Some(Interruption::Unreadable(error)) => bail!(
+                    "{error}\nAll before these records is saved. To go on without them, move the \
+                     partition's offset past them, as the documents on Kafka say"
+                ),
+            };
             let is_read =
                 |(partition, &end): (_, &u64)| self.chunks[partition].offsets.start >= end;
-            if ends.as_ref().is_some_and(|ends| ends.iter().all(is_read)) {
+            if self.checking.is_empty()
+                && ends.as_ref().is_some_and(|ends| ends.iter().all(is_read))
+            {
                 return Ok(());
             }
             self.locate(&out_of_range).await?;
@@ -122,8 +165,8 @@ impl Reader {
         self.chunks.keys().copied().collect()
     }
 
-    /// Reads for the length of a round, or until some partitions, which it gives, lack their next offset.
-    async fn read_round(&mut self) -> Result<Vec<Partition>> {
+    /// Reads for the length of a round, unless something interrupts it.
+    async fn read_round(&mut self) -> Result<Option<Interruption>> {
         let deadline = Instant::now() + Duration::from_millis(self.args.linger_ms);
         let mut bytes = 0;
         loop {
@@ -135,7 +178,12 @@ impl Reader {
                     }
                 }
                 Err(KrafkaError::NoOffset { partitions, .. }) => {
-                    return Ok(partitions.into_iter().map(|(_, partition)| partition).collect());
+                    let partitions = partitions.into_iter().map(|(_, partition)| partition);
+                    return Ok(Some(Interruption::OutOfRange(partitions.collect())));
+                }
+                // The library calls it retriable, though every fetch brings the same bytes.
+                Err(error) if error.to_string().contains(UNREADABLE) => {
+                    return Ok(Some(Interruption::Unreadable(error)));
                 }
                 Err(error) if error.is_retriable() => {
                     tracing::warn!("reading {:?}: {error}; trying again", self.topic.name);
@@ -144,7 +192,7 @@ impl Reader {
                 Err(error) => return Err(error).context(format!("reading {:?}", self.topic.name)),
             }
             if bytes >= ROUND_BYTES || Instant::now() >= deadline {
-                return Ok(Vec::new());
+                return Ok(None);
             }
         }
     }
@@ -153,6 +201,7 @@ impl Reader {
         let chunk = self.chunks.get_mut(&record.partition).context("an unassigned partition")?;
         chunk.extend_to(record.offset as u64, &self.topic)?;
         chunk.offsets.end += 1;
+        chunk.epoch = record.leader_epoch.and_then(|epoch| epoch.try_into().ok());
         match record.value.as_ref().is_some_and(|value| !value.is_empty()) {
             true => chunk.records.push(record),
             false => self.progress.count(Fate::Empty, 1),
@@ -170,6 +219,10 @@ impl Reader {
         let mut round = Vec::new();
         for (&partition, chunk) in &mut self.chunks {
             if let Some(position) = self.consumer.position(&self.topic.name, partition).await {
+                if self.checking.contains(&partition) && (position as u64) < chunk.offsets.end {
+                    continue;
+                }
+                self.checking.remove(&partition);
                 chunk.extend_to(position as u64, &self.topic)?;
             }
             if !chunk.offsets.is_empty() {
@@ -186,6 +239,7 @@ impl Reader {
             let saved = self.progress.saved(partition);
             if saved > chunk.offsets.end {
                 *chunk = Chunk::at(partition, saved);
+                self.checking.remove(&partition);
                 self.consumer.seek(&self.topic.name, partition, saved as i64).await?;
             }
         }
@@ -205,10 +259,13 @@ impl Reader {
         let wanted = self.args.partitions.clone().unwrap_or_else(|| all.clone());
         let new = Vec::from_iter(wanted.into_iter().filter(|it| !self.chunks.contains_key(it)));
         if let Some(unknown) = new.iter().find(|partition| !all.contains(partition)) {
-            anyhow::bail!("the topic {name:?} has no partition {unknown}");
+            bail!("the topic {name:?} has no partition {unknown}");
         }
         if new.is_empty() {
             return Ok(());
+        }
+        if self.first_partitions.is_none() {
+            self.first_partitions = Some(self.note_first_partitions(all.len() as u64).await?);
         }
         match self.consumer.assign(name, [self.partitions(), new.clone()].concat()).await {
             Err(error) if error.is_retriable() => Ok(()),
@@ -220,6 +277,17 @@ impl Reader {
         }
     }
 
+    /// Has the table keep the number of partitions unless it does, and gives the number that it keeps.
+    async fn note_first_partitions(&self, present: u64) -> Result<u64> {
+        let Self { cluster, table, topic, .. } = self;
+        let known = cluster.offsets(table).await?;
+        // An earlier version kept no such number, but an offset for each partition that it had read.
+        let read = (0..present).rfind(|&it| known.contains_key(&topic.producer(it as Partition)));
+        let count = read.map_or(present, |last| last + 1);
+        cluster.advance(table, &topic.partitions_producer(), &(0..count)).await?;
+        cluster.offset(table, &topic.partitions_producer()).await
+    }
+
     /// Has partitions read from where the table has come to, if their logs reach there.
     async fn locate(&mut self, partitions: &[Partition]) -> Result<()> {
         if partitions.is_empty() {
@@ -229,6 +297,8 @@ impl Reader {
         let starts = self.topic.starts(partitions).await?;
         let saved = self.saved_offsets(&starts).await?;
         let ends = self.topic.ends(partitions).await?;
+        // An epoch is noted before its records are saved, so these are no older than the offsets.
+        let epochs = self.cluster.offsets(&self.table).await?;
         for (partition, saved) in saved {
             self.progress.note_saved(partition, saved);
             let next = self.chunks.get(&partition).map_or(saved, |it| it.offsets.end.max(saved));
@@ -250,13 +320,21 @@ impl Reader {
                 self.progress.count(Fate::Deleted, (start - next) as usize);
             }
             self.chunks.insert(partition, Chunk::at(partition, next));
-            self.consumer.seek(&self.topic.name, partition, next.max(start) as i64).await?;
+            let mut from = next;
+            if let Some(&noted @ 1..) = epochs.get(&self.topic.epoch_producer(partition))
+                && let end = self.topic.end_of_epoch(partition, noted - 1).await?
+                && end < saved
+            {
+                from = end;
+                self.checking.insert(partition);
+            }
+            self.consumer.seek(&self.topic.name, partition, from.max(start) as i64).await?;
         }
         Ok(())
     }
 
     /// The table's offset for each partition. One that has none is given the start of its log, so that
-    /// whatever Kafka deletes from now on is known to be a loss.
+    /// whatever Kafka deletes from now on is known to be a loss. One that was added later begins at 0.
     async fn saved_offsets(
         &self,
         starts: &BTreeMap<Partition, u64>,
@@ -268,7 +346,8 @@ impl Reader {
             if let Some(&offset) = known.get(&producer) {
                 return Ok((partition, offset));
             }
-            cluster.advance(table, &producer, &(0..start)).await?;
+            let was_added = self.first_partitions.is_some_and(|first| partition as u64 >= first);
+            cluster.advance(table, &producer, &(0..if was_added { 0 } else { start })).await?;
             anyhow::Ok((partition, cluster.offset(table, &producer).await?))
         };
         try_join_all(Vec::from_iter(starts.iter().map(saved))).await
@@ -277,14 +356,15 @@ impl Reader {
 
 impl Chunk {
     fn at(partition: Partition, offset: u64) -> Self {
-        Self { partition, offsets: offset..offset, records: Vec::new() }
+        Self { partition, offsets: offset..offset, records: Vec::new(), epoch: None }
     }
 
     /// The library goes back by itself if a new leader lacks records that the old one has served.
     fn extend_to(&mut self, offset: u64, topic: &Topic) -> Result<()> {
         ensure!(
             offset >= self.offsets.end,
-            "topic {:?}, partition {}: it was read up to offset {}, but Kafka has truncated it to {offset}",
+            "topic {:?}, partition {}: it was read up to offset {}, but Kafka has truncated it to {offset}. \
+             Any record from there on is a new one; to go on, see the documents on Kafka",
             topic.name,
             self.partition,
             self.offsets.end,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Context, Result, ensure};
 use krafka::{
     Kafka, KrafkaError,
-    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetSpec},
+    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetForLeaderEpochOptions, OffsetSpec},
     auth::AuthConfig,
     consumer::TopicPartition,
     error::ErrorCode,
@@ -66,6 +66,32 @@ impl Topic {
     /// The producer under which a table keeps the batches and the offset of one partition.
     pub fn producer(&self, partition: Partition) -> String {
         format!("{}{partition}", self.producer_prefix())
+    }
+
+    /// The producer whose offset is one more than the leader epoch of a partition's newest saved record.
+    /// A record of a later epoch below the partition's offset has taken the place of one that Kafka lost.
+    pub fn epoch_producer(&self, partition: Partition) -> String {
+        format!("{}:epoch", self.producer(partition))
+    }
+
+    /// The producer whose offset is the number of partitions that the topic had when it was first read.
+    pub fn partitions_producer(&self) -> String {
+        format!("{}partitions", self.producer_prefix())
+    }
+
+    /// The offset at which the records of later leader epochs than this one begin.
+    pub async fn end_of_epoch(&self, partition: Partition, epoch: u64) -> Result<u64> {
+        let key = TopicPartition::new(&self.name, partition);
+        let ask = || async {
+            let wanted = [(key.clone(), epoch as i32)];
+            let options = OffsetForLeaderEpochOptions::default();
+            let mut ends = self.kafka.admin().offset_for_leader_epoch(wanted, options).await?;
+            ends.remove(&key).unwrap_or_else(|| Err(KrafkaError::unknown_topic(&self.name)))
+        };
+        let what = format!("topic {:?}, partition {partition}, leader epoch {epoch}", self.name);
+        let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
+        let end = persist(&what, ask, may_pass).await.context(what.clone())?.end_offset;
+        end.try_into().ok().with_context(|| format!("{what}: Kafka has lost that epoch's records"))
     }
 
     /// Fails if these producers have read only an earlier topic of this name, or one of another cluster.

@@ -1,8 +1,9 @@
 //! Saves the chunks that the reader has cut, each partition's in order.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
+use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use tokio::{sync::mpsc, task::spawn_blocking};
 use super::{
     Partition,
     cluster::{Appended, Cluster, is_refusal},
-    dead_letters::DeadLetters,
+    dead_letters::{self, Form},
     decoder::{Decoded, Decoder, Reject},
     progress::{Fate, Progress},
     reader::Chunk,
@@ -22,6 +23,8 @@ use super::{
 const PARTITIONS_AT_ONCE: usize = 64;
 /// A batch has fewer if the cluster finds it too large.
 const MOST_RECORDS_IN_A_BATCH: usize = 65_536;
+/// A dead letter is cut no shorter than this to fit a batch.
+const SHORTEST_LETTER_BYTES: usize = 64;
 
 pub struct Writer {
     pub cluster: Arc<Cluster>,
@@ -29,7 +32,9 @@ pub struct Writer {
     pub table: String,
     /// It is replaced when the table turns out to have changed.
     pub decoder: Mutex<Arc<Decoder>>,
-    pub dead_letters: Option<DeadLetters>,
+    pub dead_letter_table: Option<String>,
+    /// The leader epochs that the table is known to have noted.
+    pub epochs: Mutex<BTreeMap<Partition, u64>>,
     pub progress: Arc<Progress>,
 }
 
@@ -65,7 +70,8 @@ impl Writer {
     }
 
     async fn save_chunk(&self, chunk: Chunk) -> Result<()> {
-        let Chunk { partition, offsets, records } = chunk;
+        let Chunk { partition, offsets, records, epoch } = chunk;
+        self.note_epoch(partition, epoch).await?;
         let all = Arc::new(records);
         let mut from = offsets.start.max(self.progress.saved(partition));
         let mut most = MOST_RECORDS_IN_A_BATCH;
@@ -76,7 +82,11 @@ impl Writer {
             let cut = Cut { partition, offsets: from..to, all: all.clone(), positions: first..end };
             let place = || format!("topic {:?}, partition {partition}", self.topic.name);
             match self.save_cut(&cut).await.with_context(place)? {
-                Next::GoOnFrom(offset) => from = offset,
+                Next::GoOnFrom(offset) => {
+                    from = offset;
+                    // One large record should not leave all after it in batches of their own.
+                    most = MOST_RECORDS_IN_A_BATCH.min(2 * most);
+                }
                 Next::CutAtMost(records) => most = records,
                 Next::TryAgain => {}
             }
@@ -85,45 +95,97 @@ impl Writer {
         Ok(())
     }
 
+    /// Comes before the records of that epoch are saved. See [`Topic::epoch_producer`].
+    async fn note_epoch(&self, partition: Partition, epoch: Option<u64>) -> Result<()> {
+        let noted = self.epochs.lock().get(&partition).copied();
+        if let Some(epoch) = epoch.filter(|_| noted < epoch) {
+            self.cluster
+                .raise(&self.table, &self.topic.epoch_producer(partition), epoch + 1)
+                .await?;
+            self.epochs.lock().insert(partition, epoch);
+        }
+        Ok(())
+    }
+
     async fn save_cut(&self, cut: &Cut) -> Result<Next> {
         let decoder = self.decoder.lock().clone();
-        let Decoded { rows, rejects } = cut.decode(decoder.clone()).await?;
-        let producer = self.topic.producer(cut.partition);
-        if let Some(Reject { record, why }) = rejects.first() {
-            // The record may be bad only because it has a column that was added a moment ago.
-            if self.table_has_changed(&decoder).await? {
-                return Ok(Next::TryAgain);
-            }
-            let Some(dead_letters) = &self.dead_letters else {
-                return self.stop_at(cut, record, why).await;
-            };
-            dead_letters.save(&format!("{producer}:{}", decoder.fingerprint()), &rejects).await?;
-        }
-
-        let advance = || self.cluster.advance(&self.table, &producer, &cut.offsets);
+        let records = cut.positions.len();
+        let Some(Decoded { mut rows, mut rejects }) = cut.decode(decoder.clone()).await? else {
+            return Ok(Next::CutAtMost(records / 2));
+        };
+        let mut form = Form::USUAL;
         let mut fate = Fate::Saved;
-        let mut outcome = match rows.num_rows() {
-            0 => advance().await,
-            _ => {
-                self.cluster
-                    .append(&self.table, &producer, &cut.offsets, &arrow_stream(&rows)?)
+        loop {
+            if let Some(Reject { record, why }) = rejects.first() {
+                // The record may be bad only because it has a column that was added a moment ago.
+                if self.table_has_changed(&decoder).await? {
+                    return Ok(Next::TryAgain);
+                }
+                if self.dead_letter_table.is_none() {
+                    return self.stop_at(cut, record, why).await;
+                }
+            }
+            let failure = match self.commit(cut, &decoder, &rows, &rejects, form).await? {
+                Ok(Appended::Saved) => {
+                    self.progress.count(fate, records - rejects.len());
+                    self.progress.count(Fate::DeadLetter, rejects.len());
+                    return Ok(Next::GoOnFrom(cut.offsets.end));
+                }
+                Ok(Appended::Overtaken) => return self.catch_up(cut).await,
+                Err(failure) => failure,
+            };
+            let has_rows = rows.num_rows() > 0;
+            let is_expired = is_refusal(&failure, "expired");
+            let is_too_large = is_refusal(&failure, "too_large");
+            if is_expired && !rejects.is_empty() && !form.is_restamped {
+                form.is_restamped = true;
+            } else if is_expired && has_rows {
+                // Had the rows been saved, retention would have removed them at once.
+                rows = rows.slice(0, 0);
+                fate = Fate::Expired;
+                form.is_restamped = false;
+            } else if is_too_large && records > 1 {
+                return Ok(Next::CutAtMost(records / 2));
+            } else if is_too_large && has_rows {
+                rows = rows.slice(0, 0);
+                let why = format!("its rows are too large for a batch: {failure}");
+                rejects.push(Reject { record: cut.records()[0].clone(), why });
+            } else if is_too_large
+                && !rejects.is_empty()
+                && form.longest_bytes > SHORTEST_LETTER_BYTES
+            {
+                form.longest_bytes /= 4;
+            } else if is_refusal(&failure, "bad_row") && self.table_has_changed(&decoder).await? {
+                return Ok(Next::TryAgain);
+            } else {
+                return Err(failure).context(format!("offset {}", cut.offsets.start));
+            }
+        }
+    }
+
+    /// Saves the rows, the dead letters and the offset after them, or none of these.
+    async fn commit(
+        &self,
+        cut: &Cut,
+        Decoder { table, .. }: &Decoder,
+        rows: &RecordBatch,
+        rejects: &[Reject],
+        form: Form,
+    ) -> Result<Result<Appended, Failure>> {
+        let Self { cluster, .. } = self;
+        let producer = &self.topic.producer(cut.partition);
+        let rows = (rows.num_rows() > 0).then(|| arrow_stream(rows)).transpose()?;
+        Ok(match (rows, self.dead_letter_table.as_deref().filter(|_| !rejects.is_empty())) {
+            (None, None) => cluster.advance(&self.table, producer, &cut.offsets).await,
+            (Some(rows), None) => cluster.append(table, producer, &cut.offsets, &rows).await,
+            (rows, Some(name)) => {
+                let letters = arrow_stream(&dead_letters::rows(rejects, form)?)?;
+                let rows = rows.unwrap_or_default();
+                cluster
+                    .append_with_rejects(table, producer, &cut.offsets, &rows, (name, &letters))
                     .await
             }
-        };
-        // Had the batch been saved, retention would have removed it at once.
-        if outcome.as_ref().is_err_and(|failure| is_refusal(failure, "expired")) {
-            fate = Fate::Expired;
-            outcome = advance().await;
-        }
-        match outcome {
-            Ok(Appended::Saved) => {
-                self.progress.count(fate, cut.positions.len() - rejects.len());
-                self.progress.count(Fate::DeadLetter, rejects.len());
-                Ok(Next::GoOnFrom(cut.offsets.end))
-            }
-            Ok(Appended::Overtaken) => self.catch_up(cut).await,
-            Err(failure) => self.recover(cut, &decoder, failure).await,
-        }
+        })
     }
 
     /// Has the records before a bad one saved, and then fails, unless a rival has got past it.
@@ -159,16 +221,6 @@ impl Writer {
         Ok(Next::GoOnFrom(offset))
     }
 
-    async fn recover(&self, cut: &Cut, decoder: &Decoder, failure: Failure) -> Result<Next> {
-        if is_refusal(&failure, "too_large") && cut.positions.len() > 1 {
-            return Ok(Next::CutAtMost(cut.positions.len() / 2));
-        }
-        if is_refusal(&failure, "bad_row") && self.table_has_changed(decoder).await? {
-            return Ok(Next::TryAgain);
-        }
-        Err(failure).context(format!("offset {}", cut.offsets.start))
-    }
-
     /// Whether the table differs from the one that `used` reads. The decoder is then replaced.
     async fn table_has_changed(&self, used: &Decoder) -> Result<bool> {
         let spec = self.cluster.table(&self.table).await?;
@@ -186,7 +238,7 @@ impl Cut {
         &self.all[self.positions.clone()]
     }
 
-    async fn decode(&self, decoder: Arc<Decoder>) -> Result<Decoded> {
+    async fn decode(&self, decoder: Arc<Decoder>) -> Result<Option<Decoded>> {
         let all = self.all.clone();
         let positions = self.positions.clone();
         spawn_blocking(move || decoder.decode(&all[positions])).await?

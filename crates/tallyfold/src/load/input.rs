@@ -13,11 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tallyfold_ingest::Format as Body;
 use tallyfold_model::TableSpec;
 
-use super::{
-    parquet::Parquet,
-    piece::Rows,
-    text::Text,
-};
+use super::{parquet::Parquet, piece::Rows, text::Text};
 
 /// How much of a text is read ahead, from which its columns' types can be guessed.
 pub const OPENING_BYTES: usize = 16 << 20;
@@ -71,8 +67,7 @@ impl Input {
         let mut rows = self.opening_rows()?;
         let first_row = rows.first_row()?;
         if first_row.is_none() {
-            let is_cut_short =
-                matches!(&self.content, Content::Text { opening, .. } if opening.len() == OPENING_BYTES);
+            let is_cut_short = matches!(&self.content, Content::Text { opening, .. } if opening.len() == OPENING_BYTES);
             ensure!(!is_cut_short, "its first 16 MiB have no row");
             let header = rows.take(0..0)?;
             if !header.body.trim_ascii().is_empty() {
@@ -129,7 +124,8 @@ impl Content {
             let length = file.stream_position()? - start;
             file.seek(SeekFrom::Start(start))?;
             progress.set_position(0);
-            rest = Box::new(MultiGzDecoder::new(progress.wrap_read(file.try_clone()?.take(length))));
+            rest =
+                Box::new(MultiGzDecoder::new(progress.wrap_read(file.try_clone()?.take(length))));
             opening = read_opening(&mut rest)?;
         }
         let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);

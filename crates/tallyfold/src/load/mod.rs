@@ -114,7 +114,12 @@ impl Loader {
     }
 
     /// The identity of a file that has rows. It fails if that is in doubt.
-    fn identify(&self, input: &Input, alias: Option<&str>, saved: &mut Saved) -> Result<Option<Source>> {
+    fn identify(
+        &self,
+        input: &Input,
+        alias: Option<&str>,
+        saved: &mut Saved,
+    ) -> Result<Option<Source>> {
         let Some(first_row) = input.first_row(&self.table.spec)? else { return Ok(None) };
         let name = alias.unwrap_or(&input.name);
         let source = saved.source(name, &first_row);
@@ -123,7 +128,8 @@ impl Loader {
             "a file of this name, but with another first row, was loaded before.\n\
              If this is not that file changed, but has other rows, add --another."
         );
-        let namesakes = if alias.is_none() { saved.namesakes(&source, &first_row) } else { Vec::new() };
+        let namesakes =
+            if alias.is_none() { saved.namesakes(&source, &first_row) } else { Vec::new() };
         if let Some(Source { label, .. }) = self.first_alike(input, &namesakes)? {
             bail!(
                 "it begins like a file that was loaded as {label}.\n\

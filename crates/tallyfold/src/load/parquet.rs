@@ -12,7 +12,9 @@ use indicatif::ProgressBar;
 use parquet::{
     arrow::{
         ProjectionMask,
-        arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder},
+        arrow_reader::{
+            ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        },
     },
     basic::Type,
 };
@@ -42,7 +44,8 @@ pub fn open(file: &File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
 fn open_without_wrapping(file: &File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let plain = open(file)?;
     let leaves = plain.parquet_schema();
-    let wide = (0..leaves.num_columns()).filter(|&at| leaves.column(at).physical_type() == Type::INT96);
+    let wide =
+        (0..leaves.num_columns()).filter(|&at| leaves.column(at).physical_type() == Type::INT96);
     let wide = Vec::from_iter(wide.map(|at| leaves.get_column_root_idx(at)));
     if wide.is_empty() {
         return Ok(plain);
@@ -57,13 +60,17 @@ fn open_without_wrapping(file: &File) -> Result<ParquetRecordBatchReaderBuilder<
     let fields = Vec::from_iter(plain.schema().fields().iter().enumerate().map(in_micros));
     let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
     let coarse = || -> Result<_> {
-        Ok(ParquetRecordBatchReaderBuilder::try_new_with_options(file.try_clone()?, options.clone())?)
+        Ok(ParquetRecordBatchReaderBuilder::try_new_with_options(
+            file.try_clone()?,
+            options.clone(),
+        )?)
     };
     for rows in coarse()?.with_projection(ProjectionMask::roots(leaves, wide)).build()? {
         let rows = rows?;
         let columns = rows.columns().iter();
         let columns = columns.filter_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
-        if columns.flatten().flatten().any(|micros| micros.unsigned_abs() >= i64::MAX as u64 / 1000) {
+        if columns.flatten().flatten().any(|micros| micros.unsigned_abs() >= i64::MAX as u64 / 1000)
+        {
             return coarse();
         }
     }

@@ -59,7 +59,8 @@ impl Batch {
             return (self, None);
         }
         let part = |rows: Range<u64>| {
-            let values = self.values.slice((rows.start - self.rows.start) as usize, rows.clone().count());
+            let values =
+                self.values.slice((rows.start - self.rows.start) as usize, rows.clone().count());
             Self { rows, place: self.place.clone(), values, line: None }
         };
         (part(self.rows.start..middle), Some(part(middle..self.rows.end)))
@@ -81,7 +82,8 @@ impl Piece {
         // The next batch's identity rests on this count.
         let counted = self.rows.end - self.rows.start;
         ensure!(values.num_rows() as u64 == counted, "{place} cannot be cut into rows");
-        let is_line = counted == 1 && self.format == Format::Csv && self.body.len() <= LONGEST_HALF_LINE;
+        let is_line =
+            counted == 1 && self.format == Format::Csv && self.body.len() <= LONGEST_HALF_LINE;
         Ok(Batch { rows: self.rows.clone(), place, values, line: is_line.then_some(self) })
     }
 

@@ -48,7 +48,12 @@ struct Ready {
 }
 
 impl<'a> Load<'a> {
-    pub(super) fn new(loader: &'a Loader, source: Source, known: Record, progress: ProgressBar) -> Self {
+    pub(super) fn new(
+        loader: &'a Loader,
+        source: Source,
+        known: Record,
+        progress: ProgressBar,
+    ) -> Self {
         Self {
             loader,
             source,
@@ -99,7 +104,8 @@ impl<'a> Load<'a> {
             let _entered = runtime.enter();
             for cut in cutter {
                 let table = table.clone();
-                let span = cut.as_ref().ok().and_then(|(piece, _)| spans.get(&piece.rows.start)).cloned();
+                let span =
+                    cut.as_ref().ok().and_then(|(piece, _)| spans.get(&piece.rows.start)).cloned();
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
                     let batch = piece.check(&table.spec)?;
@@ -115,7 +121,11 @@ impl<'a> Load<'a> {
     }
 
     /// Stops at the first failure, once the batches before it are saved.
-    async fn send(&self, batches: impl Stream<Item = Result<Ready>>, saved: &mut Record) -> Result<()> {
+    async fn send(
+        &self,
+        batches: impl Stream<Item = Result<Ready>>,
+        saved: &mut Record,
+    ) -> Result<()> {
         let mut failed = false;
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
         let sending = sound.map(async |batch| self.save(batch?).await);
@@ -127,7 +137,12 @@ impl<'a> Load<'a> {
     }
 
     async fn save(&self, ready: Ready) -> Result<Span> {
-        let Ready { batch: Batch { rows, place, values, line }, digest, has_regular_end, has_grown } = ready;
+        let Ready {
+            batch: Batch { rows, place, values, line },
+            digest,
+            has_regular_end,
+            has_grown,
+        } = ready;
         if self.loader.table.has_times && !has_regular_end && !self.known.cuts.contains(&rows.end) {
             let marked = self.put(&self.source.cut(rows.end), None, &values.slice(0, 0)).await?;
             if let Err(failure) = marked.outcome {
@@ -142,7 +157,9 @@ impl<'a> Load<'a> {
                 self.tally(&self.removed_rows, 1);
                 return Ok(self.known.spans[&rows.start].clone());
             }
-            Some(line) => Some(replace(&mut batch, self.source.grown_line(rows.start, line.body.len()))),
+            Some(line) => {
+                Some(replace(&mut batch, self.source.grown_line(rows.start, line.body.len())))
+            }
             None => None,
         };
         let tried = self.put(&batch, replaced.as_ref(), &values).await?;
@@ -184,9 +201,13 @@ impl<'a> Load<'a> {
                 match replaced {
                     Some(old) => {
                         let old = (old.producer.as_str(), old.seq);
-                        client.replace_other(name, (producer, *seq), old, Format::Arrow, body.clone()).await
+                        client
+                            .replace_other(name, (producer, *seq), old, Format::Arrow, body.clone())
+                            .await
                     }
-                    None => client.put_for_hint(name, producer, *seq, Format::Arrow, body.clone()).await,
+                    None => {
+                        client.put_for_hint(name, producer, *seq, Format::Arrow, body.clone()).await
+                    }
                 }
             }
         };
@@ -221,8 +242,14 @@ impl<'a> Load<'a> {
 
 impl Ready {
     /// A batch that begins where `span` does. It is cut in two if it goes on beyond that.
-    fn all_of(batch: Batch, has_regular_end: bool, span: Option<&Span>, table: &TableSpec) -> Vec<Self> {
-        let length = span.filter(|it| it.may_be_longer()).and_then(|it| it.length_in(&batch.values));
+    fn all_of(
+        batch: Batch,
+        has_regular_end: bool,
+        span: Option<&Span>,
+        table: &TableSpec,
+    ) -> Vec<Self> {
+        let length =
+            span.filter(|it| it.may_be_longer()).and_then(|it| it.length_in(&batch.values));
         let rows = length.unwrap_or(batch.values.num_rows());
         let (first, rest) = batch.split(rows);
         let has_grown = span.is_some_and(|span| {
@@ -230,8 +257,11 @@ impl Ready {
                 && !span.was_saved_with(&first.values)
                 && first.half_lines(table).any(|half| span.was_saved_with(&half))
         });
-        let ready = |batch: Batch, has_regular_end, has_grown| {
-            Self { digest: tallyfold_codec::digest(&batch.values), batch, has_regular_end, has_grown }
+        let ready = |batch: Batch, has_regular_end, has_grown| Self {
+            digest: tallyfold_codec::digest(&batch.values),
+            batch,
+            has_regular_end,
+            has_grown,
         };
         let mut all = vec![ready(first, has_regular_end && rest.is_none(), has_grown)];
         all.extend(rest.map(|rest| ready(rest, has_regular_end, false)));

@@ -64,7 +64,8 @@ impl<R: BufRead> Text<R> {
             // Either would be taken for a header, and leave no rows.
             let is_array = serde_json::from_slice::<Vec<IgnoredAny>>(&text.body).is_ok();
             ensure!(!is_array, "it is a JSON array; write each object on a line of its own");
-            let has_bare_return = text.body.trim_ascii_end().contains(&b'\r') && text.lines.end == 2;
+            let has_bare_return =
+                text.body.trim_ascii_end().contains(&b'\r') && text.lines.end == 2;
             ensure!(!has_bare_return, "its lines end in CR, and must end in LF or CRLF");
             // Data frames write their index first, without a name.
             if let [b',', ..] | [b'"', b'"', b',', ..] = text.body[..] {

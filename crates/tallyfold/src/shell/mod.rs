@@ -87,7 +87,8 @@ pub async fn run(Args { mut command, options, connect }: Args) -> Result<ExitCod
             Err(error) if is_closed_pipe(&error) => {
                 let Some(next) = script.peek() else { break };
                 // Standard error may be the same pipe.
-                let complaint = "error: the output was closed, so the script has stopped before line";
+                let complaint =
+                    "error: the output was closed, so the script has stopped before line";
                 writeln!(io::stderr(), "{complaint} {}", next.line).ok();
                 return Ok(ExitCode::FAILURE);
             }

@@ -36,7 +36,8 @@ pub fn split(script: &str) -> Vec<Statement<'_>> {
 pub fn only_reads(statement: &str) -> bool {
     const VERBS: [&str; 7] = ["select", "with", "values", "table", "show", "(", "\\"];
     const WRITING: [&str; 2] = ["into", "delete"];
-    let is_among = |words: &[&str], token: &str| words.iter().any(|it| it.eq_ignore_ascii_case(token));
+    let is_among =
+        |words: &[&str], token: &str| words.iter().any(|it| it.eq_ignore_ascii_case(token));
     let rests = std::iter::successors(Some(statement), |rest| Some(&rest[token(rest).len()..]));
     let mut tokens = rests.take_while(|rest| !rest.is_empty()).map(token);
     is_among(&VERBS, token(statement)) && !tokens.any(|token| is_among(&WRITING, token))
@@ -122,14 +123,30 @@ mod tests {
 
     #[test]
     fn only_a_query_is_known_to_change_nothing() {
-        assert!(["SELECT 'into'", "(select 1)", "WITH a AS (SELECT 1) TABLE a"].into_iter().all(only_reads));
-        let writes = ["INSERT INTO t VALUES (1)", "WITH a AS (SELECT 1) INSERT INTO t TABLE a", "TRUNCATE t"];
+        assert!(
+            ["SELECT 'into'", "(select 1)", "WITH a AS (SELECT 1) TABLE a"]
+                .into_iter()
+                .all(only_reads)
+        );
+        let writes = [
+            "INSERT INTO t VALUES (1)",
+            "WITH a AS (SELECT 1) INSERT INTO t TABLE a",
+            "TRUNCATE t",
+        ];
         assert!(!writes.into_iter().any(only_reads));
     }
 
     #[test]
     fn what_is_left_open_has_not_ended() {
-        for sql in ["SELECT 1", "SELECT ';", "/* ;", "/* a/*.csv */ ; /* */", "/*/", "SELECT $a$;", r"SELECT E'\"] {
+        for sql in [
+            "SELECT 1",
+            "SELECT ';",
+            "/* ;",
+            "/* a/*.csv */ ; /* */",
+            "/*/",
+            "SELECT $a$;",
+            r"SELECT E'\",
+        ] {
             assert!(matches!(split(sql)[..], [Statement { is_ended: false, .. }]), "{sql}");
         }
     }

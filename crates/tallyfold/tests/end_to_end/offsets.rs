@@ -1,10 +1,11 @@
 //! Producers that copy from a log, and cut their batches differently each time.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::join_all;
 use serde_json::json;
-use tallyfold_workload::client::{Client, Failure, Format, Receipt};
+use tallyfold_workload::client::{Client, Failure, Format, Receipt, arrow_stream};
 
 use crate::harness::{Cluster, refusal};
 
@@ -77,4 +78,38 @@ async fn an_offset_outlives_the_batch_that_set_it() {
     assert_eq!(refusal(append(&client, 0..5, "9999-01-01").await).status, 409);
     assert_eq!(refusal(append(&client, 5..6, "2000-01-01").await).status, 410);
     assert_eq!(offset(&client).await, 5);
+}
+
+#[tokio::test]
+async fn rows_rejects_and_their_offset_are_saved_together_or_not_at_all() {
+    let cluster = Cluster::secure(1);
+    for table in ["t", "bad"] {
+        cluster.ask(&format!("CREATE TABLE {table} (n INT)")).await;
+    }
+    let body = |n: i64| {
+        let column: ArrayRef = Arc::new(Int64Array::from(vec![n]));
+        arrow_stream(&RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap()
+    };
+    let append = async |client: &Client, offsets, reject| {
+        client.append_with_rejects("t", "p", offsets, &body(1), ("bad", &body(reject))).await
+    };
+    let client = cluster.client(0);
+    let client = client.for_version(&client.tables().await.unwrap()[0].version);
+    assert_eq!(refusal(append(&client, 0..2, i64::MAX).await).code, "bad_row");
+    let token = cluster.token("create ann --rights write --tables t");
+    assert_eq!(refusal(append(&cluster.bearer(0, Some(&token)), 0..2, 2).await).status, 403);
+    append(&client, 0..2, 2).await.unwrap();
+    assert_eq!(refusal(append(&client, 0..2, 2).await).status, 409);
+    assert_eq!(refusal(append(&client, 2..2, 2).await).status, 400);
+
+    // Records that were read for one column are not saved in another of its name.
+    cluster.ask("ALTER TABLE t RENAME n TO former, ADD COLUMN n BIGINT").await;
+    assert_eq!(refusal(append(&client, 2..4, 2).await).code, "bad_row");
+    assert_eq!(
+        refusal(client.append("t", "p", 2..4, Format::Arrow, body(1)).await).code,
+        "bad_row"
+    );
+    let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM bad)";
+    assert_eq!(cluster.rows(counts).await, json!([[1, 1]]));
+    assert_eq!(offset(&client).await, 2);
 }

@@ -30,6 +30,8 @@ pub fn relay(gateway: SocketAddr, mut passes: impl FnMut(&str) -> bool + Send + 
             false => Ok(()),
         }
     };
-    std::thread::spawn(move || listener.incoming().for_each(|client| _ = client.and_then(&mut carry)));
+    std::thread::spawn(move || {
+        listener.incoming().for_each(|client| _ = client.and_then(&mut carry))
+    });
     address
 }

@@ -1,10 +1,16 @@
 //! `tallyfold sql`, as a script sees it.
 
-use std::{net::Shutdown, os::{fd::OwnedFd, unix::net::UnixStream}};
+use std::{
+    net::Shutdown,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+};
 
 use serde_json::{Value, json};
 
-use crate::{harness::{Cluster, text}, relay::relay};
+use crate::{
+    harness::{Cluster, text},
+    relay::relay,
+};
 
 #[tokio::test]
 async fn a_script_stops_at_its_first_mistake_and_points_at_it() {

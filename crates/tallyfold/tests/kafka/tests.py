@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from brokers import PASSWORD, USER, Brokers
 from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
-from confluent_kafka.admin import NewPartitions
+from confluent_kafka.admin import AdminClient, NewPartitions
 from harness import Consumer, Pipe, eventually
 
 
@@ -57,6 +57,48 @@ def a_bad_record_that_no_batch_could_hold_is_put_aside_too():
     it.send([b"\xff" * (40 << 20), 1], producer=producer)
     same(it.drain("--dead-letter-table=huge_letters"), None)
     same((it.numbers(), it.rows("SELECT kafka_offset FROM huge_letters")), ([1], [[0]]))
+
+
+def a_record_that_the_cluster_refuses_by_itself_is_put_aside():
+    it = pipe("refused", 1, "(n INT, " + ", ".join(f"c{n} DECIMAL(12,3)" for n in range(50)) + ")")
+    cluster.ask("""CREATE TABLE refused_letters (kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, produced TIMESTAMP,
+                   key TEXT, value TEXT, error TEXT) WITH (time_column = 'produced', retention = '3650 days')""")
+    producer = it.producer()
+    producer.produce(it.name, "[" + ",".join(['{"n":0}'] * 100_000) + "]", partition=0, timestamp=1_800_000_000)
+    it.send([1], producer=producer)
+    says(it.drain(), "offset 0: its rows are too large")
+    same(it.drain("--dead-letter-table=refused_letters"), None)
+    same(it.numbers(), [1])
+    (offset, error), = it.rows("SELECT kafka_offset, error FROM refused_letters")
+    same(offset, 0)
+    says(error, "its own timestamp was 1800000000")
+
+
+def a_table_that_is_made_again_gets_its_own_dead_letters():
+    it = pipe("anew", 1, "(old INT)")
+    it.send(['{"old": 0}'])
+    same(it.drain("--dead-letter-table=anew_letters"), None)
+    cluster.ask("ALTER TABLE anew RENAME COLUMN old TO n")
+    it.send(["bad"])
+    same(it.drain("--dead-letter-table=anew_letters"), None)
+    cluster.ask("DROP TABLE anew")
+    cluster.ask("CREATE TABLE anew (n INT)")
+    same(it.drain("--dead-letter-table=anew_letters"), None)
+    same(it.rows("SELECT DISTINCT kafka_offset FROM anew_letters ORDER BY 1"), [[0], [1]])
+
+
+def a_batch_that_cannot_be_unpacked_stops_the_consumer():
+    it = pipe("bomb")
+    it.send([0])
+    it.send([" " * (130 << 20)], producer=it.producer(**{"message.max.bytes": 200 << 20, "compression.type": "zstd"}))
+    it.send([2])
+    says(it.drain(), "bomb-0 offset 1")
+    same(it.numbers(), [0])
+    offsets = json.loads(cluster.call("GET", "/v1/tables/bomb/offsets", "", {})[1])["offsets"]
+    producer, = (listed["producer"] for listed in offsets if listed["producer"].endswith(":0"))
+    cluster.call("POST", f"/v1/tables/bomb/offsets/{producer}", '{"from": 1, "to": 2}', {})
+    same(it.drain(), None)
+    same(it.numbers(), [0, 2])
 
 
 def only_committed_transactions_count():
@@ -126,6 +168,37 @@ def records_that_kafka_has_deleted_are_never_passed_over_in_silence():
     same(it.drain("--skip-deleted"), None)
     same(it.drain(), None)
     same(it.numbers(), [2, 3, 4, 8, 9])
+
+    brokers.admin.create_partitions([NewPartitions(it.name, 2)])[it.name].result()
+    producer = it.producer(**{"topic.metadata.refresh.interval.ms": 100})
+    eventually("the partitions", lambda: len(producer.list_topics(it.name).topics[it.name].partitions), 2)
+    it.send([10, 11], partition=1, producer=producer)
+    def is_deleted():
+        """A client remembers a topic's partitions, and a broker may not have heard of the new one yet."""
+        admin = AdminClient({"bootstrap.servers": brokers.addresses(), "log_level": 0})
+        deletion, = admin.delete_records([TopicPartition(it.name, 1, 1)]).values()
+        return deletion.exception() is None
+    eventually("the deletion", is_deleted)
+    says(it.drain(), "partition 1: Kafka has deleted offsets 0 to 0")
+
+
+def offsets_that_kafka_has_filled_anew_are_not_passed_over():
+    own = Brokers(1)
+    it = Pipe(own, cluster, "refilled")
+    it.send(range(5))
+    log = next(own.dir.rglob("refilled-0/*.log"))
+    shorter = log.read_bytes()
+    it.send(range(5, 10))
+    same(it.drain(), None)
+    own.kill(0)
+    log.write_bytes(shorter)
+    own.start(0)
+    own.wait_until_all_serve()
+    it.send(range(100, 108))
+    for _ in range(2):
+        says(it.drain(), "Kafka has truncated it to 5")
+    same(it.numbers(), list(range(10)))
+    own.stop()
 
 
 def a_topic_that_is_made_again_is_another_topic():
@@ -323,6 +396,9 @@ SIDE_BY_SIDE = [
     csv,
     a_bad_record_stops_the_consumer_or_is_put_aside,
     a_bad_record_that_no_batch_could_hold_is_put_aside_too,
+    a_record_that_the_cluster_refuses_by_itself_is_put_aside,
+    a_table_that_is_made_again_gets_its_own_dead_letters,
+    a_batch_that_cannot_be_unpacked_stops_the_consumer,
     only_committed_transactions_count,
     a_compacted_topic_has_gaps,
     a_partition_that_is_added_is_read_from_its_start,
@@ -334,7 +410,7 @@ SIDE_BY_SIDE = [
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
 ]
-ALONE = [each_record_counts_once_while_everything_is_killed_under_load]
+ALONE = [offsets_that_kafka_has_filled_anew_are_not_passed_over, each_record_counts_once_while_everything_is_killed_under_load]
 
 if __name__ == "__main__":
     def is_wanted(test):

@@ -1,10 +1,6 @@
 //! Backups and restores that meet what they did not expect.
 
-use std::{
-    fs,
-    path::Path,
-    process::Command,
-};
+use std::{fs, path::Path, process::Command};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -41,7 +37,11 @@ fn while_stopped(cluster: &Cluster, change: impl FnOnce(&Path)) {
     signal(node.pid, Signal::SIGKILL);
     eventually("the node has stopped", || !crate::harness::is_listening(node.http));
     change(&cluster.local.dir().join(&node.id).join("data"));
-    succeeds(cluster.command(&["cluster", "start", "--node", &node.id, "--dir"]).arg(cluster.local.dir()));
+    succeeds(
+        cluster
+            .command(&["cluster", "start", "--node", &node.id, "--dir"])
+            .arg(cluster.local.dir()),
+    );
 }
 
 #[tokio::test]
@@ -134,10 +134,12 @@ async fn a_backup_outlasts_any_number_of_alterations() {
     let mut names = (0..).map(|n| format!("c{n}"));
     let url = relay(gateway, move |request| {
         if request.starts_with("GET /v1/backup ") {
-            let sql = json!({"sql": format!("ALTER TABLE t ADD COLUMN {} INT", names.next().unwrap())});
+            let sql =
+                json!({"sql": format!("ALTER TABLE t ADD COLUMN {} INT", names.next().unwrap())});
             let sql = sql.to_string();
             let length = sql.len();
-            let head = format!("POST /v1/query HTTP/1.1\r\nhost: localhost\r\ncontent-length: {length}");
+            let head =
+                format!("POST /v1/query HTTP/1.1\r\nhost: localhost\r\ncontent-length: {length}");
             assert_eq!(raw(gateway, &format!("{head}\r\n\r\n{sql}"), false).0, 200);
         }
         true
@@ -151,11 +153,11 @@ async fn a_backup_outlasts_any_number_of_alterations() {
 async fn a_backup_leaves_a_gateway_that_freezes() {
     let (cluster, folder) = small(1, &[]).await;
     let gateway = cluster.node(0).http;
-    let mut is_frozen = false;
     let frozen = relay(gateway, move |request| {
-        is_frozen |= request.starts_with("POST /v1/backup/parts");
-        while is_frozen {
-            std::thread::park();
+        if request.starts_with("POST /v1/backup/parts") {
+            loop {
+                std::thread::park();
+            }
         }
         true
     });
@@ -251,6 +253,9 @@ async fn a_backup_of_the_first_format_is_restored() {
     let cluster = Cluster::start(1);
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup/format-1");
     restore(&cluster, &folder).unwrap();
-    assert_eq!(cluster.rows("SELECT * FROM quoted ORDER BY 1").await, json!([[1, "a \" b"], [3, "a \" b"]]));
+    assert_eq!(
+        cluster.rows("SELECT * FROM quoted ORDER BY 1").await,
+        json!([[1, "a \" b"], [3, "a \" b"]])
+    );
     assert!(cluster.put(0, 1, "n\n1\n2\n3\n").await.unwrap().duplicate);
 }

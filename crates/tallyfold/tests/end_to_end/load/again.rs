@@ -88,7 +88,10 @@ async fn removed_rows_are_called_so_and_do_not_stop_a_file_that_has_grown() {
     let cluster = Cluster::start(1);
     load(&cluster, "a.csv", csv(0..3).as_bytes(), &[]).unwrap();
     cluster.ask("TRUNCATE t").await;
-    says(load(&cluster, "a.csv", csv(0..4).as_bytes(), &[]).unwrap(), "3 were loaded before and removed");
+    says(
+        load(&cluster, "a.csv", csv(0..4).as_bytes(), &[]).unwrap(),
+        "3 were loaded before and removed",
+    );
     assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[3]]));
     cluster.ask("TRUNCATE t").await;
     says(load(&cluster, "a.csv", csv(7..9).as_bytes(), &[]).unwrap(), "2 rows added");
@@ -103,10 +106,15 @@ async fn expired_rows_do_not_come_back_with_new_ones() {
     cluster.put(0, 1, "day\n9999-01-01\n").await.unwrap();
     cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
     let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
-    eventually("the file's rows expired", || text(&cluster.run(&count, b"").stdout) == "count\n1\n");
+    eventually("the file's rows expired", || {
+        text(&cluster.run(&count, b"").stdout) == "count\n1\n"
+    });
     let grown = format!("{old}9999-01-02\n");
     says(load(&cluster, "a.csv.1", grown.as_bytes(), &[]).unwrap_err(), "--as a.csv");
-    says(load(&cluster, "a.csv", grown.as_bytes(), &[]).unwrap(), "1 row added to t, 2 were too old");
+    says(
+        load(&cluster, "a.csv", grown.as_bytes(), &[]).unwrap(),
+        "1 row added to t, 2 were too old",
+    );
 }
 
 #[tokio::test]
@@ -121,7 +129,10 @@ async fn a_file_may_grow_after_a_restore_that_lacks_some_of_its_rows() {
     let edited = csv(0..12).replace("\n7,x", "\n7,y");
     says(load(&cluster, "a.csv", edited.as_bytes(), &[]).unwrap_err(), "has changed");
     load(&cluster, "a.csv", csv(0..12).as_bytes(), &[]).unwrap();
-    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[5], [6], [8], [10], [11]]));
+    assert_eq!(
+        cluster.rows("SELECT n FROM t ORDER BY n").await,
+        json!([[5], [6], [8], [10], [11]])
+    );
 
     let producer = batches(&cluster).await.remove(0).producer;
     let replay = cluster.client(0).put("t", &producer, 5, Format::Csv, csv(5..10).into()).await;
