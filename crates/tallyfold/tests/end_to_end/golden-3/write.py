@@ -100,6 +100,11 @@ cluster("down")
 shutil.rmtree(data / "shards")
 cluster("up")
 time.sleep(3)
+must(*query("CREATE TABLE flushed (n BIGINT, m BIGINT, k TEXT)"))
+must(*query("INSERT INTO flushed SELECT n, n::BIGINT * n % 1009, 'k' || n % 7 FROM generate_series(1, 60000) AS s(n)"))
+probes.append(query("SELECT k, count(*), sum(n), sum(m) FROM flushed GROUP BY 1 ORDER BY 1"))
+while not any(data.glob("shards/*/*.segment")):
+    time.sleep(0.1)
 change_everything(1, 14)
 time.sleep(5)
 must(*query("CREATE TABLE scratch (n INT)"))
@@ -115,7 +120,7 @@ while len(list(data.glob("manifests/*"))) == shards_with_epochs:
 os.kill(node["pid"], signal.SIGKILL)
 assert head.read_bytes() == checkpoint, "another checkpoint came too soon; try again"
 shutil.rmtree(HERE / "data", ignore_errors=True)
-shutil.copytree(data, HERE / "data")
+shutil.copytree(data, HERE / "data", ignore=shutil.ignore_patterns("sorts"))
 
 time.sleep(1)
 cluster("up")
