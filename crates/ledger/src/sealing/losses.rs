@@ -48,6 +48,14 @@ pub struct Lost {
     truncated: Snapshot,
 }
 
+/// What has come of listing a stretch of a shard.
+enum Listing {
+    /// Its entries, unless every holder has said that it lacks the manifest.
+    Whole(Option<Vec<Entry>>),
+    /// Some of it has been sealed meanwhile, so it must be looked at again.
+    Overtaken,
+}
+
 impl Node {
     /// See [`crate::Ledger::find_lost`].
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
@@ -80,14 +88,15 @@ impl Node {
             // Rows whose manifest is lost can never be listed, verified or replayed, so they are lost too.
             let manifested = inventories.iter().map(|it| it.manifested).max().unwrap_or_default();
             let intact = followed.min(manifested);
-            rest.after = span.through.max(intact);
             if span.through <= intact {
+                rest.after = intact;
                 first_survivor = first_survivor.min(span.after);
                 continue;
             }
-            let Some(mut entries) =
-                self.entries_anywhere(&view, shard, span, epoch, &holders).await?
-            else {
+            let listing = self.entries_anywhere(&view, shard, span, epoch, &holders).await?;
+            let Listing::Whole(entries) = listing else { continue };
+            rest.after = span.through;
+            let Some(mut entries) = entries else {
                 silence?;
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
                 lost.add_unlisted(table, epoch, view.timeline(shard, &epoch)?.0);
@@ -148,9 +157,11 @@ impl Node {
         while !rest.is_empty() {
             let (view, span, epoch) =
                 self.read_view(rest.through, |view| view.next_stretch(shard, rest))?;
-            rest.after = span.through;
             let holders = self.cluster.holders(&view.head.state.layout, shard);
-            let marks = match self.entries_anywhere(&view, shard, span, epoch, &holders).await? {
+            let listing = self.entries_anywhere(&view, shard, span, epoch, &holders).await?;
+            let Listing::Whole(tombstones) = listing else { continue };
+            rest.after = span.through;
+            let marks = match tombstones {
                 Some(mut tombstones) => {
                     tombstones.retain(|tombstone| {
                         let (snapshot, attempt) = Tombstone::batch_of(tombstone);
@@ -171,8 +182,7 @@ impl Node {
         Ok(())
     }
 
-    /// The entries of an epoch or of the open span. It is `None` only if every holder has said that it
-    /// lacks the manifest.
+    /// The entries of an epoch or of the open span.
     async fn entries_anywhere(
         &self,
         view: &View,
@@ -180,20 +190,22 @@ impl Node {
         span: Span,
         epoch: Option<Epoch>,
         holders: &[NodeId],
-    ) -> Result<Option<Vec<Entry>>> {
+    ) -> Result<Listing> {
         let Some(epoch) = epoch.filter(|it| it.span.through <= view.head.state.seals(shard).sealed)
         else {
             let read = |view: &Arc<View>| match span.after < view.head.state.seals(shard).sealed {
-                true => Err(Error::unavailable("batches were sealed while they were being listed")),
-                false => view.entries(shard, span, usize::MAX, |_| 1),
+                true => Ok(Listing::Overtaken),
+                false => Ok(Listing::Whole(Some(view.entries(shard, span, usize::MAX, |_| 1)?))),
             };
-            return self.read_view(span.through, read).map(Some);
+            return self.read_view(span.through, read);
         };
-        let mut verdict = Ok(None);
+        let mut verdict = Ok(Listing::Whole(None));
         for &holder in holders {
             let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), TIMEOUT);
             match read.await {
-                Ok(Some(bytes)) => return manifest::prove(&epoch, &bytes).map(Some),
+                Ok(Some(bytes)) => {
+                    return manifest::prove(&epoch, &bytes).map(Some).map(Listing::Whole);
+                }
                 Ok(None) => {}
                 Err(error) => verdict = Err(may_have_copies(holder, &error)),
             }

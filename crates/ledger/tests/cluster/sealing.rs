@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
-use tallyfold_ledger::{Commit, Config, Cursor, Outcome, Step};
+use tallyfold_ledger::{Commit, Config, Cursor, Inventory, Outcome, Step};
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
 
@@ -291,4 +291,22 @@ async fn a_dropped_table_takes_its_manifests_along() {
     sleep(ms(5000)).await;
     assert!(story.index_bytes() < empty + 20);
     assert!(story.holders.iter().all(|&holder| story.manifests(holder) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
+    let mut story = Story::new(None).await;
+    story.save(0..12, |_| 0).await;
+    assert_eq!(story.sealed_batches(), 0);
+    let ledger = story.cluster.ledger(0);
+    let table = ledger.catalog().tables[&story.shard.table].clone();
+    let empty_once_sealed = async |_, _| {
+        while story.sealed_batches() == 0 {
+            sleep(ms(100)).await;
+        }
+        let (followed, manifested, attempts) = Default::default();
+        Ok(Inventory { followed, manifested, attempts })
+    };
+    let lost = ledger.find_lost(&table, story.shard.partition, |a, b| empty_once_sealed(a, b));
+    assert_eq!(lost.await.unwrap().entries.len(), 12);
 }
