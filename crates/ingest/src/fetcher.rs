@@ -106,6 +106,7 @@ impl CopyDecoder {
 
     fn undeleted(&self, batch: &Entry, rows: RecordBatch) -> Result<RecordBatch> {
         let later = Span { after: batch.snapshot, through: self.at };
-        undeleted(rows, self.removals.deletions_in(later).cloned(), &self.compile)
+        let deletions = self.removals.deletions_in(later).filter(|it| batch.snapshot <= it.through);
+        undeleted(rows, deletions.cloned(), &self.compile)
     }
 }

@@ -403,7 +403,8 @@ impl Ledger {
         self.transact_with(transaction, Staged::default()).await
     }
 
-    /// The same with rows, which count from that same snapshot.
+    /// The same with rows, which count from that same snapshot. After `InDoubt` it may yet take effect,
+    /// and after any other error it never will.
     pub async fn transact_with(
         &self,
         transaction: Transaction,
@@ -423,9 +424,12 @@ impl Ledger {
         if !self.is_caught_up() {
             self.newest().await?;
         }
-        match self.once(Change::Transact { steps, staged, now_micros }).await? {
-            Done::Changed(snapshot) => Ok(snapshot),
-            other => Err(unexpected(other)),
+        match self.verdict_on(Change::Transact { steps, staged, now_micros }).await {
+            Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
+            Ok(Ok(other)) => Err(Error::in_doubt(unexpected(other))),
+            // The rules say that only of a change that is too old for them to know.
+            Ok(Err(refusal)) if refusal.code != Code::Unavailable => Err(refusal),
+            Ok(Err(error)) | Err(error) => Err(Error::in_doubt(error.message)),
         }
     }
 
@@ -538,10 +542,15 @@ impl Ledger {
 
     /// Makes a change and waits until this replica shows it. The replica must be up to date.
     async fn once(&self, change: Change) -> Result<Done> {
+        self.verdict_on(change).await?
+    }
+
+    /// The same. The inner result is the ledger's answer, and the outer fails if none was heard.
+    async fn verdict_on(&self, change: Change) -> Result<Result<Done>> {
         let command = Command::Once { nonce: self.0.host.random(), basis: self.applied(), change };
         let (snapshot, mut answers) = self.0.submit(vec![command]).await?;
         self.reached(snapshot).await;
-        answers.remove(0)
+        Ok(answers.remove(0))
     }
 
     async fn command(&self, command: Command) -> Result<Done> {

@@ -42,13 +42,10 @@ impl Error {
         Self::new(Code::InDoubt, format!("the transaction may yet commit, as a whole: {cause}"))
     }
 
-    /// The error of a commit that has been sent to the ledger. Only a refusal says how that ended.
+    /// The error of a commit whose sender may have stopped waiting. The ledger's own errors say
+    /// already whether the outcome is known.
     pub fn at_commit(self) -> Self {
-        match self.code {
-            Code::SerializationFailure => self,
-            code if code.is_retryable() || code == Code::Internal => Self::in_doubt(self.message),
-            _ => self,
-        }
+        if self.code == Code::Timeout { Self::in_doubt(self.message) } else { self }
     }
 
     /// A query has panicked. It runs a client's expressions, and must not stop the node.

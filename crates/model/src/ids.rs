@@ -49,6 +49,11 @@ id! {
 impl Snapshot {
     /// The snapshot that holds nothing.
     pub const EMPTY: Self = Self(0);
+
+    /// The one just before it.
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
 }
 
 impl FromStr for NodeId {

@@ -84,11 +84,23 @@ pub struct Predicate {
     pub extent: Extent,
 }
 
+impl Predicate {
+    /// Whether some row may match both.
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        let times = self.extent.times.zip(other.extent.times);
+        times.is_none_or(|(ours, theirs)| ours.overlaps(theirs))
+            && self.extent.keys.overlaps(&other.extent.keys)
+    }
+}
+
 /// A `DELETE` or a `TRUNCATE`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
-    /// The first snapshot that does without the rows. They are those of earlier snapshots' batches.
+    /// The first snapshot that does without the rows.
     pub snapshot: Snapshot,
+    /// They are rows of the batches through this earlier snapshot, at which a `DELETE` has counted
+    /// them. For a `TRUNCATE` it is the one just before its own.
+    pub through: Snapshot,
     /// Without one, all those rows are removed.
     pub predicate: Option<Predicate>,
 }

@@ -217,6 +217,7 @@ impl Front {
             uncommitted: None,
             insert: None,
             rows_affected: None,
+            counted_through: None,
         })
     }
 

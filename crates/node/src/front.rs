@@ -70,6 +70,11 @@ impl Front {
         Ok(self.ledger.catalog())
     }
 
+    /// The tables and views as far as this node has heard, without a wait.
+    pub fn last_catalog(&self) -> Arc<Catalog> {
+        self.ledger.catalog()
+    }
+
     /// A table's batches in `(after, snapshot]`, in pages, partition by partition; and that
     /// snapshot, which by default is the newest. The list is whole only if no page is an error.
     pub async fn list(

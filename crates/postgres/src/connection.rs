@@ -139,7 +139,7 @@ impl Connection {
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
             // A client must not hear that its last statement is complete if the commit then fails.
             if rows.columns.is_empty() && Some(bytes) == statements.last() {
-                self.session.end_request(&mut self.link).await?;
+                rows = self.session.end_request_before(&mut self.link, rows).await?;
             }
             if let Some(description) = Formats::TEXT.describe(&rows.columns)? {
                 self.link.send(description).await?;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use pgwire::messages::response::TransactionStatus;
-use tallyfold_model::{Snapshot, Table, TableId};
+use tallyfold_model::{Catalog, Snapshot, Table, TableId};
 use tallyfold_node::Writes;
 use tallyfold_sql::words;
 
@@ -33,19 +33,31 @@ pub struct Transaction {
     pub writes: Writes,
     /// The snapshot of its first statement, if all the others must read the same.
     pub pinned: Option<Snapshot>,
-    /// The tables that it has read at that snapshot. A rollback to a savepoint does not forget them.
-    pub tables_read: BTreeMap<TableId, Arc<Table>>,
+    /// The tables that it has read, each with the snapshot at which it first did. A rollback to a
+    /// savepoint does not forget them.
+    pub tables_read: BTreeMap<TableId, (Arc<Table>, Snapshot)>,
     /// What `now()` stands for, once a statement has run.
     pub began_micros: Arc<OnceLock<i64>>,
     /// How many statements the gateway has run in it.
     pub statements_run: usize,
     /// The last of those statements that made a write.
-    pub last_write: Option<String>,
+    pub last_write: Option<Write>,
     /// The settings as they were when it began.
     pub settings_before: Settings,
     /// Its open cursors, by name.
     pub cursors: BTreeMap<String, Cursor>,
     savepoints: Vec<Savepoint>,
+}
+
+/// A statement that has made a write.
+pub struct Write {
+    pub sql: String,
+    /// What kind of statement the client is told that it was.
+    pub tag: String,
+    /// How many rows it has added or removed, if it is of such a kind.
+    pub rows_affected: Option<u64>,
+    /// Whether no other statement has followed it.
+    pub is_last: bool,
 }
 
 struct Savepoint {
@@ -94,14 +106,22 @@ impl Transaction {
     }
 
     /// Takes its writes, with the conditions under which they may commit.
-    pub fn take_writes(&mut self, isolation: Isolation) -> Result<Writes> {
+    pub fn take_writes(&mut self, isolation: Isolation, committed: &Catalog) -> Result<Writes> {
         let mut writes = std::mem::take(&mut self.writes);
-        let Some(pinned) = self.pinned else { return Ok(writes) };
-        for table in self.tables_read.values() {
-            // A removal takes the rows of all earlier batches, and must take none that it never saw.
-            let has_removed = writes.steps().deletions(table.id).next().is_some();
-            if has_removed || isolation == Isolation::Serializable {
-                writes.require_unchanged(table, pinned)?;
+        for (table, since) in self.tables_read.values() {
+            let steps = writes.steps();
+            // What it has read may be all that it keeps of a table, which must lack no later batch.
+            let is_displaced =
+                committed.tables.get(&table.id).is_some_and(|it| steps.displaces(it));
+            let must_be_unchanged = match isolation {
+                Isolation::ReadCommitted => is_displaced,
+                Isolation::RepeatableRead => {
+                    is_displaced || steps.deletions(table.id).next().is_some()
+                }
+                Isolation::Serializable => true,
+            };
+            if must_be_unchanged {
+                writes.require_unchanged(table, *since)?;
             }
         }
         Ok(writes)

@@ -2,21 +2,18 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::{Expr, lit, when};
+use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
 use tallyfold_codec::Condition;
 use tallyfold_model::{Catalog, Extent, Predicate, Result, Table, TimeSpan};
-use tallyfold_sql::{Fragment, Planner, error_of};
+use tallyfold_sql::{Fragment, Planner};
 
 use crate::{fold::condition, region::Region};
 
-/// A fragment's filter as a predicate, unless all rows pass it.
-pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Option<Predicate>> {
-    if fragment.filter.is_empty() {
-        return Ok(None);
-    }
+/// A fragment's filter as a predicate.
+pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
     let Region { times, keys } = Region::of(&fragment.filter, &table.spec);
     let extent = Extent { times: times.or(Some(TimeSpan::ALL)), keys };
-    Ok(Some(Predicate { fragment: fragment.encode(table)?.into(), extent }))
+    Ok(Predicate { fragment: fragment.encode(table)?.into(), extent })
 }
 
 /// The conditions that a row must all meet to match a predicate.
@@ -30,12 +27,17 @@ pub fn compile_predicate(
     conjuncts.iter().map(|conjunct| condition(planner, &schema, conjunct)).collect()
 }
 
-/// The test that a row does not match a predicate. It is never NULL.
+/// The test that a row does not match a predicate, which must have a condition. It is never NULL.
+///
+/// As in a scan, each conjunct is tried only on the rows that have met those before it. They are the
+/// branches of one `CASE`, since each level of nested ones doubles the cost of compiling them.
 pub fn mismatch(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Expr> {
-    let conjuncts = conjuncts_of(planner, table, predicate)?;
-    conjuncts.into_iter().try_rfold(lit(false), |rest, conjunct| {
-        when(conjunct, rest).otherwise(lit(true)).map_err(error_of)
-    })
+    let branch = |conjunct| {
+        let fails = binary_expr(conjunct, Operator::IsDistinctFrom, lit(true));
+        (Box::new(fails), Box::new(lit(true)))
+    };
+    let branches = conjuncts_of(planner, table, predicate)?.into_iter().map(branch).collect();
+    Ok(Expr::Case(Case::new(None, branches, Some(Box::new(lit(false))))))
 }
 
 fn conjuncts_of(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Vec<Expr>> {

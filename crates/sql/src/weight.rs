@@ -58,7 +58,7 @@ impl Weight {
     }
 
     /// Refuses expressions that are too large to be sent together.
-    pub(crate) fn check(self) -> Result<()> {
+    pub fn check(self) -> Result<()> {
         let is_within =
             self.bytes <= MOST_BYTES && self.depth <= DEEPEST && self.visits <= MOST_VISITS;
         is_within.then_some(()).ok_or_else(too_heavy)

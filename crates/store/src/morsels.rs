@@ -20,7 +20,7 @@ use crate::{
     batch::Batch,
     folder::{Folder, Selected},
     log::Place,
-    removed::Filter,
+    removed::{Filter, row_by_row},
     segment::{Segment, UnitReader},
     selection::Selection,
     source::Source,
@@ -160,7 +160,7 @@ impl Request {
         filters: &[Arc<Filter>],
     ) -> Result<Vec<Tile>> {
         let unit = &source.units()?[at];
-        let is_filtered_alike = filters.iter().all(|it| unit.unit.snapshots.1 < it.snapshot());
+        let is_filtered_alike = filters.iter().all(|it| unit.unit.snapshots.1 <= it.through());
         let is_wanted =
             match unit.is_block() && is_filtered_alike && self.selection.covers_unit(&unit.unit) {
                 true => None,
@@ -184,13 +184,14 @@ impl Request {
             };
             // A deletion spares the later batches, so those on each side of one are read apart.
             let batches = source.contents()?.stored(unit.places.clone());
-            let spared_by =
-                |it: Snapshot| filters.partition_point(|filter| filter.snapshot() <= it);
+            let spared_by = |it: Snapshot| filters.partition_point(|filter| filter.through() < it);
             let firsts = Vec::from_iter(batches.map(|(batch, _)| spared_by(batch.id.snapshot)));
             let mut tiles = Vec::new();
             for first in BTreeSet::from_iter(&firsts) {
                 let is_read = is_wanted.iter().zip(&firsts).map(|(&it, own)| it && own == first);
-                let conditions = self.conditions_after(&filters[*first..])?;
+                let survives = filters[*first..].iter().map(|it| it.survives().map(row_by_row));
+                let conditions = survives.chain(self.conditions.iter().cloned().map(Ok));
+                let conditions: Vec<_> = conditions.collect::<Result<_>>()?;
                 tiles.extend(Tile::all_of(&block, Some(&Vec::from_iter(is_read)), &conditions)?);
             }
             return Ok(tiles);

@@ -127,7 +127,7 @@ impl ShardReader {
         };
         let Extent { times, keys } = filter.extent().cloned().unwrap_or_default();
         let times = times.filter(|&times| times != TimeSpan::ALL);
-        let span = Span::through(Snapshot(filter.snapshot().0 - 1));
+        let span = Span::through(filter.through());
         let scan = Scan { span, times, keys, columns };
         let rows = self.with_unerased_rows().scan_where(scan, schema, vec![filter.matches()?]);
         Ok(Some((filter.snapshot(), rows)))

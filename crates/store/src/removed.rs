@@ -63,6 +63,11 @@ impl Filter {
         self.deletion.snapshot
     }
 
+    /// The last snapshot whose batches it takes rows from.
+    pub fn through(&self) -> Snapshot {
+        self.deletion.through
+    }
+
     /// An outline of the shard's rows that may match, unless none do.
     pub fn extent(&self) -> Option<&Extent> {
         self.located.get().map_or(Some(&self.predicate().extent), Option::as_ref)
@@ -133,15 +138,21 @@ impl Filter {
                 |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
             extent.times.is_none_or(in_time) && extent.keys.overlaps(keys)
         };
-        first < self.snapshot() && self.extent().is_some_and(meets)
+        first <= self.through() && self.extent().is_some_and(meets)
     }
+}
+
+/// The same condition for a block that also has later batches. A scan would otherwise try it on all
+/// the block's distinct values, of which the `DELETE` has not shown that they are harmless.
+pub fn row_by_row(condition: Condition) -> Condition {
+    Condition::new(condition.test.volatile())
 }
 
 /// For each row, whether a test is true of it.
 ///
-/// A `DELETE` fails if its predicate fails on a row, but it cannot try the rows that are saved while
-/// it commits. Such a row stays, since it must not make every later scan fail. A failure that is not
-/// the fault of a value says nothing about the row, and fails the read.
+/// A `DELETE` fails if its predicate fails on a row that counts. But it has not tried the rows that
+/// were removed before it, which a file may still have. Such a row stays, and fails no scan. A failure
+/// that is not the fault of a value says nothing about the row, and fails the read.
 fn holds(test: &Expression, columns: &[ArrayRef], rows: usize) -> Result<BooleanArray> {
     match test.apply(columns.to_vec(), rows) {
         Ok(truths) if truths.null_count() == 0 => Ok(truths.as_boolean().clone()),
@@ -164,7 +175,7 @@ pub struct Removed {
     /// No batch before this snapshot counts.
     pub truncated: Snapshot,
     pub retracted: BTreeSet<Position>,
-    /// Oldest first.
+    /// In the order of the snapshots that they [reach](Filter::through).
     pub filters: Vec<Arc<Filter>>,
     /// It is known if anything has been removed.
     pub schema: Option<SchemaRef>,
@@ -261,9 +272,12 @@ impl Removed {
         for filter in filters {
             let mut is_wanted = vec![false; unit.places.len()];
             for (place, batch) in batches {
-                is_wanted[*place] = batch.id.snapshot < filter.snapshot();
+                is_wanted[*place] = batch.id.snapshot <= filter.through();
             }
-            let matches = filter.matches()?;
+            let mut matches = filter.matches()?;
+            if filter.through() < unit.unit.snapshots.1 {
+                matches = row_by_row(matches);
+            }
             let (head, body) = source.block(unit)?;
             let block = BlockReader::new(&head, body, self.schema()?, matches.test.columns())?;
             for mut tile in Tile::all_of(&block, Some(&is_wanted), &[matches])? {

@@ -486,6 +486,9 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     /// The snapshot that it covers.
     pub snapshot: u64,
+    /// The snapshot at which a `DELETE` has counted its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_through: Option<u64>,
     /// Whether it covers all of that snapshot.
     pub complete: bool,
     /// What it does not cover.

@@ -128,6 +128,7 @@ pub fn parse(reply: &[u8]) -> Result<Answer, Failure> {
         columns: Vec::new(),
         rows: Vec::new(),
         snapshot: 0,
+        counted_through: None,
         complete: true,
         missing: Vec::new(),
         session: String::new(),

@@ -1,7 +1,8 @@
 //! The batches of SQL transactions, which are copied to their replicas now and committed later.
 //!
-//! They all have one producer for each life of the gateway, whose seqs count upwards in each table.
-//! That costs the ledger far less than a producer for each transaction would.
+//! Each table has one producer for each life of the gateway, whose seqs count upwards. That costs the
+//! ledger far less than a producer for each transaction would. Tables do not share a name, since a
+//! restore brings one table's identities into another.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -46,20 +47,29 @@ impl StagedBatch {
 
 /// Names the batches that come from SQL.
 pub struct SqlProducer {
-    name: String,
-    next_seqs: Mutex<BTreeMap<TableId, u64>>,
+    node: NodeId,
+    host: Host,
+    last_batches: Mutex<BTreeMap<TableId, BatchId>>,
 }
 
 impl SqlProducer {
     pub fn new(node: NodeId, host: &Host) -> Self {
-        Self { name: format!("sql-{node}-{:016x}", host.random()), next_seqs: Mutex::default() }
+        Self { node, host: host.clone(), last_batches: Mutex::default() }
     }
 
     fn next_batch(&self, table: TableId) -> BatchId {
-        let mut next_seqs = self.next_seqs.lock();
-        let seq = next_seqs.entry(table).or_default();
-        *seq += 1;
-        BatchId { producer: self.name.clone(), seq: *seq }
+        let mut last_batches = self.last_batches.lock();
+        let batch = last_batches.entry(table).or_insert_with(|| BatchId {
+            producer: format!("sql-{}-{:016x}", self.node, self.host.random()),
+            seq: 0,
+        });
+        batch.seq += 1;
+        batch.clone()
+    }
+
+    /// Gives up a name that another writer has used.
+    fn abandon(&self, table: TableId, producer: &str) {
+        self.last_batches.lock().retain(|&id, last| id != table || last.producer != producer);
     }
 }
 
@@ -73,7 +83,10 @@ impl Intake {
     /// Makes some rows durable on the replicas of a partition. The table may have columns that only
     /// the transaction knows of, but its id must be the ledger's.
     pub async fn stage(&self, table: &Arc<Table>, rows: RecordBatch) -> Result<StagedBatch> {
-        let batch = self.0.sql_producer.next_batch(table.id);
+        let mut batch = self.0.sql_producer.next_batch(table.id);
+        while self.abandon_if_taken(table.id, &batch).await {
+            batch = self.0.sql_producer.next_batch(table.id);
+        }
         let size_bytes = rows.get_array_memory_size();
         let _room = self.0.budget.wait_for(size_bytes).await;
         let packed_table = table.clone();
@@ -109,8 +122,9 @@ impl Intake {
 
     /// Stages again those batches that are not fit to commit, and says whether there were any.
     ///
-    /// The ledger refuses a batch whose partition has other replicas by now, or whose gateway has been
-    /// taken for dead. It cannot know that copies have been lost, which nobody repairs before a commit.
+    /// The ledger refuses a batch whose partition has other replicas by now, whose gateway has been
+    /// taken for dead, or whose identity is taken. It cannot know that copies have been lost, which
+    /// nobody repairs before a commit, nor which identities are sealed.
     pub async fn restage(&self, batches: &mut [Arc<StagedBatch>]) -> Result<bool> {
         let mut by_shard = BTreeMap::<Shard, Vec<&Commit>>::new();
         for StagedBatch { commit, .. } in batches.iter().map(Arc::as_ref) {
@@ -121,16 +135,28 @@ impl Intake {
 
         let mut has_restaged = false;
         for staged in batches {
-            let attempt = staged.commit.attempt;
+            let Commit { shard, attempt, ref batch, .. } = staged.commit;
             if self.0.ledger.is_fenced(attempt) {
                 self.0.ledger.was_fenced(attempt).await;
-            } else if !not_durable.contains(&attempt) {
+            } else if !not_durable.contains(&attempt)
+                && !self.abandon_if_taken(shard.table, batch).await
+            {
                 continue;
             }
             *staged = Arc::new(self.stage(&staged.table, self.staged_rows(staged).await?).await?);
             has_restaged = true;
         }
         Ok(has_restaged)
+    }
+
+    /// Says whether another writer may have used an identity, and if so gives its name up. That also
+    /// spares the wait for a manifest that is out of reach.
+    async fn abandon_if_taken(&self, table: TableId, batch: &BatchId) -> bool {
+        let is_taken = !matches!(self.0.ledger.find(table, batch).await, Ok(None));
+        if is_taken {
+            self.0.sql_producer.abandon(table, &batch.producer);
+        }
+        is_taken
     }
 
     /// The attempts that no write quorum of a shard's present replicas is seen to have.

@@ -57,7 +57,7 @@ pub(crate) use removals::Retraction;
 pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, choose_voters};
 pub use staged::Staged;
-pub use transaction::{Step, Transaction};
+pub use transaction::{CountedRows, Step, Transaction};
 
 /// How many changes may pass between a change's first try and its last.
 const REMEMBERED_CHANGES: usize = 1024;
@@ -198,7 +198,45 @@ pub(crate) struct Answer {
     result: Result<Done>,
 }
 
+impl Command {
+    fn may_add_batches(&self) -> bool {
+        matches!(
+            self,
+            Self::CheckedCommit { .. }
+                | Self::CommitWith { .. }
+                | Self::Replace { .. }
+                | Self::Once { change: Change::Transact { .. }, .. }
+        )
+    }
+
+    fn truncates(&self) -> bool {
+        let Self::Once { change: Change::Transact { steps, .. }, .. } = self else { return false };
+        steps.iter().any(|step| matches!(step, Step::Truncate { .. }))
+    }
+}
+
 impl State {
+    /// Carries out the commands of the log entry `at`, and gives their answers in the same order.
+    ///
+    /// None of them has been answered, so they may take effect in any order. Truncations go first,
+    /// since they fail after a batch of their own entry, which a busy table would always have.
+    pub fn apply_entry(
+        &mut self,
+        at: Snapshot,
+        commands: Vec<Command>,
+        records: &mut impl Records,
+    ) -> Result<Vec<Result<Done>>> {
+        let mut commands = Vec::from_iter(commands.into_iter().enumerate());
+        // What the leader has put at the head of the entry stays there.
+        let first = commands.iter().position(|(_, command)| command.may_add_batches());
+        if let Some(first) = first {
+            commands[first..].sort_by_cached_key(|(_, command)| !command.truncates());
+        }
+        let apply = |(nth, command)| Ok((nth, self.apply(at, command, records)?));
+        let answers: BTreeMap<_, _> = commands.into_iter().map(apply).collect::<Result<_>>()?;
+        Ok(answers.into_values().collect())
+    }
+
     /// Carries out one command of the log entry `at`. The inner result is the command's answer, the
     /// same on every replica; the outer fails only if `records` cannot be read.
     pub fn apply(
@@ -227,7 +265,7 @@ impl State {
             Command::Close(closing) => self.close(at, closing, records),
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {
-                return Ok(self.once(at, nonce, basis, change, records));
+                return self.once(at, nonce, basis, change, records);
             }
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
@@ -252,20 +290,28 @@ impl State {
         basis: Snapshot,
         change: Change,
         records: &mut impl Records,
-    ) -> Result<Done> {
+    ) -> Result<Result<Done>> {
         if let Some(answer) = self.answers.iter().find(|answer| answer.nonce == nonce) {
-            return answer.result.clone();
+            return Ok(answer.result.clone());
         }
         if basis < self.forgotten {
-            return Err(Error::unavailable("the change is too old to tell whether it was made"));
+            return Ok(Err(Error::unavailable(
+                "the change is too old to tell whether it was made",
+            )));
         }
-        let result = self.change(at, change, records);
+        let is_admitted = match &change {
+            Change::Transact { staged, .. } if self.is_upgraded => {
+                self.check_identities(staged, records)?
+            }
+            _ => Ok(()),
+        };
+        let result = is_admitted.and_then(|()| self.change(at, change, records));
         let answers = Arc::make_mut(&mut self.answers);
         answers.push_back(Answer { nonce, at, result: result.clone() });
         if answers.len() > REMEMBERED_CHANGES {
             self.forgotten = answers.pop_front().map_or(self.forgotten, |oldest| oldest.at);
         }
-        result
+        Ok(result)
     }
 
     fn change(&mut self, at: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {

@@ -131,18 +131,21 @@ impl State {
         records.add(shard, self.count_entry(&table, shard, Entry { snapshot: at, ..tombstone.0 }));
     }
 
-    /// Removes the matching rows of all the batches before this snapshot.
+    /// Removes the rows that match a predicate from the batches through a snapshot, or else all the
+    /// batches before this one.
     pub(super) fn delete(
         &mut self,
         at: Snapshot,
         table: TableId,
-        predicate: Option<Predicate>,
+        rows: Option<(Predicate, Snapshot)>,
     ) -> Result<()> {
         if !self.shards.contains_key(&table) {
             return Ok(());
         }
         let deletions = &mut self.removals_mut(at, table).deletions;
-        deletions.push(Arc::new(Deletion { snapshot: at, predicate }));
+        let (predicate, through) = rows.unzip();
+        let through = through.unwrap_or(at.previous());
+        deletions.push(Arc::new(Deletion { snapshot: at, through, predicate }));
         if !has_room_for(deletions, 1) {
             let message = "too many deletions from this table await their erasure; try again soon";
             return Err(Error::new(Code::Overloaded, message));

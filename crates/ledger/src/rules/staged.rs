@@ -9,18 +9,33 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, TableId};
 
-use super::{Commit, Record, State, too_old};
+use super::{Commit, Record, Records, State, too_old};
 
 /// All that a transaction has put on the workers' disks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Staged {
     /// For each pending table that has rows, the id that was reserved for it.
     pub reserved: BTreeMap<TableId, TableId>,
-    /// The batches. Their producer is private to one life of a gateway, so no identity is taken.
+    /// The batches. The gateway has found none of their identities among the sealed ones.
     pub commits: Vec<Commit>,
 }
 
 impl State {
+    /// Refuses a transaction's batches if another writer has used one of their identities. The outer
+    /// result fails only if `records` cannot be read.
+    pub(super) fn check_identities(
+        &self,
+        staged: &Staged,
+        records: &impl Records,
+    ) -> Result<Result<()>> {
+        for Commit { shard, batch, .. } in &staged.commits {
+            if self.find_open(shard.table, batch, records)?.is_some() {
+                return Ok(Err(unusable(&format!("another batch has been saved as {batch}"))));
+            }
+        }
+        Ok(Ok(()))
+    }
+
     /// Counts a transaction's batches, after its steps, and gives their records.
     pub(super) fn count_staged(
         &mut self,

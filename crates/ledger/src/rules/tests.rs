@@ -66,19 +66,22 @@ impl Story {
     }
 
     fn commit(&mut self, seq: u64, serial: u64, digest: u8) -> Outcome {
-        let commit = Commit {
-            shard: Shard { table: TableId(0), partition: PartitionId(0) },
-            epoch: Snapshot::EMPTY,
-            batch: BatchId { producer: "p".into(), seq },
-            attempt: attempt(1, serial),
-            digest: Digest([digest; 16]),
-            rows: 1,
-            extent: Extent::default(),
-        };
-        match self.apply(Command::Commit(commit)) {
+        match self.apply(Command::Commit(commit(seq, serial, digest))) {
             Ok(Done::Commit(outcome)) => outcome,
             other => panic!("{other:?}"),
         }
+    }
+}
+
+fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
+    Commit {
+        shard: Shard { table: TableId(0), partition: PartitionId(0) },
+        epoch: Snapshot::EMPTY,
+        batch: BatchId { producer: "p".into(), seq },
+        attempt: attempt(1, serial),
+        digest: Digest([digest; 16]),
+        rows: 1,
+        extent: Extent::default(),
     }
 }
 
@@ -191,7 +194,7 @@ fn pending_ids_become_real_ones_once_whatever_was_created_meanwhile() {
     open.push(Step::CreateTable(spec("b"))).unwrap();
     let seen = open.applied_to(story.state.catalog.clone()).unwrap();
     open.push(create_view("of_b", seen.table("b").unwrap().id)).unwrap();
-    open.push(drop_table(seen.table("a").unwrap().id)).unwrap();
+    open.push(Step::DropTable { id: seen.table("a").unwrap().id, name: "a".into() }).unwrap();
     story.change(transact(&[Step::CreateTable(spec("rival"))])).unwrap();
 
     let commit = story.command(transact(open.steps()));
@@ -325,4 +328,30 @@ fn four_voters_become_three_and_stay_so() {
     assert_eq!(choose(&[1, 2, 3], 3, Health::Lagging), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 1, Health::Dead), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 3, Health::Dead), [0, 1, 2]);
+}
+
+#[test]
+fn a_truncation_goes_before_the_batches_of_its_entry_or_fails() {
+    let mut story = Story::new();
+    let truncation = |nonce, commits| {
+        let steps = vec![Step::Truncate { id: TableId(0), name: "t".into(), since: None }];
+        let staged = Staged { commits, ..Staged::default() };
+        let change = Change::Transact { steps, staged, now_micros: None };
+        Command::Once { nonce, basis: Snapshot::EMPTY, change }
+    };
+    let batch = Command::CheckedCommit { commit: commit(1, 1, 1), checked: Snapshot::EMPTY };
+    let commands = vec![batch, truncation(77, vec![commit(2, 2, 2)]), truncation(78, Vec::new())];
+    let at = Snapshot(9);
+    let answers = story.state.apply_entry(at, commands, &mut story.records).unwrap();
+    assert_eq!(answers[..2], [Ok(Done::Commit(Outcome::Saved(at))), Ok(Done::Changed(at))]);
+    assert_eq!(answers[2].clone().unwrap_err().code, Code::SerializationFailure);
+}
+
+#[test]
+fn a_transaction_takes_no_identity_that_has_a_record() {
+    let mut story = Story::new();
+    story.commit(1, 1, 1);
+    let staged = Staged { commits: vec![commit(1, 2, 1)], ..Staged::default() };
+    let outcome = story.change(Change::Transact { steps: Vec::new(), staged, now_micros: None });
+    assert_eq!(outcome.unwrap_err().code, Code::SerializationFailure);
 }

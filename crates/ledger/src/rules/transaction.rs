@@ -87,8 +87,8 @@ pub enum Step {
     },
     /// Changes the declaration of a table, which nobody else may have changed meanwhile.
     AlterTable(AlterTable),
-    /// Stands where rows were inserted into a table, which must still exist. Another transaction may
-    /// have altered it, since rows fit every later declaration of their table.
+    /// Stands where rows were inserted into a table, which must still have its name. Another
+    /// transaction may have altered it otherwise, since rows fit every later declaration of their table.
     Insert {
         /// The table.
         id: TableId,
@@ -104,7 +104,8 @@ pub enum Step {
         /// The snapshot that was read.
         since: Snapshot,
     },
-    /// Removes rows from the batches that were committed before the transaction.
+    /// Removes rows from all the batches before the transaction. This is only read, from logs that
+    /// were written before a removal was held to what its statement saw.
     Delete {
         /// The table, which must still exist.
         id: TableId,
@@ -122,6 +123,33 @@ pub enum Step {
         /// How often the table had been altered when the rows were read.
         alterations: usize,
     },
+    /// Removes the rows that a `DELETE` has counted.
+    DeleteCounted(CountedRows),
+    /// Removes all the batches before the transaction.
+    Truncate {
+        /// The table, which must still exist.
+        id: TableId,
+        /// Its name.
+        name: String,
+        /// The snapshot of a statement that has answered before its commit. Batches that have been
+        /// confirmed since must not be taken, so the step fails if there are any.
+        since: Option<Snapshot>,
+    },
+}
+
+/// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountedRows {
+    /// The table, which must still exist.
+    pub id: TableId,
+    /// Its name.
+    pub name: String,
+    /// Which rows.
+    pub predicate: Predicate,
+    /// Whether every row matches, so that the table is truncated if it has no later batches.
+    pub are_all: bool,
+    /// The snapshot of the count. Later batches keep their rows.
+    pub through: Snapshot,
 }
 
 impl Step {
@@ -132,6 +160,18 @@ impl Step {
                 spec.retention.is_some()
             }
             other => matches!(other, Self::SoftDropTable { .. }),
+        }
+    }
+
+    /// The table that it adds rows to, removes rows from or drops, and the name by which it did so.
+    fn target(&self) -> Option<(TableId, &str)> {
+        match self {
+            Self::DropTable { id, name }
+            | Self::SoftDropTable { id, name, .. }
+            | Self::Insert { id, name }
+            | Self::Truncate { id, name, .. }
+            | Self::DeleteCounted(CountedRows { id, name, .. }) => Some((*id, name)),
+            _ => None,
         }
     }
 }
@@ -189,10 +229,26 @@ impl Transaction {
         self.steps.iter().any(|step| matches!(step, Step::Insert { id, .. } if *id == table))
     }
 
-    /// The predicates of its deletions from a table.
-    pub fn deletions(&self, table: TableId) -> impl Iterator<Item = Option<&Predicate>> {
+    /// Whether it has truncated a table.
+    pub fn has_truncated(&self, table: TableId) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Truncate { id, .. } if *id == table))
+    }
+
+    /// Whether it takes all of a committed table's rows away from under that table's name.
+    pub fn displaces(&self, table: &Table) -> bool {
+        self.steps.iter().any(|step| match step {
+            Step::DropTable { id, .. }
+            | Step::SoftDropTable { id, .. }
+            | Step::Truncate { id, .. } => *id == table.id,
+            Step::AlterTable(alter) => alter.id == table.id && alter.spec.name != table.spec.name,
+            _ => false,
+        })
+    }
+
+    /// What its `DELETE`s take from a table, in order.
+    pub fn deletions(&self, table: TableId) -> impl Iterator<Item = &CountedRows> {
         self.steps.iter().filter_map(move |step| match step {
-            Step::Delete { id, predicate, .. } if *id == table => Some(predicate.as_ref()),
+            Step::DeleteCounted(rows) if rows.id == table => Some(rows),
             _ => None,
         })
     }
@@ -207,8 +263,12 @@ impl Transaction {
         if let Some([_, result]) = applied.as_ref().filter(|[it, _]| Arc::ptr_eq(it, &committed)) {
             return Ok(result.clone());
         }
-        let mut draft =
-            State { catalog: committed.clone(), names_made: FIRST_PENDING_ID, ..State::default() };
+        let mut draft = State {
+            catalog: committed.clone(),
+            names_made: FIRST_PENDING_ID,
+            is_upgraded: true,
+            ..State::default()
+        };
         draft.take_steps(committed.version, &self.steps, &BTreeMap::new(), None)?;
         *applied = Some([committed, draft.catalog.clone()]);
         Ok(draft.catalog)
@@ -226,6 +286,7 @@ impl State {
         now_micros: Option<i64>,
         records: &mut impl Records,
     ) -> Result<()> {
+        steps.iter().try_for_each(|step| self.check_removal(at, step))?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
         for (shard, record) in draft.count_staged(at, staged.commits)? {
@@ -251,6 +312,9 @@ impl State {
             (None, None) => id,
         };
         for step in steps.iter().cloned() {
+            if let Some((id, name)) = step.target().filter(|_| self.is_upgraded) {
+                self.require_named(TableId(resolve(id.0)), name)?;
+            }
             match step {
                 Step::CreateTable(spec) => {
                     self.require_free(&spec.name)?;
@@ -296,7 +360,16 @@ impl State {
                 }
                 Step::Delete { id, name, predicate } => {
                     let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
-                    self.delete(at, id, predicate)?;
+                    self.delete(at, id, predicate.map(|it| (it, at.previous())))?;
+                }
+                Step::DeleteCounted(CountedRows { id, name, predicate, are_all, through }) => {
+                    let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    let truncates = are_all && !self.has_batches_after(id, through);
+                    self.delete(at, id, (!truncates).then_some((predicate, through)))?;
+                }
+                Step::Truncate { id, name, .. } => {
+                    let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    self.delete(at, id, None)?;
                 }
                 Step::DropView { id, name } => {
                     let id = ViewId(resolve(id.0));
@@ -324,6 +397,45 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Fails a removal that would take other rows than its statement saw.
+    fn check_removal(&self, at: Snapshot, step: &Step) -> Result<()> {
+        match step {
+            Step::DeleteCounted(rows) if self.may_have_deleted(rows) => {
+                Err(conflict(format!("deleted rows from {:?}", rows.name)))
+            }
+            // A truncation spares its own snapshot, which an earlier command of the entry may share.
+            Step::Truncate { id, name, since }
+                if self.has_batches_after(*id, since.unwrap_or(at.previous())) =>
+            {
+                let mut error = conflict(format!("added rows to {name:?}"));
+                error.message += "; unlike TRUNCATE, DELETE can leave such rows where they are";
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a deletion since their count may have taken some of these rows.
+    fn may_have_deleted(&self, rows: &CountedRows) -> bool {
+        let Some(removals) = self.removals(rows.id) else { return false };
+        let mut later = removals.deletions.iter().filter(|it| rows.through < it.snapshot);
+        rows.through < removals.erased
+            || later
+                .any(|it| it.predicate.as_ref().is_none_or(|it| it.may_overlap(&rows.predicate)))
+    }
+
+    fn has_batches_after(&self, id: TableId, snapshot: Snapshot) -> bool {
+        self.statuses(id).is_ok_and(|mut all| all.any(|status| status.changed > snapshot))
+    }
+
+    /// Fails if a table is there under another name.
+    fn require_named(&self, id: TableId, name: &str) -> Result<()> {
+        match self.catalog.tables.get(&id).is_some_and(|table| table.spec.name != name) {
+            true => Err(conflict(format!("renamed the table {name:?}"))),
+            false => Ok(()),
+        }
     }
 
     /// Whether a table has gained or lost rows since a snapshot, or has been dropped.

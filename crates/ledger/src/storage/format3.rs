@@ -170,6 +170,6 @@ impl From<Removals> for model::Removals {
 
 impl From<Deletion> for model::Deletion {
     fn from(old: Deletion) -> Self {
-        Self { snapshot: old.snapshot, predicate: old.predicate }
+        Self { snapshot: old.snapshot, through: old.snapshot.previous(), predicate: old.predicate }
     }
 }

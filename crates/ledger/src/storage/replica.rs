@@ -81,8 +81,11 @@ impl View {
                     Vec::new()
                 }
             };
-            let apply = |command| head.state.apply(Snapshot(log_id.index), command, &mut additions);
-            answers.push(commands.into_iter().map(apply).collect::<Result<_>>()?);
+            answers.push(head.state.apply_entry(
+                Snapshot(log_id.index),
+                commands,
+                &mut additions,
+            )?);
         }
         self.index.write(additions.writes())?;
         let view =

@@ -307,6 +307,6 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
         let (followed, manifested, attempts) = Default::default();
         Ok(Inventory { followed, manifested, attempts })
     };
-    let lost = ledger.find_lost(&table, story.shard.partition, |a, b| empty_once_sealed(a, b));
+    let lost = ledger.find_lost(&table, story.shard.partition, empty_once_sealed);
     assert_eq!(lost.await.unwrap().entries.len(), 12);
 }

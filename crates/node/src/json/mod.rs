@@ -49,6 +49,7 @@ pub fn answer(
         session,
         stats,
         rows_affected,
+        counted_through,
         ..
     } = answer;
     let opening = format!(r#"{{"columns":{},"rows":["#, self::columns(&columns));
@@ -60,6 +61,7 @@ pub fn answer(
     let closing = async move {
         let closing = Closing {
             rows_affected,
+            counted_through,
             snapshot,
             complete: missing.is_empty(),
             missing: missing.iter().map(gap).collect(),
@@ -100,6 +102,8 @@ fn written(
 struct Closing {
     #[serde(skip_serializing_if = "Option::is_none")]
     rows_affected: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    counted_through: Option<Snapshot>,
     snapshot: Snapshot,
     complete: bool,
     missing: Vec<Value>,

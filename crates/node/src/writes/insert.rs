@@ -11,7 +11,7 @@ use tallyfold_host::aside;
 use tallyfold_ingest::conform;
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Result, Right, Table};
-use tallyfold_query::{Answer, OnUnreachable, Question};
+use tallyfold_query::{Answer, Question};
 use tallyfold_sql::{Insert, InsertSource, batch_bytes, table_to_write};
 
 use super::{MOST_BATCHES, PendingRows, Writes, too_many_batches};
@@ -94,11 +94,7 @@ impl Front {
         let rows = match insert.source()? {
             InsertSource::Constants(rows) => stream::iter([Ok(rows)]).left_stream(),
             InsertSource::Query(select) => {
-                // A partial answer says what it lacks, and rows that were made from one could not.
-                let on_unreachable = match question.on_unreachable {
-                    OnUnreachable::Partial => OnUnreachable::Refuse,
-                    other => other,
-                };
+                let on_unreachable = question.on_unreachable.never_partial();
                 let select = Question { sql: select.into(), on_unreachable, ..question.clone() };
                 let answer = Box::pin(self.gateway.ask(select)).await?;
                 outcome.tables = answer.tables;

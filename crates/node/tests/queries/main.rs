@@ -36,6 +36,7 @@ mod leader_loss;
 mod losses;
 mod medley;
 mod random;
+mod removals;
 mod repeats;
 mod results;
 mod rounds;
@@ -81,6 +82,7 @@ fn main() {
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
         ("transactions", transactions::STORIES),
+        ("removals", removals::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {

@@ -3,16 +3,24 @@
 use futures::FutureExt;
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Code, Error};
-use tallyfold_node::Caller;
+use tallyfold_node::{Caller, Front, Writes};
 use tallyfold_query::Question;
+use tokio::time::Instant;
 
-use super::Session;
+use super::{Session, completion};
 use crate::{
     link::Link,
     report::{Report, Result, Severity},
     rows::Rows,
-    transaction::{Control, Isolation, Modes, Transaction},
+    transaction::{Control, Isolation, Modes, Transaction, Write},
 };
+
+/// Whether the client has heard how many rows its last write has added or removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Count {
+    Told,
+    Untold,
+}
 
 impl Session {
     pub fn status(&self) -> TransactionStatus {
@@ -29,7 +37,17 @@ impl Session {
         if self.transaction.is_explicit() {
             return Ok(());
         }
-        self.commit(link).await
+        self.commit(link, Count::Told).await.map(drop)
+    }
+
+    /// The same, before the client has heard how its last statement ended. Gives what it is to hear.
+    pub async fn end_request_before(&mut self, link: &mut Link, last: Rows) -> Result<Rows> {
+        if self.transaction.is_explicit() {
+            return Ok(last);
+        }
+        let is_write = self.transaction.last_write.as_ref().is_some_and(|write| write.is_last);
+        let count = if is_write { Count::Untold } else { Count::Told };
+        Ok(self.commit(link, count).await?.filter(|_| is_write).unwrap_or(last))
     }
 
     /// Rolls an implicit transaction back. An explicit one waits for the client to do that.
@@ -108,7 +126,7 @@ impl Session {
         let warning = is_stray.then(|| Report::new(Severity::Warning, "25P01", message));
         let chained = chains.then(|| self.settings.clone());
         let tag = if commits && self.status() != TransactionStatus::Error {
-            self.commit(link).await?;
+            self.commit(link, Count::Told).await?;
             "COMMIT"
         } else {
             self.roll_back();
@@ -127,39 +145,44 @@ impl Session {
     }
 
     /// The transaction ends even if this fails: it is then implicit, and the error rolls it back.
-    async fn commit(&mut self, link: &mut Link) -> Result<()> {
+    /// Gives a new completion for its only statement, if that had to be run again.
+    async fn commit(&mut self, link: &mut Link, count: Count) -> Result<Option<Rows>> {
+        let Transaction { statements_run, tables_read, .. } = &self.transaction;
         let is_lone = !self.transaction.is_explicit()
-            && self.transaction.statements_run == 1
-            && self.settings.isolation() == Isolation::ReadCommitted;
+            && *statements_run == 1
+            && (self.settings.isolation() == Isolation::ReadCommitted || tables_read.is_empty());
         let lone_write = self.transaction.last_write.take().filter(|_| is_lone);
         self.transaction.status = TransactionStatus::Idle;
+        let mut completion = None;
         if !self.transaction.writes.is_empty() {
-            self.commit_writes(link, lone_write).await?;
+            completion = self.commit_writes(link, lone_write, count).await?;
             // A cancel was too late for the commit, and its error would say that nothing took effect.
             self.cancel.forget();
         }
         self.transaction = Transaction::implicit(&mut self.settings);
-        Ok(())
+        Ok(completion)
     }
 
-    async fn commit_writes(&mut self, link: &mut Link, lone_write: Option<String>) -> Result<()> {
+    async fn commit_writes(
+        &mut self,
+        link: &mut Link,
+        lone_write: Option<Write>,
+        count: Count,
+    ) -> Result<Option<Rows>> {
         let question = self.question("COMMIT").await?;
         let front = &self.door.front;
-        let caller = Caller::plain(super::PROTOCOL);
-        let writes = self.transaction.take_writes(self.settings.isolation())?;
+        let writes =
+            self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
         let committing = async {
             match (front.commit(writes, &question).await, lone_write) {
-                // The client has seen nothing that depends on the first try, so there can be another.
-                (Err(Error { code: Code::SerializationFailure, .. }), Some(sql)) => {
-                    let alone = Question { sql, transaction: None, pinned: None, ..question };
-                    front.ask(alone, caller).await.map(drop).map_err(|error| {
-                        match error.code.is_retryable() {
-                            true => Error::in_doubt(error),
-                            false => error,
-                        }
-                    })
+                (Err(Error { code: Code::SerializationFailure, .. }), Some(write)) => {
+                    let told = write.rows_affected.filter(|_| count == Count::Told);
+                    let alone =
+                        Question { sql: write.sql, transaction: None, pinned: None, ..question };
+                    let rows_affected = write_again(front, alone, told).await?;
+                    Ok::<_, Error>(Some(completion(&write.tag, rows_affected)))
                 }
-                (outcome, _) => outcome.map(drop),
+                (outcome, _) => outcome.map(|_| None),
             }
         };
         match self.cancel.or(link, committing.boxed()).await {
@@ -170,5 +193,32 @@ impl Session {
                 Err(Report { severity: interruption.severity, ..in_doubt })
             }
         }
+    }
+}
+
+/// Runs a lone write again that has lost to a rival. If the client has been told a count, that is all
+/// it has seen of the first try, so only a try with the same count may commit.
+async fn write_again(
+    front: &Front,
+    mut question: Question,
+    told: Option<u64>,
+) -> tallyfold_model::Result<Option<u64>> {
+    let caller = || Caller::plain(super::PROTOCOL);
+    if told.is_none() {
+        return Ok(front.ask(question, caller()).await?.0.rows_affected);
+    }
+    let deadline = question.deadline();
+    loop {
+        let mut writes = Writes::default();
+        let (answer, _) = front.ask_in(&mut writes, question.clone(), caller()).await?;
+        if answer.rows_affected != told {
+            let message = "another transaction has changed the rows that this one has counted";
+            return Err(Error::new(Code::SerializationFailure, message));
+        }
+        match front.commit(writes, &question).await {
+            Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
+            outcome => return outcome.map(|_| told),
+        }
+        question.timeout = deadline.saturating_duration_since(Instant::now());
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     rows::{Cancel, Rows},
     settings::Settings,
     statements::Statements,
-    transaction::{Control, Isolation, Transaction},
+    transaction::{Control, Isolation, Transaction, Write},
 };
 
 const PROTOCOL: &str = "postgres";
@@ -47,6 +47,16 @@ fn words_of_command(sql: &str) -> Result<Vec<String>> {
     match query_keyword(sql) {
         Some(keyword) => Ok(vec![keyword.into()]),
         None => Ok(words(sql)?),
+    }
+}
+
+/// What the client is told of a statement that gives no rows.
+fn completion(tag: &str, rows_affected: Option<u64>) -> Rows {
+    match rows_affected {
+        // The zero stands where PostgreSQL once had the new row's oid.
+        Some(count) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
+        Some(count) => Rows::none(&format!("{tag} {count}")),
+        None => Rows::none(tag),
     }
 }
 
@@ -87,6 +97,7 @@ impl Session {
     /// Runs `sql`, which was made from the client's `original`.
     pub async fn run(&mut self, link: &mut Link, sql: &str, original: &str) -> Result<Rows> {
         self.admit(sql)?;
+        self.transaction.last_write.iter_mut().for_each(|write| write.is_last = false);
         let words = words_of_command(sql)?;
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         if let Some(control) = Control::parse(&words)? {
@@ -106,17 +117,18 @@ impl Session {
             }
             _ => {}
         }
-        let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
-        if is_write {
-            self.transaction.last_write = Some(sql.into());
-        }
         let (answer, notice) = self.ask(link, sql, original).await?;
-        let rows = match (answer.rows_affected, tag_of(&words)) {
-            _ if !answer.columns.is_empty() => Rows::of(answer.columns, answer.rows, answer.cached),
-            // The zero stands where PostgreSQL once had the new row's oid.
-            (Some(count), tag) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
-            (Some(count), tag) => Rows::none(&format!("{tag} {count}")),
-            (None, tag) => Rows::none(&tag),
+        if words.first().is_some_and(|verb| WRITING_VERBS.contains(verb)) {
+            self.transaction.last_write = Some(Write {
+                sql: sql.into(),
+                tag: tag_of(&words),
+                rows_affected: answer.rows_affected,
+                is_last: true,
+            });
+        }
+        let rows = match answer.columns.is_empty() {
+            true => completion(&tag_of(&words), answer.rows_affected),
+            false => Rows::of(answer.columns, answer.rows, answer.cached),
         };
         Ok(rows.with(notice))
     }
@@ -151,7 +163,10 @@ impl Session {
         let is_newest = facts.is_some() && !self.settings.looks_back();
         if is_newest && self.settings.isolation() != Isolation::ReadCommitted {
             self.transaction.pinned.get_or_insert(answer.snapshot);
-            self.transaction.tables_read.extend(answer.tables.iter().map(|it| (it.id, it.clone())));
+        }
+        for table in answer.tables.iter().filter(|_| is_newest) {
+            let since = self.transaction.pinned.unwrap_or(answer.snapshot);
+            self.transaction.tables_read.entry(table.id).or_insert_with(|| (table.clone(), since));
         }
         let has_rows = !answer.columns.is_empty();
         let is_wanted = |it: &Report| {

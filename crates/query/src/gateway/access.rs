@@ -38,7 +38,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
         | Step::DropPlainView(_) => Right::Admin,
-        Step::Delete { .. } => Right::Remove,
+        Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,
     })
 }
 

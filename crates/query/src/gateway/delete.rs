@@ -1,15 +1,17 @@
 //! `DELETE` and `TRUNCATE`. Each becomes a step of the client's transaction, or commits by itself.
 //!
-//! The rows are counted first, at the statement's snapshot. The step then removes the matching rows of
-//! all batches before its own snapshot, so it may take some that were saved after the count.
+//! A `DELETE` first counts its rows. Its step then removes the matching rows of the batches through
+//! the snapshot of that count, so it takes just those, and its predicate has been tried on all of them.
+
+use std::sync::Arc;
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
-use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{Code, Error, Predicate, Result, Table};
-use tallyfold_sql::{Delete, Fragment, Planned, Shape};
+use tallyfold_ledger::{CountedRows, Step, Transaction};
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table};
+use tallyfold_sql::{Delete, Fragment, Planned, PlannedQuery, Shape, Weight};
 
-use super::{Answer, statement::Statement};
+use super::{Answer, Question, statement::Statement, validity::Footprint};
 use crate::predicate::{mismatch, predicate_of};
 
 pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> Result<Answer> {
@@ -35,57 +37,121 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
         return Err(Error::new(Code::Unsupported, message));
     }
     let tables = Vec::from_iter(count.is_some().then(|| table.clone()));
-    // Taken before the count, since a transaction may hold its commit to this snapshot.
-    let snapshot = statement.newest();
-    let (removal, rows_affected) = match count {
-        Some(count) => count_rows(statement, table, &count, &earlier).await?,
-        None => (Removal::Rows(None), None),
+    let newest = statement.newest();
+    let (uncommitted, counted) = match count {
+        Some(count) => {
+            let (rows, count) = count_rows(statement, table, &count, &earlier).await?;
+            let through = rows.as_ref().map_or(newest, |rows| rows.through);
+            (rows.map(Step::DeleteCounted), Some((count, through)))
+        }
+        None => {
+            let since = question.transaction.is_some().then_some(newest);
+            (Some(Step::Truncate { id: table.id, name, since }), None)
+        }
     };
-    let uncommitted = match removal {
-        Removal::Nothing => None,
-        Removal::Rows(predicate) => Some(Step::Delete { id: table.id, name, predicate }),
-    };
+    let (rows_affected, counted_through) = counted.unzip();
+    let snapshot = counted_through.unwrap_or(newest);
     let answer = Answer::without_rows(snapshot, session.to_string(), stats.clone());
-    Ok(Answer { uncommitted, rows_affected, tables, ..answer })
+    Ok(Answer { uncommitted, rows_affected, counted_through, tables, ..answer })
 }
 
-enum Removal {
-    /// No row can match.
-    Nothing,
-    /// Those that match the predicate, or all.
-    Rows(Option<Predicate>),
-}
-
-/// Plans and runs the query that counts a statement's rows, less those of the `earlier` deletions.
+/// Plans and runs the query that counts a statement's rows, less those that its transaction has
+/// removed already. It names no rows if none can match.
 async fn count_rows(
     statement: &Statement<'_>,
-    table: &Table,
+    table: &Arc<Table>,
     count: &str,
-    earlier: &Transaction,
-) -> Result<(Removal, Option<u64>)> {
-    let Statement { gateway, question, catalog, session, now_micros, .. } = statement;
+    transaction: &Transaction,
+) -> Result<(Option<CountedRows>, u64)> {
+    let Statement { gateway, catalog, now_micros, .. } = statement;
     let planned = gateway.planner.sandboxed().plan(count, catalog, *now_micros, false).await?;
-    let Planned::Query(mut query) = planned else { return Err(Error::met_a_bug()) };
+    let Planned::Query(query) = planned else { return Err(Error::met_a_bug()) };
     let is_one_pass = query.is_at_last_stage();
-    let fragment = match &mut query.fragments[..] {
-        [] if is_one_pass => return Ok((Removal::Nothing, Some(0))),
+    let fragment = match &query.fragments[..] {
+        [] if is_one_pass => return Ok((None, 0)),
         [fragment] if is_one_pass && is_plain_count(fragment, table) => fragment,
         _ => {
             let message = "the WHERE of a DELETE must depend on nothing but the row";
             return Err(Error::new(Code::Unsupported, message));
         }
     };
-    let removal = Removal::Rows(predicate_of(fragment, table)?);
-    for predicate in earlier.deletions(table.id) {
-        let Some(predicate) = predicate else { return Ok((Removal::Nothing, Some(0))) };
-        fragment.filter.insert(0, mismatch(&gateway.planner, table, predicate)?);
+    if transaction.has_truncated(table.id) {
+        return Ok((None, 0));
     }
-    let mut run = statement.start(&query)?;
-    run.may_cache = false;
-    let rows: Vec<_> =
-        run.answer(&query, question, session.clone()).await?.rows.try_collect().await?;
-    let counts = rows.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values());
-    Ok((removal, Some(counts.sum::<i64>() as u64)))
+    let predicate = predicate_of(fragment, table)?;
+    let earlier = transaction.deletions(table.id).filter(|it| it.predicate.may_overlap(&predicate));
+    let counter = Counter { statement, query: &query, footprint: Footprint::of(table, fragment) };
+    let (count, through) = counter.count_after(&Vec::from_iter(earlier)).await?;
+    let (id, name, are_all) = (table.id, table.spec.name.clone(), fragment.filter.is_empty());
+    Ok((Some(CountedRows { id, name, predicate, are_all, through }), count))
+}
+
+/// Counts the rows that match one `WHERE`.
+struct Counter<'a> {
+    statement: &'a Statement<'a>,
+    query: &'a PlannedQuery,
+    footprint: Footprint,
+}
+
+impl Counter<'_> {
+    /// How many rows some earlier `DELETE`s of the transaction have left, and at which snapshot.
+    async fn count_after(&self, earlier: &[&CountedRows]) -> Result<(u64, Snapshot)> {
+        let Statement { gateway, question, .. } = self.statement;
+        let (unmatched, newest) = self.count(earlier, question.pinned).await?;
+        let Some(first) = earlier.first() else { return Ok((unmatched, newest)) };
+        let since_first = Span { after: first.through, through: newest };
+        let count = async |earlier, at| self.count(earlier, Some(at)).await.map(|(rows, _)| rows);
+        if !gateway.may_have_gained(&self.footprint, since_first)?
+            || count(&[], newest).await? == unmatched
+        {
+            return Ok((unmatched, newest));
+        }
+        // A batch has lost rows only to the deletions that were counted after it came. So the
+        // batches between each two are counted apart, as the difference of two snapshots.
+        if gateway.may_have_lost(&self.footprint, since_first)? {
+            return Err(self.footprint.changed_meanwhile());
+        }
+        let mut rows = count(earlier, first.through).await?;
+        for (nth, deletion) in earlier.iter().enumerate() {
+            let later = &earlier[nth + 1..];
+            let through = later.first().map_or(newest, |next| next.through);
+            if gateway
+                .may_have_gained(&self.footprint, Span { after: deletion.through, through })?
+            {
+                let before = count(later, deletion.through).await?;
+                rows += count(later, through).await?.saturating_sub(before);
+            }
+        }
+        Ok((rows, newest))
+    }
+
+    /// How many rows match none of some other predicates, at a given snapshot or else the newest.
+    async fn count(
+        &self,
+        others: &[&CountedRows],
+        pinned: Option<Snapshot>,
+    ) -> Result<(u64, Snapshot)> {
+        let Statement { gateway, question, session, .. } = self.statement;
+        if others.iter().any(|other| other.are_all) {
+            return Ok((0, pinned.unwrap_or_else(|| self.statement.newest())));
+        }
+        let mut query = self.query.clone();
+        let mismatch =
+            |it: &&CountedRows| mismatch(&gateway.planner, &self.footprint.table, &it.predicate);
+        let mismatches: Vec<_> = others.iter().map(mismatch).collect::<Result<_>>()?;
+        query.fragments[0].filter.splice(..0, mismatches);
+        Weight::of(&query.fragments).check()?;
+
+        let mut run = self.statement.start(&query)?;
+        run.may_cache = false;
+        run.on_unreachable = question.on_unreachable.never_partial();
+        run.snapshot = pinned.unwrap_or(run.snapshot);
+        let question = Question { pinned, ..Question::clone(question) };
+        let Answer { rows, snapshot, .. } = run.answer(&query, &question, session.clone()).await?;
+        let rows: Vec<_> = rows.try_collect().await?;
+        let counts = rows.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
+        Ok((counts.sum::<i64>() as u64, snapshot))
+    }
 }
 
 /// Whether all of the `WHERE` is in its filter, and means the same on every replica.

@@ -10,10 +10,11 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Result, Table, Uncommitted};
+use tallyfold_model::{Catalog, Code, Error, Result, Span, Table, Uncommitted};
 use tallyfold_sql::{PlannedQuery, encode_rows};
 
-use super::statement::Statement;
+use super::{statement::Statement, validity::Footprint};
+use crate::region::Region;
 
 /// The rows that a transaction has inserted. Whoever saves batches knows where they are.
 pub trait OwnRows: Send + Sync {
@@ -34,6 +35,31 @@ impl Statement<'_> {
         committed.tables.get(&table.id).map_or(table, Arc::as_ref).spec.columns.len()
     }
 
+    /// Whether a transaction has removed all of a table's committed rows. It cannot read some of them.
+    fn has_emptied(&self, transaction: &Transaction, table: &Arc<Table>) -> Result<bool> {
+        if transaction.has_truncated(table.id) {
+            return Ok(true);
+        }
+        if let Some(all) = transaction.deletions(table.id).filter(|it| it.are_all).last() {
+            let rows = Footprint { table: table.clone(), region: Region::of(&[], &table.spec) };
+            let through = self.question.pinned.unwrap_or_else(|| self.newest());
+            return match self
+                .gateway
+                .may_have_gained(&rows, Span { after: all.through, through })?
+            {
+                true => Err(rows.changed_meanwhile()),
+                false => Ok(true),
+            };
+        }
+        if transaction.deletions(table.id).next().is_some() {
+            let name = &table.spec.name;
+            let message =
+                format!("a transaction cannot read {name:?} after a DELETE; commit first");
+            return Err(Error::new(Code::Unsupported, message));
+        }
+        Ok(false)
+    }
+
     /// The catalog under which a query must be planned again, if it reads a table that its
     /// transaction has given rows or columns, or has truncated.
     pub(super) async fn catalog_with_own_writes(
@@ -50,15 +76,9 @@ impl Statement<'_> {
         let unwritten = Transaction::default();
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
             let table = &self.catalog.tables[&id];
-            let name = &table.spec.name;
             // A look back shows that snapshot's rows, with NULL in the columns that were added since.
             let transaction = if self.question.as_of.is_some() { &unwritten } else { transaction };
-            let is_truncated = transaction.deletions(id).any(|predicate| predicate.is_none());
-            if !is_truncated && transaction.deletions(id).next().is_some() {
-                let message =
-                    format!("a transaction cannot read {name:?} after a DELETE; commit first");
-                return Err(Error::new(Code::Unsupported, message));
-            }
+            let is_truncated = self.has_emptied(transaction, table)?;
             let committed_width = (!is_truncated).then(|| self.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
                 let rows = encode_rows(&match transaction.has_inserted(id) {

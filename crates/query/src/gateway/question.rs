@@ -123,6 +123,14 @@ pub enum OnUnreachable {
     Partial,
 }
 
+impl OnUnreachable {
+    /// The same for a statement that writes. A partial answer says what it lacks, and a count or rows
+    /// that were made from one could not.
+    pub fn never_partial(self) -> Self {
+        if self == Self::Partial { Self::Refuse } else { self }
+    }
+}
+
 /// The answer to a question. A statement that changes the catalog has no columns.
 pub struct Answer {
     /// Each column's name, type and accuracy.
@@ -148,6 +156,8 @@ pub struct Answer {
     pub insert: Option<Insert>,
     /// How many rows the statement has added or removed, if it is of such a kind.
     pub rows_affected: Option<u64>,
+    /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
+    pub counted_through: Option<Snapshot>,
 }
 
 impl Answer {
@@ -166,6 +176,7 @@ impl Answer {
             uncommitted: None,
             insert: None,
             rows_affected: None,
+            counted_through: None,
         }
     }
 }

@@ -110,6 +110,7 @@ impl<'a> Run<'a> {
             uncommitted: None,
             insert: None,
             rows_affected: None,
+            counted_through: None,
         })
     }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table};
 use tallyfold_sql::Fragment;
 
 use super::Shared;
@@ -23,6 +23,13 @@ pub struct Footprint {
 impl Footprint {
     pub fn of(table: &Arc<Table>, fragment: &Fragment) -> Self {
         Self { table: table.clone(), region: Region::of(&fragment.filter, &table.spec) }
+    }
+
+    /// The failure of a transaction that can go on only while these rows stay the same.
+    pub fn changed_meanwhile(&self) -> Error {
+        let name = &self.table.spec.name;
+        let message = format!("others have changed {name:?} since this transaction's DELETE");
+        Error::new(Code::SerializationFailure, message)
     }
 }
 
@@ -46,6 +53,39 @@ impl Shared {
             }
         }
         self.check_floor(table).map(|()| true)
+    }
+
+    /// Whether the batches of a span may have a row within a footprint.
+    pub fn may_have_gained(
+        &self,
+        Footprint { table, region }: &Footprint,
+        span: Span,
+    ) -> Result<bool> {
+        self.in_any_shard(table, span, |it| self.may_have_rows(table, region, it, span))
+    }
+
+    /// Whether the removals of a span may have taken one.
+    pub fn may_have_lost(
+        &self,
+        Footprint { table, region }: &Footprint,
+        span: Span,
+    ) -> Result<bool> {
+        self.in_any_shard(table, span, |it| self.may_have_removals(table, region, it, span))
+    }
+
+    /// Whether something holds of any partition in which a table has changed during a span.
+    fn in_any_shard(
+        &self,
+        table: &Table,
+        span: Span,
+        holds: impl Fn(PartitionId) -> Result<bool>,
+    ) -> Result<bool> {
+        for shard in self.shards(table, span.through)? {
+            if span.after < shard.changed && holds(shard.partition)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether some batches of a partition may have a row in a region. The caller must check the

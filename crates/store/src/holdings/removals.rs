@@ -102,10 +102,12 @@ impl Holdings {
         let retracted = retracted.range(positions(batches));
         let retracted = retracted.filter(|(_, snapshot)| applied.contains(**snapshot));
         let filters = filters.iter().filter(|filter| applied.contains(filter.snapshot()));
+        let mut filters = Vec::from_iter(filters.filter(|it| it.extent().is_some()).cloned());
+        filters.sort_by_key(|filter| filter.through());
         Removed {
             truncated: state.last_truncation(as_of),
             retracted: retracted.map(|(position, _)| *position).collect(),
-            filters: filters.filter(|filter| filter.extent().is_some()).cloned().collect(),
+            filters,
             schema: schema.clone(),
         }
     }

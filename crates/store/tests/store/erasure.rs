@@ -36,7 +36,11 @@ impl Delete {
         world.newest.0 += 1;
         let at = world.newest;
         let predicate = Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING };
-        let deletions = vec![Arc::new(Deletion { snapshot: at, predicate: Some(predicate) })];
+        let deletions = vec![Arc::new(Deletion {
+            snapshot: at,
+            through: at.previous(),
+            predicate: Some(predicate),
+        })];
         let removals = Removals { version: at, deletions, erasing: at, ..Removals::default() };
         Self { removals, is_failing: Arc::default() }
     }

@@ -1,6 +1,7 @@
 //! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
 
 mod drivers;
+mod rivals;
 mod sessions;
 mod transactions;
 
@@ -68,6 +69,19 @@ impl<S: Read + Write> Client<S> {
         let length = (body.as_ref().len() as u32 + 4).to_be_bytes();
         self.socket.write_all(&[&[kind], &length[..], body.as_ref()].concat()).unwrap();
         self
+    }
+
+    /// The text of the next message that ends a statement, well or badly.
+    fn next_tag(&mut self) -> String {
+        loop {
+            let mut head = [0; 5];
+            self.socket.read_exact(&mut head).unwrap();
+            let mut body = vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
+            self.socket.read_exact(&mut body).unwrap();
+            if b"CE".contains(&head[0]) {
+                return text(&body).trim_end_matches('\0').into();
+            }
+        }
     }
 
     /// The messages up to the next "ready": rows by their first value, errors by their SQLSTATE,

@@ -224,6 +224,7 @@ impl CachedQuery {
             uncommitted: None,
             insert: None,
             rows_affected: None,
+            counted_through: None,
         }
     }
 }

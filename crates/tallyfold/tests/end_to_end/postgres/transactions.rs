@@ -71,6 +71,8 @@ async fn a_transaction_sees_its_own_changes_and_others_see_them_at_its_commit() 
             ("SELECT count(*) FROM t", "T N 1 C Z"),
             ("BEGIN; CREATE MATERIALIZED VIEW old AS SELECT sum(n) FROM t", "C C ZT"),
             ("SELECT sum FROM old", "T N 7 C ZT"),
+            // To drop a table that it has read would hold its commit to that table's rows.
+            ("ROLLBACK; BEGIN; CREATE MATERIALIZED VIEW old AS SELECT sum(n) FROM t", "C C C ZT"),
             ("DROP TABLE t", "C ZT"),
             ("CREATE TABLE t (s TEXT, ts TIMESTAMP) WITH (time_column = 'ts')", "C ZT"),
             ("CREATE MATERIALIZED VIEW new AS SELECT s, count(*) FROM t GROUP BY 1", "C ZT"),

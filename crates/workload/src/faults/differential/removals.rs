@@ -3,7 +3,11 @@
 //! A listing leaves out whole batches by itself, and is held against the replies. The rows that a
 //! `DELETE` takes are worked out here.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -28,6 +32,8 @@ pub struct Removals {
     retracted: BTreeMap<Identity, Option<u64>>,
     /// Each with its filters. A `TRUNCATE` has none.
     deletions: Vec<(Vec<Filter>, Option<u64>)>,
+    /// For each of them that has been answered, by its position, the last snapshot that it reaches.
+    reaches: BTreeMap<usize, u64>,
 }
 
 impl Incarnation {
@@ -40,7 +46,7 @@ impl Incarnation {
     /// Whether a snapshot does without all of a batch, unless a reply that has yet to come would tell.
     pub fn is_removed(&self, batch: &Saved, snapshot: u64) -> Option<bool> {
         let Some(removals) = &self.removals else { return Some(false) };
-        let Removals { retracted, deletions } = &*removals.lock();
+        let Removals { retracted, deletions, .. } = &*removals.lock();
         let truncations = deletions.iter().filter(|(filters, _)| filters.is_empty());
         let truncations =
             truncations.map(|(_, at)| *at).filter(|at| at.is_none_or(|at| batch.snapshot < at));
@@ -51,7 +57,7 @@ impl Incarnation {
 
     pub fn has_removals_by(&self, snapshot: u64) -> bool {
         self.removals.as_ref().is_some_and(|removals| {
-            let Removals { retracted, deletions } = &*removals.lock();
+            let Removals { retracted, deletions, .. } = &*removals.lock();
             let all = retracted.values().chain(deletions.iter().map(|(_, at)| at));
             all.flatten().any(|&at| at <= snapshot)
         })
@@ -131,10 +137,18 @@ impl World {
         };
         removals.lock().deletions.push((filters, None));
         let client = pick(chance, &self.clients).with_timeout(PATIENCE);
+        let acknowledged = self.acknowledged.load(Ordering::SeqCst);
         match client.ask(&client::Question::new(&sql)).await {
             Ok(answer) => {
-                removals.lock().deletions.last_mut().expect("it was added above").1 =
-                    Some(answer.snapshot);
+                let reach = answer.counted_through.unwrap_or(answer.snapshot - 1);
+                if !(acknowledged..=answer.snapshot).contains(&reach) {
+                    let fault = format!("{sql} reaches {reach}, after {acknowledged} was shown");
+                    self.broken((Promise::Removed, fault));
+                }
+                let mut removals = removals.lock();
+                let last = removals.deletions.len() - 1;
+                removals.deletions[last].1 = Some(answer.snapshot);
+                removals.reaches.insert(last, reach);
                 self.acknowledge(answer.snapshot);
                 self.count(what);
             }
@@ -155,10 +169,11 @@ impl World {
         while removals.lock().deletions[..count].iter().any(|(_, at)| at.is_none()) {
             (self.is_current(table) && self.rest(Duration::from_millis(10)).await).then_some(())?;
         }
-        let deletions = removals.lock().deletions[..count].to_vec();
-        for (filters, at) in deletions.into_iter().filter(|(_, at)| *at <= Some(snapshot)) {
+        let Removals { deletions, reaches, .. } = &*removals.lock();
+        let deletions = deletions[..count].iter().enumerate();
+        for (nth, (filters, _)) in deletions.filter(|(_, (_, at))| *at <= Some(snapshot)) {
             let is_kept = |row: &&Row| !filters.iter().all(|filter| filter.holds(row));
-            for batch in batches.iter_mut().filter(|batch| Some(batch.snapshot) < at) {
+            for batch in batches.iter_mut().filter(|batch| batch.snapshot <= reaches[&nth]) {
                 batch.rows = batch.rows.iter().filter(is_kept).copied().collect();
             }
         }

@@ -1,0 +1,249 @@
+//! A removal takes the rows that its statement saw, and no others.
+
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, future::join_all};
+use serde_json::{Value, json};
+use tallyfold_model::{BatchId, Code, Snapshot};
+use tallyfold_node::{Caller, Writes};
+use tallyfold_query::{OnUnreachable, Question};
+use tokio::time::{Duration, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, catch_up},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_delete_spares_the_batches_after_its_count", || later_batches().boxed_local()),
+    ("a_second_delete_counts_what_the_first_has_spared", || second_delete().boxed_local()),
+    ("a_second_delete_follows_one_with_many_conditions", || many_conditions().boxed_local()),
+    ("a_row_is_counted_by_one_delete", || rivals().boxed_local()),
+    ("a_delete_is_never_counted_in_part", || partial().boxed_local()),
+    ("a_truncation_takes_no_batch_that_came_after_its_answer", || truncation().boxed_local()),
+    ("reloads_that_share_a_tick_leave_one_load", || reloads().boxed_local()),
+    ("a_write_does_not_follow_a_rename", || renamed().boxed_local()),
+    ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
+    ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
+];
+
+const SMALL: Setup = Setup {
+    name: "removals",
+    nodes: 3,
+    sites: 3,
+    tune: |it| {
+        it.store.segment_batches = 3;
+        it.ledger.epoch_batches = 2;
+        it.ingest.erase_within = Duration::from_secs(300);
+    },
+};
+const WIDE: Setup = Setup { name: "wide", nodes: 12, sites: 3, tune: |_| {} };
+
+/// An open transaction at the first gateway.
+struct Open<'a>(&'a Cluster, Writes);
+
+impl<'a> Open<'a> {
+    async fn with(cluster: &'a Cluster, statements: &[&str]) -> Result<Self> {
+        let mut open = Self(cluster, Writes::default());
+        for sql in statements {
+            open.run(sql).await?;
+        }
+        Ok(open)
+    }
+
+    async fn run(&mut self, sql: &str) -> tallyfold_model::Result<Option<u64>> {
+        let asking =
+            self.0.nth_front(0).ask_in(&mut self.1, Question::new(sql), Caller::plain("test"));
+        Ok(asking.await?.0.rows_affected)
+    }
+
+    async fn commit(self) -> tallyfold_model::Result<Snapshot> {
+        self.0.nth_front(0).commit(self.1, &Question::new("COMMIT")).await
+    }
+
+    async fn meets_a_rival(self) -> bool {
+        self.commit().await.is_err_and(|error| error.code == Code::SerializationFailure)
+    }
+}
+
+async fn with_rows(csv: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT, n INT) WITH (cluster_by = 'k')", None).await?;
+    cluster.save("t", "p", 0, &format!("k,n\n{csv}")).await?;
+    Ok(cluster)
+}
+
+async fn expect(cluster: &Cluster, numbers: Value) -> Result<()> {
+    let rows = cluster.ask("SELECT n FROM t ORDER BY n", None).await?.rows;
+    ensure!(json!(rows.concat()) == numbers, "{rows:?} is not {numbers}");
+    Ok(())
+}
+
+async fn later_batches() -> Result<()> {
+    let cluster = with_rows("1,1\n2,2").await?;
+    cluster.ask("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t", None).await?;
+    let mut open = Open::with(&cluster, &[]).await?;
+    ensure!(
+        open.run("DELETE FROM t WHERE length(lpad('', n, '0')) > 0 AND k = 1").await? == Some(1)
+    );
+    cluster.save("t", "p", 1, "k,n\n1,3").await?;
+    cluster.save("t", "p", 2, "k,n\n1,2000000000").await?;
+    open.commit().await?;
+    // First from the log, then from a segment, and then once the removed row has been erased.
+    for seconds in [0, 60, 400] {
+        sleep(Duration::from_secs(seconds)).await;
+        expect(&cluster, json!([2, 3, 2_000_000_000])).await?;
+        ensure!(cluster.ask("SELECT * FROM v", None).await?.rows[0][0] == 2_000_000_005);
+        let later = BatchId { producer: "p".into(), seq: 1 };
+        ensure!(cluster.nth_front(1).fetcher.fetch("t", &later, None).await?.num_rows() == 1);
+    }
+
+    let open = Open::with(&cluster, &["DELETE FROM t"]).await?;
+    cluster.save("t", "p", 3, "k,n\n1,4").await?;
+    open.commit().await?;
+    for seconds in [0, 400] {
+        sleep(Duration::from_secs(seconds)).await;
+        expect(&cluster, json!([4])).await?;
+        ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows[0][0] == 1);
+    }
+    cluster.ask("DELETE FROM t", None).await?;
+    ensure!(cluster.partitions_of("t").await?.is_empty());
+    Ok(())
+}
+
+async fn second_delete() -> Result<()> {
+    let cluster = with_rows("1,0\n1,1\n1,2\n1,3\n1,9").await?;
+    let mut open = Open::with(&cluster, &[]).await?;
+    ensure!(open.run("DELETE FROM t WHERE n <> 0 AND 2 / n > 0").await? == Some(2));
+    cluster.save("t", "p", 1, "k,n\n1,1\n1,2\n1,3\n1,8").await?;
+    ensure!(open.run("DELETE FROM t WHERE n IN (2, 3)").await? == Some(3));
+    cluster.save("t", "p", 2, "k,n\n1,1\n1,3\n1,7").await?;
+    ensure!(open.run("DELETE FROM t WHERE n < 5").await? == Some(4));
+    cluster.save("t", "p", 3, "k,n\n1,1").await?;
+    open.commit().await?;
+    expect(&cluster, json!([1, 7, 8, 9])).await?;
+
+    let mut open = Open::with(&cluster, &["DELETE FROM t", "SELECT * FROM t"]).await?;
+    cluster.save("t", "p", 4, "k,n\n1,5\n1,6").await?;
+    ensure!(
+        open.run("SELECT * FROM t").await.is_err_and(|it| it.code == Code::SerializationFailure)
+    );
+    ensure!(open.run("DELETE FROM t WHERE n <> 6").await? == Some(1));
+    open.commit().await?;
+    expect(&cluster, json!([6])).await
+}
+
+async fn many_conditions() -> Result<()> {
+    let cluster = with_rows("1,1\n1,2").await?;
+    let conditions = Vec::from_iter((3..60).map(|divisor| format!("n % {divisor} = 1")));
+    let mut open = Open::with(&cluster, &[]).await?;
+    ensure!(
+        open.run(&format!("DELETE FROM t WHERE {}", conditions.join(" AND "))).await? == Some(1)
+    );
+    ensure!(open.run("DELETE FROM t WHERE n > 0").await? == Some(1));
+    Ok(())
+}
+
+async fn rivals() -> Result<()> {
+    let cluster = with_rows("1,1\n2,2\n3,3\n4,4").await?;
+    let same_row = Open::with(&cluster, &["DELETE FROM t WHERE n = 1"]).await?;
+    let other_key = Open::with(&cluster, &["DELETE FROM t WHERE k = 2"]).await?;
+    cluster.save("t", "p", 1, "k,n\n1,5\n2,6").await?;
+    cluster.ask("DELETE FROM t WHERE k = 1", None).await?;
+    ensure!(same_row.meets_a_rival().await);
+    other_key.commit().await?;
+    cluster.save("t", "p", 2, "k,n\n1,7\n2,8").await?;
+    for seconds in [0, 60] {
+        sleep(Duration::from_secs(seconds)).await;
+        expect(&cluster, json!([3, 4, 6, 7, 8])).await?;
+    }
+
+    let delete = async |nth| {
+        let question = Question::new("DELETE FROM t WHERE n = 3");
+        cluster.nth_front(nth).ask(question, Caller::plain("test")).await
+    };
+    let mut counted = 0;
+    for outcome in join_all((0..6).map(delete)).await {
+        counted += outcome?.0.rows_affected.context("a DELETE has a count")?;
+    }
+    ensure!(counted == 1);
+    Ok(())
+}
+
+async fn partial() -> Result<()> {
+    let cluster = Cluster::start(&WIDE).await;
+    cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')", None).await?;
+    for seq in 0..16 {
+        cluster.save("t", "p", seq, "n\n1").await?;
+    }
+    let layout = cluster.layout();
+    let apart = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
+    apart.context("every partition is on a gateway")?.holders().for_each(|it| cluster.kill(it));
+    let delete = Question::new("DELETE FROM t WHERE n = 1");
+    let outcome = cluster.put(Question { on_unreachable: OnUnreachable::Partial, ..delete }).await;
+    ensure!(outcome.is_err_and(|error| error.code == Code::Unavailable));
+    Ok(())
+}
+
+async fn truncation() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let open = Open::with(&cluster, &["TRUNCATE t"]).await?;
+    cluster.save("t", "p", 1, "k,n\n1,2").await?;
+    ensure!(open.meets_a_rival().await);
+    expect(&cluster, json!([1, 2])).await
+}
+
+async fn reloads() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let mut loads = Vec::new();
+    for _ in 0..6 {
+        loads.push(Open::with(&cluster, &["TRUNCATE t", "INSERT INTO t VALUES (1, 2)"]).await?);
+    }
+    join_all(loads.into_iter().map(Open::commit)).await;
+    expect(&cluster, json!([2])).await
+}
+
+async fn renamed() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let insert = "INSERT INTO t VALUES (2, 2)";
+    for write in ["DROP TABLE t PURGE", "DROP TABLE t", "TRUNCATE t", "DELETE FROM t", insert] {
+        let open = Open::with(&cluster, &[write]).await?;
+        cluster.ask("ALTER TABLE t RENAME TO published", None).await?;
+        ensure!(open.meets_a_rival().await, "{write}");
+        cluster.ask("ALTER TABLE published RENAME TO t", None).await?;
+    }
+    let own = [insert, "ALTER TABLE t RENAME TO u", "DROP TABLE u", "UNDROP TABLE u"];
+    Open::with(&cluster, &own).await?.commit().await?;
+    cluster.ask("ALTER TABLE u RENAME TO t", None).await?;
+    expect(&cluster, json!([1, 2])).await
+}
+
+async fn identities() -> Result<()> {
+    let cluster = with_rows("1,0").await?;
+    let insert = async |table: &str| {
+        cluster.put_at(0, Question::new(format!("INSERT INTO {table} VALUES (1, 1)"))).await
+    };
+    insert("t").await?;
+    let (producer, _) = cluster.partitions_of("t").await?.into_keys().last().context("no batch")?;
+    // The identities that the gateway would use next are sealed by the time that it does.
+    cluster.ask("CREATE TABLE restored (k INT, n INT)", None).await?;
+    for seq in 1..9 {
+        cluster.save("t", &producer, seq + 1, "k,n\n1,1").await?;
+        cluster.save("restored", &producer, seq, "k,n\n1,1").await?;
+    }
+    catch_up().await;
+    for (table, batches) in [("t", 11), ("restored", 9)] {
+        insert(table).await?;
+        ensure!(cluster.partitions_of(table).await?.len() == batches, "{table}");
+    }
+    Ok(())
+}
+
+async fn too_many() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let first = Open::with(&cluster, &["TRUNCATE t"; 33]).await?;
+    let commits = (0..32).map(|_| Open(&cluster, first.1.clone()).commit());
+    let refusals = join_all(commits).await.into_iter().filter_map(Result::err);
+    let codes = Vec::from_iter(refusals.map(|error| error.code));
+    ensure!(codes == [Code::Overloaded], "{codes:?}");
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! A removal takes what its statement saw, whatever others do before its commit.
+
+use std::{net::TcpStream, sync::Barrier, thread};
+
+use serde_json::json;
+
+use super::{
+    Client,
+    transactions::{expect, with_one_row},
+};
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn a_table_that_was_copied_is_taken_away_only_if_it_has_gained_nothing() {
+    let cluster = with_one_row(1).await;
+    cluster.ask("CREATE TABLE copy (n INT)").await;
+    let mut client = Client::ready(&cluster);
+    let ends = ["DROP TABLE t", "DROP TABLE t PURGE", "ALTER TABLE t RENAME TO old", "TRUNCATE t"];
+    for (seq, end) in (1..).zip(ends) {
+        assert_eq!(client.ask("BEGIN; INSERT INTO copy SELECT * FROM t"), "C C ZT");
+        cluster.put(0, seq, "n\n1\n").await.unwrap();
+        expect(&mut client, &[(end, "C ZT"), ("COMMIT", "40001 Z")]);
+    }
+    assert_eq!(
+        client.ask("BEGIN; INSERT INTO copy SELECT * FROM t; DROP TABLE t; END"),
+        "C C C C Z"
+    );
+    assert_eq!(cluster.rows("SELECT sum(n) FROM copy").await, json!([[11]]));
+}
+
+/// Sends a statement by the extended protocol, and hears how it has ended before it is committed.
+fn execute(client: &mut Client<TcpStream>, sql: &str) {
+    client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]).say(b'H', "");
+    client.next_tag();
+}
+
+#[tokio::test]
+async fn a_lone_delete_commits_only_with_the_count_that_it_has_told() {
+    let cluster = with_one_row(1).await;
+    cluster.put(0, 1, "n\n1\n2\n").await.unwrap();
+    let mut client = Client::ready(&cluster);
+    for (ours, theirs, heard) in [(1, 2, "Z"), (7, 7, "40001 Z")] {
+        execute(&mut client, &format!("DELETE FROM t WHERE n = {ours}"));
+        cluster.ask(&format!("DELETE FROM t WHERE n = {theirs}")).await;
+        assert_eq!(client.say(b'S', "").hear(), heard);
+    }
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[0]]));
+}
+
+#[tokio::test]
+async fn of_lone_deletes_of_one_row_just_one_counts_it() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    cluster.ask("INSERT INTO t SELECT * FROM generate_series(1, 8)").await;
+    let together = Barrier::new(3);
+    let claim = |mut client: Client<_>| {
+        let tags = (1..=8).map(|n| {
+            together.wait();
+            let tag = client.say(b'Q', format!("DELETE FROM t WHERE n = {n}\0")).next_tag();
+            client.hear();
+            tag
+        });
+        Vec::from_iter(tags)
+    };
+    let mut tags = thread::scope(|scope| {
+        let clients = [(); 3].map(|()| Client::ready(&cluster));
+        clients.map(|it| scope.spawn(|| claim(it))).map(|it| it.join().unwrap()).concat()
+    });
+    tags.sort();
+    assert_eq!(tags, [&["DELETE 0"; 16][..], &["DELETE 1"; 8]].concat());
+}
