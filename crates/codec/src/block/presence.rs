@@ -121,7 +121,7 @@ impl Presence {
             Self::Bands { firsts, lengths, gaps, gap_starts } => {
                 let within = tick.saturating_sub(firsts[series]).min(lengths[series]);
                 let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
-                within - own.iter().filter(|&&gap| gap < within).count() as u32
+                within - own.partition_point(|&gap| gap < within) as u32
             }
             Self::Listed(ticks) => {
                 let own = &ticks[rows.start as usize..rows.end as usize];
@@ -135,13 +135,15 @@ impl Presence {
         match self {
             Self::Bands { firsts, gaps, gap_starts, .. } => {
                 let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
-                let end = rows.end;
                 let mut row = rows.start;
+                let mut passed = gaps_before(own, row);
                 // The rows between one gap and the next have consecutive ticks.
-                for (passed, gap) in (0..).zip(own.iter().chain([&u32::MAX])) {
-                    let stop = (gap - passed).clamp(row, end);
+                while row < rows.end {
+                    let next = own.get(passed as usize).map_or(rows.end, |gap| gap - passed);
+                    let stop = next.clamp(row, rows.end);
                     out.extend(firsts[series] + row + passed..firsts[series] + stop + passed);
                     row = stop;
+                    passed += 1;
                 }
             }
             Self::Listed(ticks) => {
@@ -153,6 +155,47 @@ impl Presence {
     }
 }
 
+/// How many of a band's gaps come before its `row`th row.
+fn gaps_before(gaps: &[u32], row: u32) -> u32 {
+    let mut unknown = 0..gaps.len() as u32;
+    while !unknown.is_empty() {
+        let middle = unknown.start.midpoint(unknown.end);
+        // A gap comes after as many rows as there are earlier ticks that are not gaps.
+        match gaps[middle as usize] - middle <= row {
+            true => unknown.start = middle + 1,
+            false => unknown.end = middle,
+        }
+    }
+    unknown.start
+}
+
 fn misfit() -> tallyfold_model::Error {
     corrupt("its ticks do not fit its tile")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    /// It takes about a second, and took hours while each run walked all the gaps.
+    #[test]
+    fn a_run_is_found_among_many_gaps_without_a_walk_through_them() {
+        let ticks = Vec::from_iter((0..2_000_000).filter(|tick| tick % 7 < 5));
+        let rows = 0..ticks.len() as u32;
+        let starts = [rows.start, rows.end];
+        let presence = Presence::read(&write(&ticks, &starts).into_bytes(), &starts, 2_000_000);
+        let presence = presence.unwrap();
+        assert!(matches!(presence, Presence::Bands { .. }));
+
+        let began = Instant::now();
+        let mut found = Vec::new();
+        for row in rows.clone().step_by(3) {
+            assert_eq!(presence.rows_before(0, &rows, ticks[row as usize]), row);
+            presence.push_ticks(0, 0, row..rows.end.min(row + 3), &mut found);
+            assert!(began.elapsed() < Duration::from_secs(60), "only {row} rows in a minute");
+        }
+        assert!(found == ticks);
+    }
 }

@@ -53,6 +53,7 @@ impl Runs {
                 }
             }
         }
+        tile.note_work(skipped.len());
         Ok(Self { skipped: Some(skipped), ..runs })
     }
 
