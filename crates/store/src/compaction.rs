@@ -19,11 +19,12 @@ use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Reader};
 use tallyfold_model::{Floor, Result, Span};
 
 use crate::{
+    StoreConfig,
     batch::{Batch, Listing, Position},
     folder::{Folder, Selected},
     log::Place,
     removed::Removed,
-    segment::{self, CodedUnit, Contents, Segment, SegmentWriter},
+    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitReader},
     selection::Selection,
     source::{Source, copy_of, outline_of},
 };
@@ -33,6 +34,9 @@ const NARROW_COLUMNS: usize = 8;
 pub const NARROW_BYTES: u32 = 16;
 /// It has at most this much text before compression, so that a block's dictionaries hold all of it.
 const NARROW_TEXT_BYTES: usize = 48;
+
+/// A lone batch of at most this weight is coded however small the blocks are.
+const LIGHT_WEIGHT: usize = 1 << 18;
 
 /// Where a batch lies.
 enum Origin {
@@ -106,6 +110,7 @@ impl Compaction {
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let mut members = Vec::new();
+        let mut widest = 0;
         for (source, open) in sources.iter().enumerate() {
             let is_taken = |batch: &Batch| selection.takes_stored(batch);
             removed.visit_trimmed(open, is_taken, |batch, rows| {
@@ -115,14 +120,23 @@ impl Compaction {
             for (unit, reader) in open.units()?.iter().enumerate() {
                 let batches = open.contents()?.stored(reader.places.clone()).enumerate();
                 let taken = batches.filter(|(_, (batch, _))| selection.takes_stored(batch));
+                let before = members.len();
                 members.extend(taken.map(|(place, (batch, weight))| {
                     (batch.clone(), weight, Origin::Segment { source, unit, place })
                 }));
+                // A unit that gives no batch may be damaged.
+                if members.len() > before {
+                    widest = widest.max(columns_of(open, reader)?);
+                }
             }
         }
-        let weights = weights_of(folder, &logged)?;
-        let logged = logged.into_iter().zip(weights);
-        members.extend(logged.map(|((batch, place), weight)| (batch, weight, Origin::Log(place))));
+        for (batch, place) in logged {
+            let copy = folder.read_committed(&batch, &place)?;
+            let columns = Reader::new(&copy).column_count().unwrap_or(0);
+            widest = widest.max(columns);
+            let weight = weight_of(&batch, &copy, columns);
+            members.push((batch, weight, Origin::Log(place)));
+        }
         members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
         let mut trimmed = BTreeMap::new();
         for (batch, weight, origin) in &mut members {
@@ -142,7 +156,10 @@ impl Compaction {
         }
 
         let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) = members.into_iter().collect();
-        let units = segment::units(&batches, &weights, folder.around.config.block_rows);
+        // In a block, every row has the columns of the widest batch.
+        let padded = batches.iter().zip(&weights).map(|(it, &own)| by_columns(it, widest).max(own));
+        let units =
+            segment::units(&batches, &Vec::from_iter(padded), folder.around.config.block_rows);
         let listing = Listing { span, batches };
         let contents = Contents { listing, weights, stored_order: units.concat() };
         let loaded = Mutex::default();
@@ -233,11 +250,17 @@ impl Compaction {
     }
 
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
-    /// lone batch that would gain nothing.
+    /// lone batch that would gain nothing, or whose coding would take too much memory.
     fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
         let outlines = self.units[unit].iter().map(|&at| outline_of(self.batch(at)));
         let outlines: Vec<_> = outlines.collect();
-        let tile_rows = self.folder.around.config.tile_rows;
+        let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.around.config;
+        let most_weight = block_rows.saturating_mul(blocks_at_once).max(LIGHT_WEIGHT);
+        if let [Input::Copy(copy)] = inputs
+            && self.contents.weights[self.units[unit][0] as usize] as usize > most_weight
+        {
+            return Ok(CodedUnit::Copies(vec![copy.clone()]));
+        }
         match decode(&outlines, inputs).and_then(|all| Block::write(&all, tile_rows)) {
             Ok(block) if inputs.len() > 1 => Ok(CodedUnit::Block(block)),
             Ok(block) => {
@@ -250,24 +273,26 @@ impl Compaction {
     }
 }
 
-/// The [weights](Contents::weights) of some batches in the log. Texts have to be decoded to be
-/// measured, so that is done for each batch only if the first has long ones.
-fn weights_of(folder: &Arc<Folder>, logged: &[(Batch, Place)]) -> Result<Vec<u32>> {
-    let Some((first, place)) = logged.iter().find(|(batch, _)| batch.rows > 0) else {
-        return Ok(logged.iter().map(|(_, place)| place.copy_bytes() / NARROW_BYTES).collect());
-    };
-    let by_text =
-        |copy: &[u8]| (Reader::new(copy).text_bytes().unwrap_or(0) / NARROW_TEXT_BYTES) as u32;
-    let copy = folder.read_committed(first, place)?;
-    let columns = Reader::new(&copy).column_count().unwrap_or(0);
-    let has_long_texts = by_text(&copy) > first.rows;
-    let weight = |(batch, place): &(Batch, Place)| {
-        let by_columns = batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS) as u32);
-        let weight = batch.rows.max(by_columns).max(place.copy_bytes() / NARROW_BYTES);
-        let copy = has_long_texts.then(|| folder.read_committed(batch, place)).transpose()?;
-        Ok(weight.max(copy.map_or(0, |copy| by_text(&copy))))
-    };
-    logged.iter().map(weight).collect()
+/// The [weight](Contents::weights) of a batch in the log. Its texts must be decoded to be measured, since
+/// they may compress to almost nothing.
+fn weight_of(batch: &Batch, copy: &[u8], columns: usize) -> u32 {
+    let by_text = Reader::new(copy).text_bytes().unwrap_or(0) / NARROW_TEXT_BYTES;
+    let by_bytes = copy.len() / NARROW_BYTES as usize;
+    by_columns(batch, columns).max(by_text.max(by_bytes).try_into().unwrap_or(u32::MAX))
+}
+
+fn by_columns(batch: &Batch, columns: usize) -> u32 {
+    batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS).max(1) as u32)
+}
+
+/// How many columns the widest batch of a stored unit has.
+fn columns_of(source: &Arc<Source>, unit: &UnitReader) -> Result<usize> {
+    if unit.is_block() {
+        let (head, body) = source.block(unit)?;
+        return Ok(BlockReader::untyped(&head, body)?.columns());
+    }
+    let copies = source.copies(unit)?;
+    Ok(copies.iter().filter_map(|copy| Reader::new(copy).column_count().ok()).max().unwrap_or(0))
 }
 
 /// A block, and for each input that lies in it, its place there and its position among the inputs.

@@ -21,8 +21,6 @@ pub const SUFFIX: &str = ".log";
 const FORMAT: u8 = 2;
 const COPY: u8 = 1;
 const LISTING: u8 = 2;
-/// The most that a frame and a name add to a copy.
-const RECORD_OVERHEAD_BYTES: u32 = 50;
 /// A file is well below the size of a flush, so that a flush leaves most of its files with no live copy.
 const FULL_FILE_BYTES: u64 = 4 << 20;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
@@ -49,11 +47,6 @@ impl PartialEq for Place {
 }
 
 impl Place {
-    /// About the length of the copy, without its name and its frame.
-    pub fn copy_bytes(&self) -> u32 {
-        self.length.saturating_sub(RECORD_OVERHEAD_BYTES)
-    }
-
     /// The copy, unless it is damaged.
     pub fn read(&self) -> Option<Bytes> {
         let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;

@@ -9,6 +9,7 @@ mod erasure;
 mod expiry;
 mod forgery;
 mod losses;
+mod memory;
 mod meters;
 mod parity;
 mod shipping;
