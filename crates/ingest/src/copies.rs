@@ -13,7 +13,7 @@ use tallyfold_model::{
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{Erasure, Wanted};
 
-use crate::{bases::ProducerHash, steward::survey::Probe};
+use crate::{bases::ProducerHash, proof, steward::survey::Probe};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -38,20 +38,6 @@ pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch>
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
-}
-
-/// The rows of a committed batch's copy, as a holder that suits an erasure has given it. The digest
-/// cannot prove one that may have lost rows, which rests on the checksums of disks and packets.
-pub fn decode_fetched(
-    table: &Table,
-    copy: &[u8],
-    batch: &Wanted,
-    erasure: Erasure,
-) -> Result<RecordBatch> {
-    match erasure.may_have_trimmed(batch.snapshot) {
-        true => read(&table.spec, Reader::new(copy)),
-        false => decode(table, copy, batch.digest),
-    }
 }
 
 /// What a delta stands for.
@@ -183,25 +169,38 @@ impl Fetch {
         }
     }
 
-    /// The rows of the first batch, from the first holder that has a good copy.
+    /// The rows of the first batch, which was saved with so many, from a copy that is
+    /// [proven or stands](proof) beside those of the other holders.
     pub async fn rows(
         &self,
         host: &Host,
         net: &Net,
         layout: &Layout,
         table: &Arc<Table>,
+        saved_rows: u32,
     ) -> Option<RecordBatch> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
-        let holders = holders(net, layout, self.shard);
-        let tries = Self::TIMEOUTS.map(|timeout| holders.iter().map(move |&it| (it, timeout)));
-        for (holder, timeout) in tries.into_iter().flatten().collect::<Vec<_>>() {
-            let reply = self.ask(net, holder, timeout).await;
-            let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
-            let table = table.clone();
-            let decode = move || decode_fetched(&table, &copy, &batch, erasure);
-            if let Ok(rows) = host.compute(decode).await {
-                return Some(rows);
+        for timeout in Self::TIMEOUTS {
+            let (mut decoded, mut evidence) = (Vec::new(), Vec::new());
+            for holder in holders(net, layout, self.shard) {
+                let reply = self.ask(net, holder, timeout).await;
+                let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
+                let table = table.clone();
+                let examine =
+                    move || proof::examine(&table, &copy, &batch, Some(saved_rows), erasure);
+                let Ok((rows, own)) = host.compute(examine).await else { continue };
+                if own.is_proven || evidence.contains(&own) {
+                    return Some(rows);
+                }
+                decoded.push(rows);
+                evidence.push(own);
+            }
+            let stands = |&at: &usize| {
+                evidence[at].stands_beside(&[&evidence[..at], &evidence[at + 1..]].concat())
+            };
+            if let Some(at) = (0..evidence.len()).find(stands) {
+                return Some(decoded.swap_remove(at));
             }
         }
         None

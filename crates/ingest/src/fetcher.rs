@@ -11,10 +11,7 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 use tallyfold_store::{CompilePredicate, Erasure, undeleted};
 
-use crate::{
-    PredicateCompiler, compiler_for,
-    copies::{Fetch, decode_fetched},
-};
+use crate::{PredicateCompiler, compiler_for, copies::Fetch, proof};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -32,7 +29,7 @@ impl Fetcher {
     }
 
     /// The rows of a saved batch that a snapshot has, which by default is the newest. They are proven
-    /// against the ledger's digest, unless an erasure may have taken some.
+    /// against the ledger's digest, or compared between holders if an erasure has taken some.
     pub async fn fetch(
         &self,
         table: &str,
@@ -68,9 +65,10 @@ impl Fetcher {
         let shard = Shard { table: table.id, partition };
         let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
         let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-        let rows = fetch.rows(host, net, &ledger.layout(), &table).await.ok_or_else(|| {
-            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
-        })?;
+        let rows =
+            fetch.rows(host, net, &ledger.layout(), &table, entry.rows).await.ok_or_else(|| {
+                Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+            })?;
         host.compute(move || decoder.undeleted(&entry, rows)).await
     }
 }
@@ -101,7 +99,9 @@ impl CopyDecoder {
 
     /// The rows of a batch that has been neither retracted nor truncated.
     pub fn rows(&self, batch: &Entry, copy: &[u8]) -> Result<RecordBatch> {
-        self.undeleted(batch, decode_fetched(&self.table, copy, &batch.into(), self.erasure())?)
+        let (rows, _) =
+            proof::examine(&self.table, copy, &batch.into(), Some(batch.rows), self.erasure())?;
+        self.undeleted(batch, rows)
     }
 
     fn undeleted(&self, batch: &Entry, rows: RecordBatch) -> Result<RecordBatch> {

@@ -17,6 +17,7 @@ mod check;
 mod copies;
 mod fetcher;
 mod intake;
+mod proof;
 mod relay;
 mod replica;
 mod shelf;

@@ -5,16 +5,23 @@
 //! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
 //! holder's log, and small gaps.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
+use tallyfold_model::{Attempt, Code, Error, NodeId, Result, Shard, Snapshot, Table};
 use tallyfold_store::{Erasure, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
-use crate::copies::{self, Fetch};
+use crate::{
+    copies::{self, Fetch},
+    proof::{self, Evidence},
+};
 
 /// With [`Fetch::PAGE_BYTES`], this bounds what repair takes of memory and of the disk's queue.
 pub const PAGES_AT_ONCE: usize = 2;
@@ -77,11 +84,8 @@ pub(super) struct Sweep<'a> {
 impl Sweep<'_> {
     /// Fails if some batch through that snapshot is still lacking afterwards.
     async fn run(&self, through: Snapshot) -> Result<()> {
-        let Replica { net, view, .. } = self.replica;
-        let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
-        holders.retain(|&holder| holder != net.me());
         let mut failure = Error::unavailable("no holder has it");
-        for holder in holders {
+        for holder in self.peers() {
             if self.next_page(None, through).is_empty() {
                 break;
             }
@@ -90,6 +94,13 @@ impl Sweep<'_> {
             failure = taken.err().filter(|error| error.code == Code::Timeout).unwrap_or(failure);
         }
         if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
+    }
+
+    fn peers(&self) -> Vec<NodeId> {
+        let Replica { net, view, .. } = self.replica;
+        let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
+        holders.retain(|&holder| holder != net.me());
+        holders
     }
 
     /// The next lacking batches, apart from those whose copies are on their way to the disk.
@@ -123,33 +134,78 @@ impl Sweep<'_> {
             let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
             let copies = Vec::from_iter(copies);
             let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
-            self.prove_and_put(copies, erasure).await?;
+            self.prove_and_put(holder, copies, erasure).await?;
             replica.throttle.admit(bytes).await;
         }
     }
 
-    /// Stores those of some copies that hash to the ledger's digests, or that erasure has trimmed.
+    /// Stores those of a holder's copies that are [upheld](Self::upheld).
     pub(super) async fn prove_and_put(
         &self,
+        holder: NodeId,
         copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,
     ) -> Result<()> {
         let Self { replica, shard, .. } = *self;
         for page in copies.chunks(PAGE_BATCHES) {
-            let table = self.table.clone();
-            let mut page = page.to_vec();
-            let prove = move || {
-                page.retain(|(batch, copy)| {
-                    copies::decode_fetched(&table, copy, batch, erasure).is_ok()
-                });
-                page
-            };
-            let proven = replica.host.bulk(prove).await;
+            let upheld = self.upheld(holder, page.to_vec(), erasure).await;
             let put = |(it, copy): (Wanted, _)| {
                 replica.put(shard, it.attempt, erasure.digest_of(&it), copy)
             };
-            join_all(proven.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
+            join_all(upheld.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
+    }
+
+    /// Those of a holder's copies that hash to the ledger's digests, or that erasure has trimmed and
+    /// the other holders do not contradict.
+    pub(super) async fn upheld(
+        &self,
+        holder: NodeId,
+        copies: Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Vec<(Wanted, Bytes)> {
+        let own = self.examine(copies.clone(), erasure).await;
+        let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
+        let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
+        for other in self.peers().into_iter().filter(|&it| it != holder) {
+            let mut rest = &unproven[..];
+            while !rest.is_empty() {
+                let fetch = Fetch { shard: self.shard, wanted: rest.to_vec(), erasure };
+                let Ok(reply) = fetch.ask(&self.replica.net, other, self.timeout).await else {
+                    break;
+                };
+                rest = rest.get(reply.len()..).unwrap_or_default();
+                let page =
+                    fetch.wanted.into_iter().zip(reply).filter_map(|(it, copy)| Some((it, copy?)));
+                for (batch, evidence) in self.examine(page.collect(), erasure).await {
+                    others.entry(batch.attempt).or_default().push(evidence);
+                }
+            }
+        }
+        let stands = |(batch, evidence): &(Wanted, Evidence)| {
+            evidence.stands_beside(others.get(&batch.attempt).map_or(&[], Vec::as_slice))
+        };
+        let upheld = BTreeSet::from_iter(own.into_iter().filter(stands).map(|it| it.0.attempt));
+        if upheld.len() < copies.len() {
+            tracing::warn!(shard = %self.shard, %holder, "a holder has other rows than were saved");
+        }
+        copies.into_iter().filter(|(batch, _)| upheld.contains(&batch.attempt)).collect()
+    }
+
+    /// The evidence for each of some copies, but for those that are seen to be wrong.
+    async fn examine(
+        &self,
+        copies: Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Vec<(Wanted, Evidence)> {
+        let Replica { host, store, .. } = self.replica;
+        let (table, store, shard) = (self.table.clone(), store.clone(), self.shard);
+        let examine = move |(batch, copy): (Wanted, Bytes)| {
+            let examined =
+                proof::examine(&table, &copy, &batch, store.saved_rows(shard, &batch), erasure);
+            Some((batch, examined.ok()?.1))
+        };
+        host.bulk(move || copies.into_iter().filter_map(examine).collect()).await
     }
 }

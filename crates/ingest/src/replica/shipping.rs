@@ -1,8 +1,8 @@
 //! Repair in bulk: takes a holder's sealed segment files in place of their batches.
 //!
-//! A file is a third of the size of its batches' copies, and neither side decodes it. The store
+//! A file is a third of the size of its batches' copies, and nobody has to code it again. The store
 //! decides whether a file is worth it, keeps what has arrived through a crash, and checks the file
-//! against the ledger's entries before it counts. This module moves the bytes.
+//! against the ledger's entries before it counts. This module moves the bytes, and proves the rows.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -143,9 +143,13 @@ impl Sweep<'_> {
         while let Some(chunk) = chunks.try_next().await? {
             incoming = incoming.append(chunk).await?;
         }
-        if let Arrival::Unfit(mut unpacker) = incoming.finish().await? {
+        let are_right = |copies: Vec<_>| {
+            let count = copies.len();
+            self.upheld(holder, copies, erasure).map(move |upheld| upheld.len() == count).boxed()
+        };
+        if let Arrival::Unfit(mut unpacker) = incoming.finish(are_right).await? {
             while let Some(copies) = unpacker.next_copies().await? {
-                self.prove_and_put(copies, erasure).await?;
+                self.prove_and_put(holder, copies, erasure).await?;
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ mod cluster;
 mod deltas;
 mod homes;
 mod layout;
+mod proofs;
 mod repair;
 mod saving;
 mod shipping;

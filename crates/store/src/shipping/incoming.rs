@@ -12,7 +12,7 @@ use tallyfold_model::{Error, Result, Snapshot};
 
 use super::{SegmentId, Unpacker};
 use crate::{
-    Erasure,
+    Erasure, Wanted,
     batch::Batch,
     folder::Folder,
     holdings::is_given_up,
@@ -94,12 +94,26 @@ impl Incoming {
     }
 
     /// Checks the whole file, and installs it if it is sound, has just the batches that the ledger
-    /// lists for its span, and cuts through none of the shard's own segments.
-    pub async fn finish(self) -> Result<Arrival> {
+    /// lists for its span, and cuts through none of the shard's own segments. `are_right` is given the
+    /// copies of each unit, since a value may have gone wrong before it got its checksum.
+    pub async fn finish<Verdict: Future<Output = bool>>(
+        self,
+        are_right: impl Fn(Vec<(Wanted, Bytes)>) -> Verdict,
+    ) -> Result<Arrival> {
         let folder = self.folder.clone();
         let span = self.id.span;
         let around = &folder.around;
-        let checked = around.host.io(move || self.check()).await?;
+        let mut checked = around.host.io(move || self.check()).await?;
+        for unit in 0..checked.open.units().map_or(0, <[_]>::len) {
+            if checked.is_damaged {
+                break;
+            }
+            let unpacker = checked.unpacker.clone();
+            checked.is_damaged = match around.host.io(move || unpacker.all_in(unit)).await? {
+                Some(copies) => !are_right(copies).await,
+                None => true,
+            };
+        }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
         let mut claim = folder.span_in_compaction.lock().await;
         let _turn;
@@ -121,12 +135,13 @@ impl Incoming {
             self.folder.delete(&self.path)?;
             return Err(Error::corrupt(format!("{} has no sound index", self.path)));
         };
+        let staged = Arc::new(Segment::new(self.path.clone(), open.outline.clone()));
         Ok(Checked {
+            unpacker: Unpacker::new(&self.folder, &staged, &lost)?,
             folder: self.folder,
             path: self.path,
             open,
             is_damaged,
-            lost,
             erasure: self.erasure,
         })
     }
@@ -138,8 +153,7 @@ struct Checked {
     path: String,
     open: OpenSegment,
     is_damaged: bool,
-    /// The batches that damage has made unreadable.
-    lost: Vec<Batch>,
+    unpacker: Unpacker,
     erasure: Erasure,
 }
 
@@ -148,8 +162,7 @@ impl Checked {
         let folder = &self.folder;
         if self.is_damaged || !self.fits()? {
             tracing::info!(path = self.path, self.is_damaged, "unpacking a shipped segment");
-            let staged = Arc::new(Segment::new(self.path, self.open.outline));
-            return Unpacker::new(folder, &staged, &self.lost).map(Arrival::Unfit);
+            return Ok(Arrival::Unfit(self.unpacker));
         }
         // A file in the trash may overlap this one, and a restart might keep that instead.
         folder.empty_trash()?;

@@ -23,7 +23,7 @@ pub use self::{
     unpacker::Unpacker,
 };
 use crate::{
-    Blobs, Erasure, Store, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment,
+    Blobs, Erasure, Store, Wanted, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment,
 };
 
 /// A holder gives no larger chunk, whatever it is asked for.
@@ -109,6 +109,11 @@ impl Store {
     /// Its holder must [suit](Self::suits) the `erasure`, which this shard had when it asked.
     pub async fn receive(&self, shard: Shard, id: SegmentId, erasure: Erasure) -> Result<Incoming> {
         Incoming::open(self.folder(shard)?, id, erasure).await
+    }
+
+    /// How many rows the ledger says that a batch was saved with. A segment lists only how many are left.
+    pub fn saved_rows(&self, shard: Shard, batch: &Wanted) -> Option<u32> {
+        self.inspect(shard, |holdings| holdings.saved_rows(batch))?
     }
 
     /// How many committed batches a shard knows that it has no good copy of.

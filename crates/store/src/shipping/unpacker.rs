@@ -45,7 +45,18 @@ impl Unpacker {
         self.folder.around.host.io(unpack).await
     }
 
-    /// The same of any unit, if there is such a one. It blocks.
+    /// The copies of all the batches of a unit, unless some cannot be decoded. It blocks.
+    pub(super) fn all_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+        let source = &self.source;
+        let unit = &source.units()?[unit];
+        let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
+        let members = Vec::from_iter(stored.enumerate());
+        let copies = source.restore(unit, &members).ok();
+        Ok(copies
+            .map(|all| members.iter().zip(all).map(|((_, it), (_, copy))| (it.id, copy)).collect()))
+    }
+
+    /// The copies of a unit's batches that the shard lacks, if there is such a unit. It blocks.
     pub(crate) fn lacking_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
         let Self { folder, source, lost, .. } = self;
         let Some(unit) = source.units()?.get(unit) else { return Ok(None) };

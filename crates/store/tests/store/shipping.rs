@@ -63,7 +63,7 @@ impl Holder {
             shipped.bytes += chunk.len() as u64;
             incoming = incoming.append(chunk).await?;
         }
-        let Arrival::Unfit(mut unpacker) = incoming.finish().await? else {
+        let Arrival::Unfit(mut unpacker) = incoming.finish(async |_| true).await? else {
             shipped.installed += 1;
             return Ok(());
         };

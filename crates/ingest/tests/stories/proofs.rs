@@ -1,0 +1,59 @@
+//! A value that went wrong on one replica before it got its checksum goes no further.
+
+use std::sync::Arc;
+
+use arrow::array::Int64Array;
+use tallyfold_codec::Writer;
+use tallyfold_host::MemoryMachine;
+use tallyfold_ledger::ErasureStep;
+use tallyfold_model::Shard;
+use tallyfold_store::Wanted;
+
+use crate::cluster::*;
+
+/// A cluster in whose first worker batch 0 is wrong, in a segment.
+async fn spoilt_cluster() -> (Cluster, Shard, Wanted) {
+    let cluster = Cluster::of(3).await;
+    cluster.save(0..1).await;
+    cluster.heal().await;
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (partition, entry) = cluster.ledger(0).find(table, &batch(0)).await.unwrap().unwrap();
+    let shard = Shard { table, partition };
+    let mut wrong = Writer::new();
+    wrong.columns(1, &[Arc::new(Int64Array::from(vec![-1]))]).unwrap();
+    let wrong = wrong.into_bytes().into();
+    cluster.store(3).put(shard, entry.attempt, entry.digest, wrong).await.unwrap();
+    cluster.save(1..16).await;
+    seconds(10).await;
+    assert!(cluster.store(3).status(shard).unwrap().segments > 0);
+    (cluster, shard, Wanted::from(&entry))
+}
+
+async fn assert_rebuilt_right(cluster: &mut Cluster, shard: Shard, batch: Wanted) {
+    cluster.kill(4);
+    cluster.start(4, MemoryMachine::new(44)).await;
+    cluster.heal().await;
+    let right = cluster.store(5).read(shard, vec![batch], 0).await;
+    assert_eq!(cluster.store(4).read(shard, vec![batch], 0).await, right);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shipped_segment_does_not_bring_a_wrong_value_along() {
+    let (mut cluster, shard, batch) = spoilt_cluster().await;
+    assert_rebuilt_right(&mut cluster, shard, batch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_has_lost_no_row_is_still_proven_after_an_erasure() {
+    let (mut cluster, shard, wanted) = spoilt_cluster().await;
+    let removals = cluster.ledger(0).removals(shard.table);
+    let retracted = removals.retract(&batch(15)).await.unwrap();
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    removals.erase(ErasureStep::Begin(retracted)).await.unwrap();
+    seconds(10).await;
+    assert_eq!(removals.erasing(), retracted);
+
+    let rows = cluster.fetch(0, 0).await.unwrap();
+    assert_eq!(rows.column(0).as_ref(), &Int64Array::from(vec![0]));
+    assert_rebuilt_right(&mut cluster, shard, wanted).await;
+}
