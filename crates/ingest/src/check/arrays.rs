@@ -8,9 +8,10 @@ use std::{fmt::Display, ops::RangeInclusive, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch, new_empty_array, new_null_array,
+        Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch, make_array, new_empty_array,
+        new_null_array,
     },
-    compute::{cast, concat},
+    compute::{cast, concat, take},
     datatypes::{
         ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
         Decimal256Type, Float32Type, Float64Type, Int32Type, Int64Type, Schema, TimeUnit,
@@ -142,6 +143,18 @@ fn is_spelled(data_type: &DataType) -> bool {
     data_type.is_string() || matches!(data_type, Binary | LargeBinary | BinaryView)
 }
 
+/// A value of an array that [`is_spelled`], unless it is NULL.
+fn spelling_at(array: &ArrayRef, at: usize) -> Option<&[u8]> {
+    array.is_valid(at).then(|| match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().value(at).as_bytes(),
+        DataType::LargeUtf8 => array.as_string::<i64>().value(at).as_bytes(),
+        DataType::Utf8View => array.as_string_view().value(at).as_bytes(),
+        DataType::Binary => array.as_binary::<i32>().value(at),
+        DataType::LargeBinary => array.as_binary::<i64>().value(at),
+        _ => array.as_binary_view().value(at),
+    })
+}
+
 /// The conversion of one array, whose type [`converts`] to the column's.
 struct Conversion<'a> {
     column: &'a Column,
@@ -165,29 +178,35 @@ impl Conversion<'_> {
         match (from, to) {
             (DataType::Null, _) => Ok(new_null_array(&to.arrow(), array.len())),
             _ if is_valid_as_it_is(array, to) => Ok(array.clone()),
-            // Views repeat a dictionary's long strings without copying them before they are paid for.
+            // A dictionary's long strings must not be copied before they are paid for.
+            (DataType::Dictionary(_, values), _) if is_spelled(values) => {
+                let dictionary = array.as_any_dictionary();
+                let keys = cast(&make_array(dictionary.keys().to_data()), &DataType::UInt64)?;
+                let spelling = |key: Option<u64>| spelling_at(dictionary.values(), key? as usize);
+                self.parse(keys.as_primitive::<UInt64Type>().iter().map(spelling), budget)
+            }
             (DataType::Dictionary(..), _) => {
                 let dictionary = array.as_any_dictionary();
-                let mut values = dictionary.values().clone();
-                if is_spelled(values.data_type()) {
-                    values = self.views(&values)?;
-                }
-                let rows = arrow::compute::take(&values, dictionary.keys(), None).map_err(bad)?;
+                let rows = take(dictionary.values(), dictionary.keys(), None).map_err(bad)?;
                 self.convert(&rows, budget)
             }
             (DataType::Utf8, ColumnType::Text) => {
                 budget.spend(array.as_string::<i32>().values().len())?;
                 Ok(array.clone())
             }
-            _ if is_spelled(from) => self.parse(self.views(array)?.as_binary_view().iter(), budget),
+            _ if is_spelled(from) => {
+                self.parse((0..array.len()).map(|row| spelling_at(array, row)), budget)
+            }
             (DataType::Date32 | DataType::Date64 | DataType::Timestamp(..), _) => {
                 let tick_nanos = i128::from(tick_nanos(from));
-                let micros = |ticks: i64| text::micros_of(i128::from(ticks) * tick_nanos);
+                let nanos = |ticks: i64| i128::from(ticks) * tick_nanos;
                 let ticks = cast(array, &DataType::Int64)?;
                 if to == Date {
-                    self.map::<Int64Type, Date32Type>(&ticks, |it| text::day_of(micros(it)?))
+                    self.map::<Int64Type, Date32Type>(&ticks, |it| text::day_of(nanos(it)))
                 } else {
-                    self.map::<Int64Type, TimestampMicrosecondType>(&ticks, micros)
+                    self.map::<Int64Type, TimestampMicrosecondType>(&ticks, |it| {
+                        text::micros_of(nanos(it))
+                    })
                 }
             }
             (DataType::UInt64, _) => self.spell::<UInt64Type>(array, budget, |it| it.to_string()),
@@ -233,16 +252,6 @@ impl Conversion<'_> {
                 self.spell::<Float64Type>(&wide, budget, spelling)
             }
         }
-    }
-
-    /// Any kind of text or bytes as one kind, without copying long values.
-    fn views(&self, array: &ArrayRef) -> Result<ArrayRef> {
-        let views = if array.data_type().is_string() {
-            cast(array, &DataType::Utf8View).and_then(|it| cast(&it, &DataType::BinaryView))
-        } else {
-            cast(array, &DataType::BinaryView)
-        };
-        views.map_err(|error| bad(error).at(place_of(self.column)))
     }
 
     fn map<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(

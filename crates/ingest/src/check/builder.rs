@@ -10,6 +10,10 @@ use tallyfold_model::{Column, ColumnType, Error, Result};
 
 use super::{Budget, bad, not_utf8, place_of, text};
 
+/// Reading a value takes time in proportion to its length, and an Arrow or Parquet body can repeat
+/// one for nothing. So what is spelled with more bytes than this pays for the rest, like text.
+const USUAL_SPELLING_BYTES: usize = 64;
+
 /// Parses values as its column's type. Its errors name the column.
 pub(super) struct ColumnBuilder<'a> {
     column: &'a Column,
@@ -17,22 +21,22 @@ pub(super) struct ColumnBuilder<'a> {
     last_time: LastTime,
 }
 
-/// The last time that was parsed. Rows that are sent together often have the same, and comparing it
+/// The last time or date that was parsed. Rows that are sent together often have the same, and comparing it
 /// is ten times faster than parsing it.
 #[derive(Default)]
 struct LastTime {
     text: String,
-    micros: Option<i64>,
+    value: Option<i64>,
 }
 
 impl LastTime {
     #[inline]
-    fn parse(&mut self, text: &str) -> Option<i64> {
+    fn parse(&mut self, text: &str, read: fn(&str) -> Option<i64>) -> Option<i64> {
         if self.text != text {
-            self.micros = Some(text::timestamp(text)?);
+            self.value = Some(read(text)?);
             text.clone_into(&mut self.text);
         }
-        self.micros
+        self.value
     }
 }
 
@@ -91,6 +95,8 @@ impl<'a> ColumnBuilder<'a> {
 
     #[inline]
     pub fn push(&mut self, value: &str, budget: &mut Budget) -> Result<()> {
+        let is_text = matches!(self.values, Values::Text(_));
+        budget.spend(value.len().saturating_sub(if is_text { 0 } else { USUAL_SPELLING_BYTES }))?;
         let word = value.trim_ascii();
         let pushed = match &mut self.values {
             Values::Boolean(values) => text::boolean(word).map(|it| values.append_value(it)),
@@ -104,15 +110,14 @@ impl<'a> ColumnBuilder<'a> {
             }
             Values::Double(values) => text::double(word).map(|it| values.append_value(it)),
             Values::Text(values) => {
-                budget.spend(value.len())?;
                 values.append_value(value);
                 Some(())
             }
             Values::Date(values) => {
-                self.last_time.parse(word).and_then(text::day_of).map(|it| values.append_value(it))
+                self.last_time.parse(word, text::date).map(|it| values.append_value(it as i32))
             }
             Values::Timestamp(values) => {
-                self.last_time.parse(word).map(|it| values.append_value(it))
+                self.last_time.parse(word, text::timestamp).map(|it| values.append_value(it))
             }
         };
         pushed.ok_or_else(|| misfit(self.column, value))

@@ -1,60 +1,128 @@
 //! An Arrow IPC stream.
 //!
 //! The library allocates whatever a message claims to need, and a failed allocation ends the
-//! process. So the stream is walked once to pay for its claims before the library sees it.
+//! process. So the stream is split into its messages here, and each is paid for before the library
+//! sees it.
 
-use std::io::{self, Read};
+use std::{
+    collections::HashMap,
+    io::{self, Read},
+    sync::Arc,
+};
 
-use arrow::{array::ArrayRef, buffer::Buffer};
-use arrow_ipc::{CompressionType, reader::StreamDecoder};
+use arrow::{
+    array::ArrayRef,
+    buffer::Buffer,
+    datatypes::{DataType, FieldRef, Schema},
+};
+use arrow_ipc::{
+    CompressionType, Endianness, Message, MessageHeader,
+    convert::fb_to_schema,
+    reader::{read_dictionary, read_record_batch},
+};
 use bytes::Bytes;
+use flatbuffers::VerifierOptions;
 use tallyfold_model::{Result, TableSpec};
 
 use super::{Budget, arrays::Gatherer, bad};
 
+/// The parts of a header may share their bytes. Counted once for each use, they may take this many
+/// times the header's size.
+const MOST_SHARING: usize = 8;
+/// What the library makes of a schema takes at most this many times the size of its header.
+const SCHEMA_GROWTH: usize = 3 * MOST_SHARING;
+/// A dictionary is copied whenever it grows. That takes time and no memory, and so is cheaper.
+const COPIED_BYTES_PER_BYTE_PAID: usize = 64;
+
 pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Vec<ArrayRef>> {
-    pay_for_claims(body, budget.clone())?;
-    // The arrays share the body's memory wherever it is aligned for them.
-    let mut rest = Buffer::from(body.clone());
-    let mut decoder = StreamDecoder::new();
-    let mut next = decoder.decode(&mut rest);
-    let Some(schema) = decoder.schema() else {
-        return Err(next.map_or_else(bad, |_| bad("the Arrow stream has no schema")));
-    };
+    let mut claims = budget.clone();
+    let mut stream = Stream { body, rest: body };
+    let schema = Arc::new(stream.schema(&mut claims)?);
     let mut gatherer = Gatherer::new(table, &schema, budget)?;
-    while let Some(batch) = next.map_err(|error| gatherer.unreadable(error))? {
-        gatherer.push(&batch)?;
-        next = decoder.decode(&mut rest);
+    let mut dictionaries = HashMap::<i64, ArrayRef>::new();
+    while let Some((message, data)) = stream.next().map_err(|error| gatherer.unreadable(error))? {
+        let version = message.version();
+        if let Some(batch) = message.header_as_record_batch() {
+            pay_for_buffers(batch, &data, &mut claims)?;
+            let rows =
+                read_record_batch(&data, batch, schema.clone(), &dictionaries, None, &version);
+            gatherer.push(&rows.map_err(|error| gatherer.unreadable(error))?)?;
+        } else if let Some(dictionary) = message.header_as_dictionary_batch() {
+            dictionary
+                .data()
+                .map_or(Ok(()), |values| pay_for_buffers(values, &data, &mut claims))?;
+            if let Some(earlier) =
+                dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta())
+            {
+                let copied_bytes = earlier.to_data().get_slice_memory_size().map_err(bad)?;
+                claims.spend(copied_bytes / COPIED_BYTES_PER_BYTE_PAID)?;
+            }
+            read_dictionary(&data, dictionary, &schema, &mut dictionaries, &version)
+                .map_err(|error| gatherer.unreadable(error))?;
+        } else if message.header_type() != MessageHeader::NONE {
+            return Err(gatherer.unreadable("the Arrow stream has a message that is not of rows"));
+        }
     }
     gatherer.finish()
 }
 
-fn pay_for_claims(mut rest: &[u8], mut budget: Budget) -> Result<()> {
-    const CONTINUATION: [u8; 4] = [0xff; 4];
-    let mut rows = 0i64;
-    loop {
+struct Stream<'a> {
+    body: &'a Bytes,
+    rest: &'a [u8],
+}
+
+impl<'a> Stream<'a> {
+    fn schema(&mut self, claims: &mut Budget) -> Result<Schema> {
+        let first = self.next()?.and_then(|(message, _)| message.header_as_schema());
+        let schema = first.ok_or_else(|| bad("the Arrow stream has no schema"))?;
+        if schema.endianness() != Endianness::Little {
+            return Err(bad("the Arrow stream is big-endian; send it little-endian"));
+        }
+        claims.spend((self.body.len() - self.rest.len()).saturating_mul(SCHEMA_GROWTH))?;
+        let retyped = |field: &FieldRef| {
+            field.as_ref().clone().with_data_type(with_views_as_bytes(field.data_type()))
+        };
+        Ok(Schema::new(Vec::from_iter(fb_to_schema(schema).fields().iter().map(retyped))))
+    }
+
+    /// The next message and its data, which shares the body's memory.
+    fn next(&mut self) -> Result<Option<(Message<'a>, Buffer)>> {
+        const CONTINUATION: [u8; 4] = [0xff; 4];
         // Without the end marker, a stream cut between two batches would pass for a whole one.
-        let cut_off = || bad(format_args!("the Arrow stream is cut off after row {rows}"));
-        rest = rest.strip_prefix(&CONTINUATION).unwrap_or(rest);
-        let (length, after) = rest.split_first_chunk().ok_or_else(cut_off)?;
-        let header;
-        (header, rest) =
-            after.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or_else(cut_off)?;
+        let cut_off = || bad("the Arrow stream is cut off");
+        let rest = self.rest.strip_prefix(&CONTINUATION).unwrap_or(self.rest);
+        let (length, rest) = rest.split_first_chunk().ok_or_else(cut_off)?;
+        let length = u32::from_le_bytes(*length) as usize;
+        let (header, rest) = rest.split_at_checked(length).ok_or_else(cut_off)?;
         match (header, rest) {
-            ([], []) => return Ok(()),
+            ([], []) => return Ok(None),
             ([], _) => return Err(bad("bytes follow the end of the Arrow stream")),
             _ => {}
         }
-        let message = arrow_ipc::root_as_message(header)
-            .map_err(|_| bad(format_args!("the Arrow stream is malformed after row {rows}")))?;
+        let bounds = VerifierOptions {
+            max_apparent_size: length.saturating_mul(MOST_SHARING),
+            // A table takes four bytes, and so does the offset that leads to it.
+            max_tables: length / 8,
+            ..VerifierOptions::default()
+        };
+        let message = arrow_ipc::root_as_message_with_opts(&bounds, header)
+            .map_err(|_| bad("the Arrow stream is malformed"))?;
         let data;
-        (data, rest) = rest.split_at_checked(message.bodyLength() as usize).ok_or_else(cut_off)?;
-        if let Some(batch) = message.header_as_record_batch() {
-            pay_for_buffers(batch, data, &mut budget)?;
-            rows = rows.saturating_add(batch.length());
-        } else if let Some(values) = message.header_as_dictionary_batch().and_then(|it| it.data()) {
-            pay_for_buffers(values, data, &mut budget)?;
+        (data, self.rest) =
+            rest.split_at_checked(message.bodyLength() as usize).ok_or_else(cut_off)?;
+        Ok(Some((message, self.body.slice_ref(data).into())))
+    }
+}
+
+/// Any number of views may point to one long value, and the library would check each for UTF-8
+/// before it is paid for. Bytes are checked later, as they are read.
+fn with_views_as_bytes(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Utf8View => DataType::BinaryView,
+        DataType::Dictionary(keys, values) => {
+            DataType::Dictionary(keys.clone(), with_views_as_bytes(values).into())
         }
+        other => other.clone(),
     }
 }
 

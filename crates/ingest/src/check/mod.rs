@@ -26,7 +26,10 @@ use std::{
 
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
+use tallyfold_host::job;
 use tallyfold_model::{Code, Column, Error, Result, TableSpec};
+
+use self::parquet::Int96;
 
 /// How a batch's rows are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,9 @@ pub enum Format {
     Arrow,
     /// A Parquet file.
     Parquet,
+    /// The same with `INT96` times cut to microseconds and not rounded, as earlier versions saved
+    /// them. It serves only to recognise a replay of such a batch.
+    ParquetWithCutTimes,
 }
 
 impl Format {
@@ -73,7 +79,8 @@ pub fn check(
         Format::Csv => csv::read(table, body, budget),
         Format::Ndjson => ndjson::read(table, body, budget),
         Format::Arrow => ipc::read(table, body, budget),
-        Format::Parquet => parquet::read(table, body, budget),
+        Format::Parquet => parquet::read(table, body, budget, Int96::Rounded),
+        Format::ParquetWithCutTimes => parquet::read(table, body, budget, Int96::Cut),
     };
     // The Arrow and Parquet libraries answer some malformed input with a panic.
     let columns: Vec<ArrayRef> = catch_unwind(AssertUnwindSafe(read))
@@ -96,6 +103,8 @@ pub fn conform(table: &TableSpec, rows: &RecordBatch, rows_before: usize) -> Res
 struct Budget {
     limit_bytes: usize,
     spent_bytes: usize,
+    /// Up to here, spending needs no check.
+    next_look_bytes: usize,
     /// What a row of the table takes, apart from its text.
     row_bytes: usize,
 }
@@ -107,6 +116,7 @@ impl Budget {
             // Text is addressed by 32-bit offsets.
             limit_bytes: limit_bytes.min(i32::MAX as usize),
             spent_bytes: 0,
+            next_look_bytes: 0,
             row_bytes: table.columns.iter().map(width).sum(),
         }
     }
@@ -114,7 +124,7 @@ impl Budget {
     #[inline]
     fn spend(&mut self, bytes: usize) -> Result<()> {
         self.spent_bytes = self.spent_bytes.saturating_add(bytes);
-        if self.spent_bytes <= self.limit_bytes { Ok(()) } else { Err(self.exceeded()) }
+        if self.spent_bytes <= self.next_look_bytes { Ok(()) } else { self.look_up() }
     }
 
     /// Pays for rows, apart from their text.
@@ -122,10 +132,19 @@ impl Budget {
         self.spend(rows.saturating_mul(self.row_bytes))
     }
 
+    /// Fails if the limit is passed, or nobody waits for the rows any more.
     #[cold]
-    fn exceeded(&self) -> Error {
-        let message = format!("the batch unpacks to over {} bytes; split it", self.limit_bytes);
-        Error::new(Code::TooLarge, message)
+    fn look_up(&mut self) -> Result<()> {
+        const LOOK_EVERY_BYTES: usize = 1 << 20;
+        if self.spent_bytes > self.limit_bytes {
+            let message = format!("the batch unpacks to over {} bytes; split it", self.limit_bytes);
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        if job::is_abandoned() {
+            return Err(Error::unavailable("the batch's sender has gone"));
+        }
+        self.next_look_bytes = self.limit_bytes.min(self.spent_bytes + LOOK_EVERY_BYTES);
+        Ok(())
     }
 }
 
@@ -148,7 +167,10 @@ impl<'a> Matcher<'a> {
         let mut order = (self.next..columns.len()).chain(0..self.next);
         let exact = order.find(|&at| columns[at].name == name);
         // SQL folds unquoted names to lower case, so `Kwh` in a header means the column `kwh`.
-        let folded = || columns.iter().position(|column| column.name == name.to_lowercase());
+        let folded = || {
+            let name = name.to_lowercase();
+            columns.iter().position(|column| column.name == name)
+        };
         let Some(at) = exact.or_else(folded) else {
             let (table, name) = (&self.table.name, text::quoted(name));
             return Err(bad(format_args!("table {table:?} has no column {name}")));

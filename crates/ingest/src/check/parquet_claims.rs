@@ -101,7 +101,14 @@ pub(super) fn pay_for_pages(
             while !pages.0.is_empty() {
                 let (header, packed) = PageHeader::read(&mut pages).ok_or_else(malformed)?;
                 let page_bytes = header.unpacked_bytes.max(packed.len());
-                budget.spend(page_bytes.max(header.values))?;
+                budget.spend(page_bytes.max(header.values).max(header.dictionary_values))?;
+                // The library makes room for all of these values before it reads any.
+                if header.dictionary_values.saturating_mul(least_bits(chunk)) / 8 > page_bytes {
+                    return Err(malformed());
+                }
+                if header.is_delta_coded {
+                    budget.clone().spend(header.values.saturating_mul(2 * size_of::<i32>()))?;
+                }
                 header.try_claim(chunk.compression(), packed)?;
                 is_delta_coded |= header.is_delta_coded;
                 *longest = (*longest).max(if is_text { page_bytes } else { 0 });
@@ -114,10 +121,22 @@ pub(super) fn pay_for_pages(
     Ok(longest_page_bytes.iter().sum())
 }
 
+/// The fewest bits that a value takes in a dictionary's page.
+fn least_bits(chunk: &ColumnChunkMetaData) -> usize {
+    match chunk.column_type() {
+        Type::BOOLEAN => 1,
+        Type::INT32 | Type::FLOAT | Type::BYTE_ARRAY => 32,
+        Type::INT64 | Type::DOUBLE => 64,
+        Type::INT96 => 96,
+        Type::FIXED_LEN_BYTE_ARRAY => 8 * chunk.column_descr().type_length().max(1) as usize,
+    }
+}
+
 #[derive(Default)]
 struct PageHeader {
     unpacked_bytes: usize,
     values: usize,
+    dictionary_values: usize,
     /// The bytes at the start of the page that are never compressed.
     plain_bytes: usize,
     is_stored_plain: bool,
@@ -130,7 +149,8 @@ impl PageHeader {
         walk(pages, page_shape, |path, value| match path {
             [2] => header.unpacked_bytes = value as usize,
             [3] => packed_bytes = value as u64,
-            [5 | 7 | 8, 1] => header.values = header.values.max(value as usize),
+            [5 | 8, 1] => header.values = header.values.max(value as usize),
+            [7, 1] => header.dictionary_values = header.dictionary_values.max(value as usize),
             [5, 2] | [8, 4] => header.is_delta_coded |= matches!(value as i32, 6 | 7),
             [8, 5 | 6] => header.plain_bytes = header.plain_bytes.saturating_add(value as usize),
             [8, 7] => header.is_stored_plain = value == 0,

@@ -1,7 +1,7 @@
 //! Bodies made to hurt. An allocation that fails would end the whole test process.
 
 use arrow::{
-    array::{DictionaryArray, Int8Array, Int64Array, NullArray, StringArray},
+    array::{DictionaryArray, Int8Array, Int64Array, NullArray, StringArray, StringViewArray},
     datatypes::Int8Type,
 };
 use tallyfold_mutate::{excusing, for_cases};
@@ -67,4 +67,34 @@ fn a_parquet_footer_cannot_hide_a_count_in_a_field_of_the_wrong_type() {
     let footer = b"\x15\x02\x19\x1c\x48\x01r\0\x16\0\x17\xfc\xff\xff\xff\xff\x07\0\0\0";
     let file = [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat();
     assert_bad_row(read(&every_type(), Format::Parquet, file), "malformed");
+}
+
+#[test]
+fn an_arrow_schema_cannot_repeat_a_long_name_for_nothing() {
+    let stream = stream_of_schema(Endianness::Little, &"x".repeat(100_000), 200);
+    assert_bad_row(read(&every_type(), Format::Arrow, stream), "malformed");
+}
+
+#[test]
+fn a_long_spelling_is_paid_for_each_time_that_it_is_read() {
+    let spelling = format!("{}1", " ".repeat(100_000));
+    let keys = Int8Array::from(vec![0; 1000]);
+    let values = StringViewArray::from(vec![&*spelling]);
+    let views = arrow::compute::take(&values, &keys, None).unwrap();
+    let dictionary = DictionaryArray::new(keys, Arc::new(StringArray::from(vec![spelling])));
+    for rows in [batch_of("v", dictionary), batch_of("v", views)] {
+        let outcome =
+            read(&table(&[("v", ColumnType::Int)]), Format::Arrow, arrow_stream(&[rows], None));
+        assert_eq!(outcome.err().map(|error| error.code), Some(Code::TooLarge));
+    }
+}
+
+#[test]
+fn a_parquet_dictionary_cannot_claim_more_values_than_its_page_holds() {
+    let mut file = int96_file(&[Int96::from(vec![0, 0, 2_440_588])]);
+    // The page's header ends with a struct whose first field is the count, which becomes 63.
+    let count = file.windows(3).position(|it| it == b"\x4c\x15\x02").unwrap() + 2;
+    file[count] = 126;
+    let table = table(&[("v", ColumnType::Timestamp)]);
+    assert_bad_row(read(&table, Format::Parquet, file), "cut off or malformed");
 }

@@ -8,14 +8,19 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow_ipc::{
-    CompressionType,
+    CompressionType, Endianness,
     writer::{IpcWriteOptions, StreamWriter},
 };
 use bytes::Bytes;
 use parquet::{
     arrow::ArrowWriter,
     basic::Compression,
-    file::properties::{WriterProperties, WriterVersion},
+    data_type::{Int96, Int96Type},
+    file::{
+        properties::{WriterProperties, WriterVersion},
+        writer::SerializedFileWriter,
+    },
+    schema::parser::parse_message_type,
 };
 use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Code, Column, ColumnType, Result, TableSpec};
@@ -85,6 +90,37 @@ fn parquet_file(rows: &RecordBatch, compression: Compression, delta_coded: bool)
         ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build())).unwrap();
     writer.write(rows).unwrap();
     writer.into_inner().unwrap()
+}
+
+/// A stream without rows, whose schema lists one and the same field so many times.
+fn stream_of_schema(endianness: Endianness, name: &str, times: usize) -> Vec<u8> {
+    use arrow_ipc::*;
+    let mut out = flatbuffers::FlatBufferBuilder::new();
+    let name = Some(out.create_string(name));
+    let type_ = Some(Null::create(&mut out, &NullArgs {}).as_union_value());
+    let field =
+        FieldArgs { name, nullable: true, type_type: Type::Null, type_, ..Default::default() };
+    let fields = vec![Field::create(&mut out, &field); times];
+    let schema =
+        SchemaArgs { endianness, fields: Some(out.create_vector(&fields)), ..Default::default() };
+    let header = Some(Schema::create(&mut out, &schema).as_union_value());
+    let message = MessageArgs { header_type: MessageHeader::Schema, header, ..Default::default() };
+    let message = Message::create(&mut out, &message);
+    out.finish(message, None);
+    let message = out.finished_data();
+    [&(message.len() as u32).to_le_bytes(), message, &[0; 4]].concat()
+}
+
+/// A file whose column `v` has times as Hive writes them, in a dictionary.
+fn int96_file(times: &[Int96]) -> Vec<u8> {
+    let schema = parse_message_type("message m { required int96 v; }").unwrap().into();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<Int96Type>().write_batch(times, None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    file.into_inner().unwrap()
 }
 
 /// The sample in every format, coding and compression.

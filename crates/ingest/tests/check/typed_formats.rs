@@ -62,6 +62,7 @@ fn a_value_that_would_be_bent_is_refused_with_its_row() {
         (decimals(vec![1, 1_000_000], 2), MONEY),
         (v(TimestampSecondArray::from(vec![1, i64::MAX])), Timestamp),
         (v(TimestampSecondArray::from(vec![0, 1])), Date),
+        (v(TimestampNanosecondArray::from(vec![0, -1])), Date),
         (v(BinaryArray::from_vec(vec![b"a", b"\xff"])), Text),
         // These have the column's own type, and lie just outside its range.
         (v(Date32Array::from(vec![2_932_896, 2_932_897])), Date),
@@ -96,4 +97,23 @@ fn a_column_left_out_is_null() {
         read(&every_type(), Format::Parquet, file),
         read(&every_type(), Format::Csv, "id\n4")
     );
+}
+
+#[test]
+fn a_big_endian_stream_is_refused() {
+    let stream = stream_of_schema(Endianness::Big, "v", 1);
+    assert_bad_row(read(&table(&[("v", BigInt)]), Format::Arrow, stream), "big-endian");
+    let stream = stream_of_schema(Endianness::Little, "v", 1);
+    read(&table(&[("v", BigInt)]), Format::Arrow, stream).unwrap();
+}
+
+#[test]
+fn an_int96_is_rounded_like_any_other_time() {
+    const JULIAN_1970: u32 = 2_440_588;
+    let time = |nanos, days| Int96::from(vec![nanos, 0, JULIAN_1970 + days]);
+    let file = int96_file(&[time(999, 0), time(1499, 0), time(500, 2_932_896)]);
+    let csv =
+        "v\n1970-01-01T00:00:00.000001\n1970-01-01T00:00:00.000001\n9999-12-31T00:00:00.000001";
+    let table = table(&[("v", Timestamp)]);
+    assert_eq!(read(&table, Format::Parquet, file), read(&table, Format::Csv, csv));
 }
