@@ -14,6 +14,7 @@ mod inbox;
 mod outbox;
 mod pool;
 mod pulse;
+mod resolver;
 mod session;
 mod socket;
 mod tls;

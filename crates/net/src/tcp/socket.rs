@@ -12,6 +12,7 @@ use tokio::{
     time::sleep,
 };
 
+use super::resolver;
 use crate::KernelCounts;
 
 /// Listens with a backlog that a thousand nodes starting at once do not overflow.
@@ -28,11 +29,12 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 /// attempts are begun meanwhile: a link that heals is in use again within one such gap.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
     const GAP: Duration = Duration::from_millis(300);
+    let addresses = &resolver::resolve(address).await?[..];
     let attempt = |number: u32| async move {
         if number > 0 {
             sleep(GAP * number).await;
         }
-        TcpStream::connect(address).await
+        TcpStream::connect(addresses).await
     };
     let mut attempts: FuturesUnordered<_> = (0..8).map(attempt).collect();
     let stream = attempts.next().await.expect("there are attempts")?;
