@@ -21,29 +21,34 @@ use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{TIMEOUT, within};
 
 /// What a request takes besides its body, so that the budget also bounds their number.
-const REQUEST_BYTES: u32 = 16 << 10;
+const REQUEST_BYTES: usize = 16 << 10;
 const LARGEST_JSON_BYTES: usize = 4 << 20;
 /// A body is given room for this many times what has arrived of it, up to its announced size.
 const GROWTH: usize = 4;
 /// The longest that a body may take to arrive.
 const UPLOADING: Duration = Duration::from_secs(300);
+/// An upload is slow if it has not grown by one part in `STRIDES` within this time.
+const STRIDE_TIME: Duration = Duration::from_secs(5);
+const STRIDES: usize = 16;
+/// A body up to this size may use the reserve.
+const SMALL_BYTES: usize = 1 << 20;
 /// A response up to this size is sent whole, and so with a status that knows how it ended.
 const WHOLE_BYTES: usize = 1 << 20;
 
 /// The memory for request bodies. Each is charged as its bytes arrive, so that a slow client holds
-/// only what it has sent.
+/// only what it has sent, and that only until another needs the room.
 pub struct Uploads {
     largest_batch_bytes: usize,
-    batches: Arc<Semaphore>,
+    batches: Budget,
     /// Apart, so that a flood of batches does not shut out queries.
-    questions: Arc<Semaphore>,
+    questions: Budget,
 }
 
 /// A whole body, which counts against the budget until this is dropped.
@@ -54,8 +59,11 @@ pub struct Upload {
 
 impl Uploads {
     pub fn new(largest_batch_bytes: usize, budget_bytes: usize) -> Self {
-        let batches = Arc::new(Semaphore::new(budget_bytes + REQUEST_BYTES as usize));
-        Self { largest_batch_bytes, batches, questions: Semaphore::new(64 << 20).into() }
+        Self {
+            largest_batch_bytes,
+            batches: Budget::new(budget_bytes),
+            questions: Budget::new(64 << 20),
+        }
     }
 
     pub async fn batch(&self, request: Request) -> Result<Upload> {
@@ -70,15 +78,50 @@ impl Uploads {
     }
 }
 
-async fn receive(request: Request, limit_bytes: usize, budget: &Arc<Semaphore>) -> Result<Upload> {
+struct Budget {
+    free: Arc<Semaphore>,
+    /// What only small bodies may take, so that large ones cannot shut them out.
+    reserve_bytes: usize,
+    /// Tells the unfinished uploads that a request has found no room.
+    ran_out: Notify,
+}
+
+impl Budget {
+    fn new(bytes: usize) -> Self {
+        let reserve_bytes = bytes / 8;
+        let free = Semaphore::new(bytes + reserve_bytes + REQUEST_BYTES).into();
+        Self { free, reserve_bytes, ran_out: Notify::new() }
+    }
+
+    /// Takes `bytes` for a body of some size, if there is room for `needed_bytes`.
+    fn claim(
+        &self,
+        bytes: usize,
+        needed_bytes: usize,
+        body_bytes: usize,
+    ) -> Result<OwnedSemaphorePermit> {
+        let out_of_bounds = if body_bytes > SMALL_BYTES { self.reserve_bytes } else { 0 };
+        let has_room = self.free.available_permits() >= needed_bytes + out_of_bounds;
+        let claim = has_room.then(|| self.free.clone().try_acquire_many_owned(bytes as u32).ok());
+        claim.flatten().ok_or_else(|| {
+            self.ran_out.notify_waiters();
+            Error::new(Code::Overloaded, "this gateway holds too many requests already")
+        })
+    }
+
+    /// Returns once a request finds no room after that moment.
+    async fn runs_out_after(&self, moment: Instant) {
+        sleep_until(moment).await;
+        self.ran_out.notified().await;
+    }
+}
+
+async fn receive(request: Request, limit_bytes: usize, budget: &Budget) -> Result<Upload> {
     let too_large = || Error::new(Code::TooLarge, format!("the body is over {limit_bytes} bytes"));
-    let full = || Error::new(Code::Overloaded, "this gateway holds too many requests already");
-    let claim = |bytes| budget.clone().try_acquire_many_owned(bytes).map_err(|_| full());
     let announced_bytes = request.body().size_hint().lower() as usize;
     let admitted = match announced_bytes {
         bytes if bytes > limit_bytes => Err(too_large()),
-        bytes if bytes > budget.available_permits() => Err(full()),
-        _ => claim(REQUEST_BYTES),
+        bytes => budget.claim(REQUEST_BYTES, bytes, bytes),
     };
     let mut charge = match admitted {
         Ok(charge) => charge,
@@ -89,21 +132,36 @@ async fn receive(request: Request, limit_bytes: usize, budget: &Arc<Semaphore>) 
     let gather = async {
         let mut bytes = Vec::new();
         let cut_off = |why| Error::new(Code::BadRequest, format!("the body is cut off: {why}"));
-        while let Some(chunk) =
-            within(TIMEOUT, "the body stalled", async { chunks.try_next().await.map_err(cut_off) })
-                .await?
-        {
-            if bytes.len() + chunk.len() > limit_bytes {
+        let (mut slow_from, mut next_stride_bytes) = (Instant::now() + STRIDE_TIME, 0);
+        loop {
+            let next = async { chunks.try_next().await.map_err(cut_off) };
+            let chunk = tokio::select! {
+                biased;
+                chunk = within(TIMEOUT, "the body stalled", next) => chunk?,
+                () = budget.runs_out_after(slow_from) => {
+                    return Err(Error::new(Code::Overloaded, "the body is slow, and others need its room"));
+                }
+            };
+            let Some(chunk) = chunk else { break };
+            let needed_bytes = bytes.len() + chunk.len();
+            if needed_bytes > limit_bytes {
                 return Err(too_large());
             }
-            charge.merge(claim(chunk.len() as u32)?);
-            let needed_bytes = bytes.len() + chunk.len();
+            charge.merge(budget.claim(
+                chunk.len(),
+                chunk.len(),
+                needed_bytes.max(announced_bytes),
+            )?);
             if needed_bytes > bytes.capacity() {
                 // Most bodies then never move, and one that is only announced takes no memory.
                 let room_bytes = announced_bytes.min(GROWTH * needed_bytes).max(needed_bytes);
                 bytes.reserve(room_bytes - bytes.len());
             }
             bytes.extend_from_slice(&chunk);
+            if bytes.len() >= next_stride_bytes {
+                slow_from = Instant::now() + STRIDE_TIME;
+                next_stride_bytes = bytes.len() + charge.num_permits() / STRIDES;
+            }
         }
         Ok(Upload { bytes: bytes.into(), _charge: charge })
     };

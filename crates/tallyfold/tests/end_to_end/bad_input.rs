@@ -116,3 +116,17 @@ async fn a_full_gateway_says_429_and_recovers() {
     std::io::read_to_string(slow).unwrap();
     cluster.put(0, 0, "id\n1\n").await.unwrap();
 }
+
+#[test]
+fn an_upload_that_trickles_gives_its_room_to_others() {
+    let cluster = Cluster::with_settings(1, &["max_batch_bytes=9000", "upload_budget_bytes=9000"]);
+    let gateway = cluster.node(0).http;
+    let put = "PUT /v1/tables/t/batches/p/9 HTTP/1.1\r\ncontent-type: text/csv\r\n";
+    let mut slow = std::net::TcpStream::connect(gateway).unwrap();
+    write!(slow, "{put}expect: 100-continue\r\ncontent-length: 9000\r\n\r\n").unwrap();
+    slow.peek(&mut [0]).unwrap();
+    crate::harness::eventually("another body is read", || {
+        let _ = slow.write_all(b"\n");
+        raw(gateway, &format!("{put}content-length: 2\r\n\r\nid"), false).0 == 404
+    });
+}
