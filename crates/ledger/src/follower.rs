@@ -128,6 +128,11 @@ impl Follower {
         })))
     }
 
+    /// The number that tells this cluster from others, once this node belongs to one.
+    pub fn cluster_id(&self) -> Option<u32> {
+        self.0.cluster.id.get().map(|id| id.0)
+    }
+
     /// The catalog of the last update.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.0.known.lock().catalog.clone()

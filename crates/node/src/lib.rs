@@ -21,6 +21,7 @@ mod writes;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::Host;
 use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, Relay, Replica, Steward};
@@ -30,7 +31,7 @@ use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, task::unconstrained};
 
 pub use ask::{Caller, encoded};
 pub use cadence::Cadence;
@@ -179,6 +180,14 @@ impl Node {
     /// Who this node is.
     pub fn me(&self) -> &Member {
         &self.me
+    }
+
+    /// The number that tells its cluster from others, once it belongs to one.
+    pub fn cluster_id(&self) -> Option<u32> {
+        match &self.ledger {
+            Some(ledger) => unconstrained(ledger.cluster_id()).now_or_never(),
+            None => self.worker.as_ref()?.1.cluster_id(),
+        }
     }
 
     /// The machine that it runs on.

@@ -46,7 +46,7 @@ struct Node {
     silent: AtomicBool,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Homes {
     by_url: HashMap<String, Arc<Node>>,
     /// By table and producer.
@@ -58,8 +58,7 @@ impl Gateways {
     pub fn new(clients: impl IntoIterator<Item = Client>) -> Self {
         let all: Vec<_> = clients.into_iter().map(Node::new).collect();
         assert!(!all.is_empty(), "a cluster has a gateway");
-        let by_url = all.iter().map(|node| (node.client.url().into(), node.clone())).collect();
-        let homes = Some(Homes { by_url, of_producer: HashMap::new() }.into());
+        let homes = Some(Mutex::default());
         Self { all, write_turn: 0.into(), query_turn: 0.into(), homes }
     }
 

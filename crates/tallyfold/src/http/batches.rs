@@ -21,7 +21,7 @@ use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, Right, Rights, Snapshot};
 use tallyfold_node::Listed;
 
-use super::{Failure, Reply, Shared, TIMEOUT, body, within};
+use super::{Failure, Reply, Shared, TIMEOUT, body, home, within};
 
 /// Names the node to which the producer had best send its next batch.
 const HOME: HeaderName = HeaderName::from_static("tallyfold-home");
@@ -97,7 +97,7 @@ pub async fn save(
     );
     let Receipt { snapshot, rows, duplicate } =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
-    let home = intake.home_url(&table, &producer).await;
+    let home = intake.home_url(&table, &producer).await.and_then(|url| home::hint(&app.node, &url));
     let hint = home.and_then(|url| HeaderValue::from_str(&url).ok()).map(|url| [(HOME, url)]);
     let receipt = json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate});
     Ok((hint, Json(receipt)).into_response())

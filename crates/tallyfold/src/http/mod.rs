@@ -8,6 +8,7 @@ mod cluster;
 mod console;
 mod failure;
 mod forms;
+mod home;
 mod losses;
 mod metrics;
 mod offsets;
@@ -70,7 +71,7 @@ pub fn router(
     let metrics = Metrics::new(net, sandboxes);
     let app =
         Arc::new(App { node, guard, is_only_for_this_machine, uploads, restored_uploads, metrics });
-    Router::new()
+    let routes = Router::new()
         .route("/", get(console::page))
         .route("/console/{*file}", get(console::file))
         .route("/healthz", get(cluster::health))
@@ -103,7 +104,8 @@ pub fn router(
         .route("/v1/tokens", get(access::list).post(access::issue))
         .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
-        .with_state(app)
+        .with_state(app.clone());
+    Router::new().fallback_service(routes).layer(from_fn_with_state(app, home::check))
 }
 
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.

@@ -109,7 +109,7 @@ async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies()
     let producer = loop {
         let producer = producers.next().expect("n7 is a home");
         let saved = gateway.put_for_hint("t", producer, 0, Format::Arrow, body.clone()).await;
-        if saved.unwrap().home.unwrap() == worker.url() {
+        if saved.unwrap().home.unwrap().split_once("/c/").unwrap().0 == worker.url() {
             break producer;
         }
     };
@@ -117,7 +117,7 @@ async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies()
         gateway.put("t", other, 0, Format::Arrow, body.clone()).await.unwrap();
     }
     let saved = worker.put_for_hint("t", producer, 1, Format::Arrow, body.clone()).await.unwrap();
-    assert_eq!(saved.home.as_deref(), Some(worker.url()));
+    assert_eq!(saved.home.as_deref().unwrap().split_once("/c/").unwrap().0, worker.url());
     let put_csv = |csv: &'static str| worker.put("t", producer, 1, Format::Csv, csv.into());
     assert_eq!(put_csv("n\n1").await.unwrap(), Receipt { duplicate: true, ..saved.receipt });
     assert_eq!(refusal(put_csv("n\n2").await).status, 409);
@@ -139,4 +139,20 @@ async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies()
     }
     assert_eq!(retries, 1);
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[14]]));
+}
+
+#[tokio::test]
+async fn a_home_whose_address_has_gone_to_another_cluster_takes_no_batch() {
+    let clusters = [Cluster::start(1), Cluster::start(1)];
+    for cluster in &clusters {
+        cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    }
+    let [ours, other] = clusters.each_ref().map(|cluster| cluster.client(0));
+    let put = async |url: &str| {
+        ours.sibling(url).unwrap().put_for_hint("t", "p", 0, Format::Csv, "n\n1".into()).await
+    };
+    let home = put(ours.url()).await.unwrap().home.unwrap();
+    assert!(put(&home).await.unwrap().receipt.duplicate);
+    let refused = refusal(put(&home.replace(ours.url(), other.url())).await);
+    assert_eq!((refused.status, refused.retryable), (503, true));
 }

@@ -34,6 +34,7 @@ impl Doors {
 
     /// The number of the node at a URL, unless it has left the cluster.
     fn node_at(&self, url: &str) -> Option<usize> {
+        let url = url.split_once("/c/").map_or(url, |(node, _cluster)| node);
         let mut clients = self.clients.lock();
         if let Some((&number, _)) = clients.iter().find(|(_, client)| client.url() == url) {
             return Some(number);
