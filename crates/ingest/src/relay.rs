@@ -38,7 +38,23 @@ impl Relay {
     ///
     /// Each gateway is asked once, when those before it have failed or been slow.
     pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
+        self.call_any(&mut self.gateways().into_iter(), request).await
+    }
+
+    /// The same for a request that changes something. One gateway may refuse it because another has
+    /// carried it out, so a refusal is final only if no other was asked.
+    pub(crate) async fn change<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
         let mut unasked = self.gateways().into_iter();
+        let all = unasked.len();
+        let reply = self.call_any(&mut unasked, request).await;
+        if all - unasked.len() > 1 { reply.map_err(Error::after_lost_answer) } else { reply }
+    }
+
+    async fn call_any<R: Request + Sync>(
+        &self,
+        unasked: &mut impl Iterator<Item = NodeId>,
+        request: &R,
+    ) -> Result<R::Reply> {
         let mut calls = FuturesUnordered::new();
         let mut patience = FIRST_PATIENCE;
         let mut failure = Error::unavailable("this worker has not heard of any gateway");

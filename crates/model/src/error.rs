@@ -48,6 +48,14 @@ impl Error {
         if self.code == Code::Timeout { Self::in_doubt(self.message) } else { self }
     }
 
+    /// What a refusal means if the answer to an earlier try was lost: that try may have taken effect.
+    pub fn after_lost_answer(self) -> Self {
+        if self.code.is_retryable() {
+            return self;
+        }
+        Self::unavailable(format!("an earlier try may have taken effect, so send it again: {self}"))
+    }
+
     /// A query has panicked. It runs a client's expressions, and must not stop the node.
     pub fn met_a_bug() -> Self {
         Self::new(Code::Internal, "the query met a bug")

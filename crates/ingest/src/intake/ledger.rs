@@ -101,7 +101,7 @@ impl LedgerClient {
     pub async fn begin_attempt(&self) -> Result<OpenAttempt> {
         match self {
             Self::Gateway { writer, .. } => writer.begin().await,
-            Self::Worker(worker) => worker.next_attempt().await.map(OpenAttempt::leased),
+            Self::Worker(worker) => worker.next_attempt().await,
         }
     }
 

@@ -92,7 +92,7 @@ impl Intake {
         ledger: Ledger,
         bases: Option<DeltaBases>,
     ) -> Self {
-        let writer = Writer::start(&host, ledger.clone());
+        let writer = Writer::start(&host, net.clone(), ledger.clone());
         relayed::serve(&net, &ledger, &writer);
         Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, bases)
     }
@@ -225,8 +225,9 @@ impl Intake {
         }
     }
 
-    /// A producer that sends a batch again sends the same bytes, whose columns may have been renamed
-    /// since. So a batch that is refused is tried under each of their former names, as a replay only.
+    /// A producer that sends a batch again sends the same bytes, which may be read otherwise by now:
+    /// columns have been renamed, or added so that the rows take more room. So a batch that is refused
+    /// is tried under each former declaration, as a replay only.
     async fn save_in(
         &self,
         table: &Arc<Table>,
@@ -235,15 +236,35 @@ impl Intake {
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        let verdict = self.save_as_named(table, batch, clause, format, body).await;
-        let is_misread =
-            verdict.as_ref().is_err_and(|it| matches!(it.code, Code::BadRow | Code::Conflict));
-        if is_misread
-            && table.specs_before_renames().next().is_some()
-            && let Some((_, saved)) = self.0.ledger.find(table.id, batch).await?
-        {
-            for spec in table.specs_before_renames() {
-                let former = Arc::new(Table { spec, ..Table::clone(table) });
+        let refusal = match self.save_as_named(table, batch, clause, format, body).await {
+            Err(it) if matches!(it.code, Code::BadRow | Code::Conflict | Code::TooLarge) => it,
+            verdict => return verdict,
+        };
+        let mut formats = vec![format];
+        // A refusal of the clause is not about the rows, and stands.
+        if format == Format::Parquet && refusal == conflict(batch) {
+            formats.push(Format::ParquetWithCutTimes);
+        }
+        let is_too_large = refusal.code == Code::TooLarge;
+        let mut specs = Vec::from_iter(table.specs_before_renames());
+        if specs.is_empty() && formats.len() == 1 && !is_too_large {
+            return Err(refusal);
+        }
+        self.0.ledger.newest().await?;
+        let Some((_, saved)) = self.0.ledger.find(table.id, batch).await? else {
+            return Err(refusal);
+        };
+        if is_too_large || formats.len() > 1 {
+            specs.insert(0, table.spec.clone());
+        }
+        // It was saved without the columns that have been added since.
+        let later = table.history.alterations.iter().find(|it| it.snapshot > saved.snapshot);
+        for mut spec in specs {
+            if let Some(later) = later.filter(|_| is_too_large) {
+                spec.columns.truncate(later.former_width);
+            }
+            let former = Arc::new(Table { spec, ..Table::clone(table) });
+            for &format in &formats {
                 match self.0.packer.pack(&former, batch, format, body).await {
                     Ok((parcel, _)) if saved.digest.is_replayed_by(parcel.digest) => {
                         return Ok(Receipt::of_duplicate(&saved, &parcel));
@@ -253,7 +274,11 @@ impl Intake {
                 }
             }
         }
-        verdict
+        // A producer that is told to split a saved batch would save its rows twice.
+        let taken = format!(
+            "batch {batch} is already saved, and this body is too large to compare with it"
+        );
+        Err(if is_too_large { Error::new(Code::Conflict, taken) } else { refusal })
     }
 
     async fn save_as_named(

@@ -4,7 +4,10 @@
 //! the worker remembers that and the batch's number for the next time. What it remembers only saves
 //! calls: if it is wrong, one batch goes to another partition, or a replay is copied in vain.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,7 +19,7 @@ use tallyfold_model::{
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
-use super::writer::{Lease, Writer};
+use super::writer::{Lease, OpenAttempt, RecallLease, Writer};
 use crate::{DeltaBases, Relay, bases::ProducerHash, shelf::Shelf};
 
 /// Enough for about 30,000 producers.
@@ -108,7 +111,7 @@ impl Request for RelayCommit {
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| relay_commit(ledger, request));
-    net.serve_with(writer.clone(), |writer, _, TakeLease(count)| writer.lease(count));
+    net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
         Ok([ledger.catalog().version, ledger.layout().version])
@@ -142,7 +145,22 @@ pub struct Relayed {
     bases: DeltaBases,
     producers: Mutex<Shelf<(TableId, String), Producer>>,
     /// Locked while a new lease is fetched, so that all who wait share it.
-    names: tokio::sync::Mutex<Option<Names>>,
+    leases: Arc<tokio::sync::Mutex<Leases>>,
+}
+
+#[derive(Default)]
+struct Leases {
+    current: Option<Names>,
+    /// The first name of each lease that is current, or that has an attempt under way.
+    in_use: Vec<Weak<Attempt>>,
+}
+
+impl Leases {
+    /// Begins no more attempts under a lease, and says whether all have ended.
+    fn give_back(&mut self, first: Attempt) -> bool {
+        self.current.take_if(|names| *names.first == first);
+        !self.in_use.iter().filter_map(Weak::upgrade).any(|it| *it == first)
+    }
 }
 
 /// What a producer's last commit through this worker has shown.
@@ -157,27 +175,32 @@ struct Producer {
 struct Names {
     /// Its serials are those that are left.
     lease: Lease,
-    first_serial: u64,
+    first: Arc<Attempt>,
     expires: Instant,
 }
 
 impl Names {
-    fn next(&mut self) -> Option<Attempt> {
+    fn next(&mut self) -> Option<OpenAttempt> {
         if Instant::now() >= self.expires {
             return None;
         }
-        Some(Attempt { writer: self.lease.writer, serial: self.lease.serials.next()? })
+        let name = Attempt { writer: self.lease.writer, serial: self.lease.serials.next()? };
+        Some(OpenAttempt::leased(name, self.first.clone()))
     }
 
     fn used(&self) -> u64 {
-        self.lease.serials.start - self.first_serial
+        self.lease.serials.start - self.first.serial
     }
 }
 
 impl Relayed {
     pub fn new(relay: Relay, bases: DeltaBases) -> Self {
         let producers = Shelf::new(PRODUCERS_BUDGET_BYTES).into();
-        Self { relay, bases, producers, names: None.into() }
+        let leases = Arc::<tokio::sync::Mutex<Leases>>::default();
+        relay.net.serve_with(leases.clone(), |leases, _, RecallLease(first)| async move {
+            Ok(leases.lock().await.give_back(first))
+        });
+        Self { relay, bases, producers, leases }
     }
 
     pub async fn newest(&self) -> Result<()> {
@@ -207,7 +230,7 @@ impl Relayed {
     }
 
     pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {
-        self.relay.call(&Retract(table, batch.clone())).await
+        self.relay.change(&Retract(table, batch.clone())).await
     }
 
     pub async fn home(
@@ -233,7 +256,7 @@ impl Relayed {
 
     pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         let request = RelayCommit { commit, clause, may_linger: self.relay.net.is_being_queried() };
-        let Committed { outcome, home } = self.relay.call(&request).await?;
+        let Committed { outcome, home } = self.relay.change(&request).await?;
         let Commit { shard, batch, extent, .. } = request.commit;
         let key = (shard.table, batch.producer);
         let bytes = key.1.len();
@@ -243,25 +266,28 @@ impl Relayed {
         Ok(outcome)
     }
 
-    pub async fn next_attempt(&self) -> Result<Attempt> {
-        let mut names = self.names.lock().await;
+    pub async fn next_attempt(&self) -> Result<OpenAttempt> {
+        let mut leases = self.leases.lock().await;
         loop {
-            if let Some(attempt) = names.as_mut().and_then(Names::next) {
+            if let Some(attempt) = leases.current.as_mut().and_then(Names::next) {
                 return Ok(attempt);
             }
-            let used = names.as_ref().map_or(0, Names::used);
+            let used = leases.current.as_ref().map_or(0, Names::used);
             let count = u16::try_from(2 * used).unwrap_or(u16::MAX).max(SHORTEST_LEASE);
             let lease = self.relay.call(&TakeLease(count)).await?;
-            let expires = Instant::now() + Lease::USED_FOR;
-            *names = Some(Names { first_serial: lease.serials.start, lease, expires });
+            let first = Arc::new(Attempt { writer: lease.writer, serial: lease.serials.start });
+            leases.in_use.retain(|lease| lease.strong_count() > 0);
+            leases.in_use.push(Arc::downgrade(&first));
+            leases.current =
+                Some(Names { first, lease, expires: Instant::now() + Lease::USED_FOR });
         }
     }
 
     pub async fn was_fenced(&self, attempt: Attempt) {
         let is_its_lease = |names: &mut Names| {
-            names.lease.writer == attempt.writer && names.first_serial <= attempt.serial
+            names.first.writer == attempt.writer && names.first.serial <= attempt.serial
         };
-        self.names.lock().await.take_if(is_its_lease);
+        self.leases.lock().await.current.take_if(is_its_lease);
     }
 
     fn producer(&self, table: TableId, name: &str) -> Option<Producer> {

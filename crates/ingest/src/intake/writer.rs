@@ -7,9 +7,12 @@
 //! [leases](Lease) a run of names from one, which holds its fence below them for a time. If the worker
 //! is too slow for that, or the gateway restarts, the ledger refuses the commit and the worker tries
 //! again. So no clock has to be right.
+//!
+//! An erasure waits for the garbage, which may have rows of the batches that were removed. So when one
+//! begins, the leases are [recalled](RecallLease) and the fence rises at once.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{
         Arc,
@@ -18,20 +21,26 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Attempt, Result, WriterId};
+use tallyfold_model::{Attempt, NodeId, Result, Snapshot, WriterId};
+use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
 /// Garbage is in no hurry, and every worker has to hear of each new fence.
 const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
 /// Committed attempts can leave garbage too: a copy that arrives after its batch has been fetched.
 const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
+/// The first pause between fences during an erasure. It doubles, as an erasure may wait for days.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Writer {
     host: Host,
+    net: Net,
     ledger: Ledger,
     /// Opening a writer fences the one before, so only one task may be doing it.
     id: tokio::sync::Mutex<Option<WriterId>>,
@@ -42,6 +51,8 @@ pub struct Writer {
 struct Serials {
     next: u64,
     open: BTreeSet<u64>,
+    /// The holder of each lease, by its first name, whose serial is open.
+    leases: BTreeMap<Attempt, NodeId>,
     highest_abandoned: Option<u64>,
 }
 
@@ -59,18 +70,30 @@ impl Lease {
     const HELD_FOR: Duration = Duration::from_secs(60);
 }
 
+/// Asks a worker to begin no more attempts under the lease with this first name. The reply says
+/// whether all that it has begun are over.
+#[derive(Serialize, Deserialize)]
+pub struct RecallLease(pub Attempt);
+
+impl Request for RecallLease {
+    type Reply = bool;
+    const METHOD: Method = Method { id: 36, purpose: Purpose::Upkeep, cancellable: true };
+}
+
 /// An attempt that is under way. Dropping it, wherever the task stands, abandons it.
 pub struct OpenAttempt {
     pub name: Attempt,
     /// None if the name is leased, and so is fenced when its lease ends.
     writer: Option<Arc<Writer>>,
+    /// Shows that its lease is in use.
+    _lease: Option<Arc<Attempt>>,
     is_committed: AtomicBool,
 }
 
 impl Writer {
-    pub fn start(host: &Host, ledger: Ledger) -> Arc<Self> {
+    pub fn start(host: &Host, net: Net, ledger: Ledger) -> Arc<Self> {
         let writer =
-            Self { host: host.clone(), ledger, id: None.into(), serials: Mutex::default() };
+            Self { host: host.clone(), net, ledger, id: None.into(), serials: Mutex::default() };
         let writer = Arc::new(writer);
         host.spawn(writer.clone().keep_fencing());
         writer
@@ -79,33 +102,48 @@ impl Writer {
     pub async fn begin(self: &Arc<Self>) -> Result<OpenAttempt> {
         let writer = self.id().await?;
         let name = Attempt { writer, serial: self.open(1).start };
-        Ok(OpenAttempt { name, writer: Some(self.clone()), is_committed: false.into() })
+        Ok(OpenAttempt {
+            name,
+            writer: Some(self.clone()),
+            _lease: None,
+            is_committed: false.into(),
+        })
     }
 
-    pub async fn lease(self: Arc<Self>, count: u16) -> Result<Lease> {
-        // A gateway may have no batches of its own, from which it would learn that it was fenced.
-        let next = Attempt { writer: self.id().await?, serial: self.serials.lock().next };
-        if self.ledger.fences().covers(next) {
-            self.was_fenced(next.writer).await;
-        }
+    pub async fn lease(self: Arc<Self>, worker: NodeId, count: u16) -> Result<Lease> {
         let writer = self.id().await?;
         let serials = self.open(count.max(1).into());
-        let first = serials.start;
+        let first = Attempt { writer, serial: serials.start };
+        self.serials.lock().leases.insert(first, worker);
         self.host.clone().spawn(async move {
-            sleep(Lease::HELD_FOR / 2).await;
-            if !self.is_erasing() {
-                sleep(Lease::HELD_FOR / 2).await;
-            }
-            self.serials.lock().open.remove(&first);
+            sleep(Lease::HELD_FOR).await;
+            self.end_lease(first);
         });
         Ok(Lease { writer, serials })
     }
 
-    /// An erasure waits for the garbage, which may have rows of the batches that were removed.
-    fn is_erasing(&self) -> bool {
-        let is_unfinished =
-            |&table| self.ledger.removals(table).state().is_some_and(|it| it.erased < it.erasing);
-        self.ledger.catalog().tables.keys().any(is_unfinished)
+    fn end_lease(&self, first: Attempt) {
+        let mut serials = self.serials.lock();
+        serials.leases.remove(&first);
+        serials.open.remove(&first.serial);
+    }
+
+    /// Ends the leases under which no attempt is under way.
+    async fn recall_leases(&self) {
+        let leases = self.serials.lock().leases.clone();
+        let recall = async |(first, worker)| {
+            if self.net.call(worker, &RecallLease(first), RECALL_TIMEOUT).await == Ok(true) {
+                self.end_lease(first);
+            }
+        };
+        join_all(Vec::from_iter(leases.into_iter().map(recall))).await;
+    }
+
+    /// The snapshot at which the newest of the unfinished erasures began.
+    fn newest_erasure(&self) -> Option<Snapshot> {
+        let catalog = self.ledger.catalog();
+        let removals = catalog.tables.keys().filter_map(|&it| self.ledger.removals(it).state());
+        removals.filter(|it| it.erased < it.erasing).map(|it| it.erasing_since).max()
     }
 
     /// Takes the next serials. The fence stays below them until the first is no longer open.
@@ -128,9 +166,19 @@ impl Writer {
             sleep(FENCE_ABANDONED_EVERY).await;
         }
         let (mut fence, mut raised) = (0, Instant::now());
+        let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
         loop {
-            sleep(FENCE_ABANDONED_EVERY).await;
-            let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || self.is_erasing();
+            let next_look = Instant::now() + pause;
+            while Instant::now() < next_look && self.newest_erasure() <= erasure {
+                sleep(LOOK_EVERY).await;
+            }
+            let before = std::mem::replace(&mut erasure, self.newest_erasure());
+            pause =
+                if erasure > before { LOOK_EVERY } else { FENCE_ABANDONED_EVERY.min(2 * pause) };
+            if erasure.is_some() {
+                self.recall_leases().await;
+            }
+            let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
             let is_due = {
                 let serials = self.serials.lock();
                 serials.highest_abandoned >= Some(fence) || (serials.next > fence && is_urgent)
@@ -152,6 +200,8 @@ impl Writer {
 
     async fn id(&self) -> Result<WriterId> {
         let mut id = self.id.lock().await;
+        // The steward closes the writer of a gateway that it takes for dead.
+        id.take_if(|&mut writer| self.ledger.fences().covers(Attempt { writer, serial: u64::MAX }));
         match *id {
             Some(id) => Ok(id),
             None => Ok(*id.insert(self.ledger.open_writer().await?)),
@@ -160,8 +210,8 @@ impl Writer {
 }
 
 impl OpenAttempt {
-    pub fn leased(name: Attempt) -> Self {
-        Self { name, writer: None, is_committed: false.into() }
+    pub fn leased(name: Attempt, lease: Arc<Attempt>) -> Self {
+        Self { name, writer: None, _lease: Some(lease), is_committed: false.into() }
     }
 
     pub fn committed(&self) {
