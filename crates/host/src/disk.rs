@@ -22,6 +22,8 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, path: &str) -> Result<()>;
     /// Makes a folder durable, with the names in it.
     fn sync_folder(&self, folder: &str) -> Result<()>;
+    /// About how much more can be written.
+    fn free_bytes(&self) -> Result<u64>;
 
     /// All of a file.
     fn read(&self, path: &str) -> Result<Bytes> {

@@ -2,9 +2,11 @@
 
 use std::{
     collections::BTreeSet,
+    ffi::CString,
     fs,
     io::{ErrorKind, Result},
-    os::unix::fs::FileExt,
+    mem::MaybeUninit,
+    os::unix::{ffi::OsStrExt, fs::FileExt},
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -232,6 +234,21 @@ impl Disk for LocalMachine {
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
         self.sync_with(folder, sync_names)
+    }
+
+    // The widths of the fields differ between systems.
+    #[allow(unsafe_code, clippy::unnecessary_cast)]
+    fn free_bytes(&self) -> Result<u64> {
+        let root = CString::new(self.root.as_os_str().as_bytes())?;
+        let mut volume = MaybeUninit::<libc::statvfs>::uninit();
+        // SAFETY: the call is given a whole string, and has filled the struct if it returns 0.
+        let volume = unsafe {
+            if libc::statvfs(root.as_ptr(), volume.as_mut_ptr()) != 0 {
+                return Err(std::io::Error::last_os_error());
+            }
+            volume.assume_init()
+        };
+        Ok((volume.f_bavail as u64).saturating_mul(volume.f_frsize as u64))
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
     consensus, feed,
     node::Node,
     retention,
-    rules::{Change, Command, Done, State, Stream, founding_layout, unexpected},
+    rules::{Change, Command, Done, State, Stream, are_settled, founding_layout, unexpected},
     sealing,
     ticks::{self, Lane, Ticks},
     time,
@@ -215,6 +215,26 @@ impl Ledger {
         life.raft.metrics().borrow_watched().membership_config.voter_ids().collect()
     }
 
+    /// Whether a node has a vote, or has lost it by a change that may yet be undone.
+    pub fn may_vote(&self, node: NodeId) -> bool {
+        let committed = self.committed_voters();
+        self.voters().contains(&node) || committed.is_none_or(|it| it.concat().contains(&node))
+    }
+
+    /// Whether no seat has yet to be filled or moved, given which replicas are up.
+    pub fn are_seats_settled(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
+        let voters = self.voters();
+        self.committed_voters().is_some_and(|committed| committed == [voters.clone()])
+            && are_settled(&self.layout(), &voters.into_iter().collect(), is_up)
+    }
+
+    /// One list, or two while a change is half made.
+    fn committed_voters(&self) -> Option<Vec<Vec<NodeId>>> {
+        let view = self.0.view().ok()?;
+        let lists = view.head.membership.membership().get_joint_config().iter();
+        Some(lists.map(|voters| voters.iter().copied().collect()).collect())
+    }
+
     /// On the leader, how many entries of the log each replica lacks. Elsewhere, nothing.
     pub fn lags(&self) -> Vec<(NodeId, u64)> {
         let Ok(life) = self.0.life() else { return Vec::new() };
@@ -356,12 +376,15 @@ impl Ledger {
     /// The same with a clause. `Conflict` if that does not hold, unless the batch counts already.
     pub async fn commit_with(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
         check_producer(&commit.batch.producer)?;
-        match clause {
-            Some(Clause::Replaces(old)) => {
-                self.removals(commit.shard.table).replace(commit, &old).await
+        let committing = async {
+            match clause {
+                Some(Clause::Replaces(old)) => {
+                    self.removals(commit.shard.table).replace(commit, &old).await
+                }
+                clause => self.0.commit(commit, clause).await,
             }
-            clause => self.0.commit(commit, clause).await,
-        }
+        };
+        self.0.unless_resent(committing).await
     }
 
     /// The offsets of a table's producers.
@@ -372,7 +395,7 @@ impl Ledger {
     /// Moves a producer's offset. `Conflict` if it is at neither end of the move.
     pub async fn advance(&self, advance: Advance) -> Result<Snapshot> {
         check_producer(&advance.producer)?;
-        match self.command(Command::Advance(advance)).await? {
+        match self.0.unless_resent(self.command(Command::Advance(advance))).await? {
             Done::Changed(snapshot) => Ok(snapshot),
             other => Err(unexpected(other)),
         }
@@ -481,6 +504,16 @@ impl Ledger {
     /// Marks a node as retiring. It loses its vote, and once removed it can never join again.
     pub async fn retire(&self, node: NodeId) -> Result<Snapshot> {
         self.change(Change::Retire(node)).await
+    }
+
+    /// The same, but `Conflict` unless three workers and three replicas of the ledger would remain.
+    pub async fn retire_if_spare(&self, node: NodeId) -> Result<Snapshot> {
+        self.change(Change::RetireIfSpare(node)).await
+    }
+
+    /// Whether a node has left for good.
+    pub fn has_retired(&self, node: NodeId) -> bool {
+        self.0.state(|state| state.has_retired(node))
     }
 
     /// Removes a node that holds no partition. Unless it was retiring, it rejoins if it returns.

@@ -81,7 +81,7 @@ impl TableRemovals {
     /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
     /// is already removed gets the snapshot at which that happened.
     pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
-        self.retract_as_replaced(batch, 0).await
+        self.node.unless_resent(self.retract_as_replaced(batch, 0)).await
     }
 
     /// The same with a given [`Tombstone::replacement`], as a backup has recorded it.

@@ -9,7 +9,14 @@
 //! When a tick leaves is for the [`Metronome`] to say. Reads that cannot wait for that have a second
 //! queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::ReadPolicy;
@@ -92,6 +99,8 @@ pub(crate) struct Ticks {
     metronome: Mutex<Metronome>,
     /// Ends the wait for a beat.
     cut_short: Notify,
+    /// How often commands have gone unanswered, and so may have been sent more than once.
+    resends: AtomicU64,
 }
 
 /// The far ends of the two queues, for [`run`].
@@ -129,6 +138,7 @@ impl Ticks {
             pace: Mutex::default(),
             metronome: Metronome::new(tick, Instant::now()).into(),
             cut_short: Notify::new(),
+            resends: AtomicU64::new(0),
         };
         (ticks, Queues { regular, express: express_jobs })
     }
@@ -142,6 +152,10 @@ impl Ticks {
     pub fn join_in(&self) {
         self.metronome.lock().join_in(Instant::now());
         self.cut_short.notify_waiters();
+    }
+
+    fn note_resend(&self, commands: &[Command]) {
+        self.resends.fetch_add(u64::from(!commands.is_empty()), SeqCst);
     }
 
     async fn once(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
@@ -162,6 +176,17 @@ impl Node {
     /// Has the leader carry out commands, trying again through elections for as long as it takes.
     pub async fn submit(&self, commands: Vec<Command>) -> Result<Reply> {
         self.submit_in(Lane::Regular, commands).await
+    }
+
+    /// Runs a request whose commands have no nonce. If one was sent twice, the second may have been
+    /// refused though the first took effect. A refusal then proves nothing, and the outcome is unknown.
+    pub async fn unless_resent<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let before = self.ticks.resends.load(SeqCst);
+        let outcome = request.await;
+        match self.ticks.resends.load(SeqCst) == before {
+            true => outcome,
+            false => outcome.map_err(Error::after_lost_answer),
+        }
     }
 
     /// A snapshot that holds all that was acknowledged before this call. This replica has applied it.
@@ -186,6 +211,7 @@ impl Node {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
                     if !self.ticks.queue.is_closed() =>
                 {
+                    self.ticks.note_resend(&commands);
                     let mut leaders = self.leader.subscribe();
                     let successor = leaders.wait_for(|leader| leader.is_some() && *leader != tried);
                     let _ = timeout(RETRY_PAUSE, successor).await;
@@ -337,6 +363,7 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
                 break first;
             }
             pace.lock().is_late = true;
+            node.ticks.note_resend(commands);
             attempts.extend(is_remote.then(&timed));
         }
     };

@@ -182,13 +182,26 @@ impl Front {
         Ok(receipt)
     }
 
-    /// Has a node hand over its partitions and leave, and says whether it is still a member.
-    pub async fn retire(&self, node: NodeId) -> Result<bool> {
+    /// Has a node hand over its partitions and leave. Says what that waits for, until it has left.
+    pub async fn retire(&self, node: NodeId) -> Result<Option<String>> {
         self.ledger.newest().await?;
-        let retiring = self.ledger.layout().members.get(&node).map(|member| member.retiring);
-        if retiring == Some(false) {
-            self.ledger.retire(node).await?;
+        let layout = self.ledger.layout();
+        if self.ledger.has_retired(node) {
+            return Ok(None);
         }
-        Ok(retiring.is_some())
+        // The ledger refuses a node that was never a member.
+        if layout.members.get(&node).is_none_or(|member| !member.retiring) {
+            self.ledger.retire_if_spare(node).await?;
+        }
+        Ok(Some(match layout.partitions.iter().find(|(_, it)| it.is_held_by(node)) {
+            Some((id, partition)) if partition.replicas.contains(&node) => {
+                format!("another worker that is up, and has room for partition {id}")
+            }
+            Some((id, _)) => format!("every replica of partition {id} to hold all its batches"),
+            None if self.ledger.may_vote(node) => {
+                "another replica of the ledger to take its vote, with most voters up".into()
+            }
+            None => "the ledger's leader to remove it".into(),
+        }))
     }
 }

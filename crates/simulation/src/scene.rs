@@ -94,7 +94,7 @@ async fn swap(world: &World, load: &Load<World>, old: NodeId) -> Result<()> {
 /// Asks that a node retire, and says whether it is still a member.
 pub async fn retire(world: &World, node: NodeId) -> Result<bool> {
     let gateway = world.node(NodeId(0)).context("a gateway has stopped")?;
-    Ok(timeout(Duration::from_secs(2), gateway.front()?.retire(node)).await??)
+    Ok(timeout(Duration::from_secs(2), gateway.front()?.retire(node)).await??.is_some())
 }
 
 /// Retires a node, waits until it has left, and throws its disk away.

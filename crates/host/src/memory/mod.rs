@@ -276,6 +276,13 @@ impl Disk for MemoryMachine {
         let mut state = self.step()?;
         if state.syncs_fail { Err(io_failure()) } else { state.volume.sync_folder(folder) }
     }
+
+    fn free_bytes(&self) -> Result<u64> {
+        const UNBOUNDED_BYTES: u64 = 1 << 40;
+        let state = self.alive()?;
+        let free = |all: u64| all.saturating_sub(state.volume.used_bytes());
+        Ok(state.capacity_bytes.map_or(UNBOUNDED_BYTES, free))
+    }
 }
 
 fn io_failure() -> Error {

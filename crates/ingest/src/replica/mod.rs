@@ -5,6 +5,7 @@
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
 mod contexts;
+mod disk;
 mod follow;
 mod repair;
 mod replay;
@@ -16,7 +17,7 @@ mod throttle;
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -26,21 +27,25 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_ledger::{Cursor, Fences, Follower};
-use tallyfold_model::{Attempt, Catalog, Code, Digest, Error, Layout, Result, Shard, Snapshot};
+use tallyfold_model::{Attempt, Catalog, Digest, Layout, Result, Shard, Snapshot};
 use tallyfold_net::Net;
 use tallyfold_store::Store;
 use tokio::{
     sync::{Notify, Semaphore, watch},
-    time::{Instant, sleep},
+    time::sleep,
 };
 
-use self::{contexts::Contexts, throttle::Throttle};
-use crate::{Config, DeltaBases, PredicateCompiler, budget::ByteBudget};
+use self::{contexts::Contexts, disk::DiskHealth, throttle::Throttle};
+use crate::{
+    Config, DeltaBases, PredicateCompiler, budget::ByteBudget, steward::restart::AnnounceStart,
+};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// The first round after a start is so many times faster, since the cluster is not whole until it ends.
 const FIRST_SCRUB_HASTE: u64 = 256;
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
+const ANNOUNCE_PAUSE: Duration = Duration::from_millis(250);
 
 /// The tasks and handlers that keep a worker's store complete.
 pub struct Replica {
@@ -67,8 +72,9 @@ pub struct Replica {
     most_lacking_batches: usize,
     /// Tells the feed to go back for a shard whose entries it has been passing over.
     feed_must_rewind: Notify,
-    /// When the disk refused a copy, unless it has taken one since.
-    disk_failed: Mutex<Option<Instant>>,
+    disk: DiskHealth,
+    /// The reply to [`AnnounceStart`].
+    started: OnceLock<Snapshot>,
     /// Whether all that was on the disk at the start has been read. It may have rotted meanwhile.
     is_disk_checked: AtomicBool,
 }
@@ -112,13 +118,15 @@ impl Replica {
             throttle: Throttle::new(config.repair_bytes_per_second),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
-            disk_failed: Mutex::default(),
+            disk: DiskHealth::start(&host),
+            started: OnceLock::new(),
             is_disk_checked: AtomicBool::new(config.scrub_bytes_per_second == 0),
         });
         replica.serve();
         replica.serve_segments();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
+        host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
             host.spawn(replica.keep_scrubbing(config.scrub_bytes_per_second));
@@ -126,17 +134,20 @@ impl Replica {
     }
 
     async fn put(&self, shard: Shard, attempt: Attempt, digest: Digest, copy: Bytes) -> Result<()> {
-        let outcome = self.store.put(shard, attempt, digest, copy).await;
-        match &outcome {
-            Ok(()) => *self.disk_failed.lock() = None,
-            Err(error) => self.note_if_disk_failed(error),
-        }
-        outcome
+        self.disk.watch(copy.len(), self.store.put(shard, attempt, digest, copy)).await
     }
 
-    fn note_if_disk_failed(&self, error: &Error) {
-        if error.code == Code::Disk && self.disk_failed.lock().replace(Instant::now()).is_none() {
-            tracing::error!(%error, "the disk refuses copies");
+    async fn announce_start(self: Arc<Self>) {
+        // The first news shows that some replica of the ledger is within reach.
+        let _ = self.view.subscribe().wait_for(|view| !view.layout.members.is_empty()).await;
+        loop {
+            if let Some(source) = self.follower.source()
+                && let Ok(snapshot) = self.net.call(source, &AnnounceStart, ANNOUNCE_TIMEOUT).await
+            {
+                self.started.get_or_init(|| snapshot);
+                return;
+            }
+            sleep(ANNOUNCE_PAUSE).await;
         }
     }
 

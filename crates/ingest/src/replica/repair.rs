@@ -47,10 +47,13 @@ impl Replica {
         }
     }
 
-    /// The shard's table, if it lacks batches. A former replica keeps what it has but gets no more.
+    /// The shard's table, if it lacks batches. A former replica goes on fetching until it is released,
+    /// since it may be the only holder that can answer for the partition.
     fn needs_repair(&self, shard: Shard) -> Option<Arc<Table>> {
         self.store.lacking(shard, None, 1).first()?;
-        self.view.borrow().table_to_keep(self.net.me(), shard).ok()
+        let view = self.view.borrow();
+        view.layout.partitions.get(&shard.partition).filter(|it| it.is_held_by(self.net.me()))?;
+        view.catalog.tables.get(&shard.table).cloned()
     }
 
     async fn repair(self: Arc<Self>, shard: Shard) {

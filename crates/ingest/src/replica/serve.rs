@@ -21,12 +21,6 @@ use crate::{
 
 /// How long a copy waits for this worker to hear of a new table or layout.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A disk that has failed is soon given no more copies, which could clear its name. So this long
-/// after its last failure it is tried with a file of its own.
-const DISK_DOUBT: Duration = Duration::from_secs(20);
-const TRIAL_FILE: &str = "disk-trial";
-/// Enough that a disk which is all but full does not pass.
-const TRIAL_BYTES: usize = 8 << 20;
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -143,9 +137,13 @@ impl Replica {
             let lacking: Vec<_> = lacking.collect();
             if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
                 let shards = self.store.shards().into_iter();
-                let files_set_aside = shards.map(|it| self.store.files_set_aside(it)).sum();
-                let is_disk_failing = self.is_disk_failing();
-                return Ok(Report { lacking, is_disk_failing, files_set_aside });
+                return Ok(Report {
+                    lacking,
+                    files_set_aside: shards.map(|it| self.store.files_set_aside(it)).sum(),
+                    is_disk_failing: self.disk.is_failing(),
+                    free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
+                    used_kib: duties.iter().map(|&(id, _)| self.used_kib(id)).collect(),
+                });
             }
             sleep(Probe::GRACE / 10).await;
         }
@@ -164,27 +162,16 @@ impl Replica {
         shards.map(|shard| self.store.erased(shard)).fold(removals.erasing, Snapshot::min)
     }
 
-    fn is_disk_failing(self: &Arc<Self>) -> bool {
-        let mut failed = self.disk_failed.lock();
-        if let Some(at) = failed.as_mut().filter(|at| at.elapsed() >= DISK_DOUBT) {
-            *at = Instant::now();
-            let (replica, disk) = (self.clone(), self.host.clone());
-            let trial = move || {
-                let file = disk.create(TRIAL_FILE)?;
-                let written = file.write_at(0, &vec![0xa5; TRIAL_BYTES]).and_then(|()| file.sync());
-                written.and(disk.remove(TRIAL_FILE))
-            };
-            self.host.spawn(async move {
-                if replica.host.io(trial).await.is_ok() {
-                    *replica.disk_failed.lock() = None;
-                }
-            });
-        }
-        failed.is_some()
+    /// How much of the disk a partition takes.
+    fn used_kib(&self, partition: PartitionId) -> u64 {
+        let shards = self.store.shards().into_iter().filter(|shard| shard.partition == partition);
+        shards.filter_map(|shard| Some(self.store.status(shard)?.disk_bytes)).sum::<u64>() >> 10
     }
 
     /// Zero only if every batch of the partition through that snapshot is held, and every manifest.
     fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
+        // Until then, a batch may have been committed on the word of this worker's last life.
+        let through = through.max(*self.started.get()?);
         let view = self.view.borrow();
         if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
             self.follower.expect(through);
@@ -201,7 +188,7 @@ impl Replica {
 
 impl View {
     /// The shard's table, if it exists and this node is one of the partition's replicas.
-    pub(super) fn table_to_keep(&self, me: NodeId, shard: Shard) -> Result<Arc<Table>> {
+    fn table_to_keep(&self, me: NodeId, shard: Shard) -> Result<Arc<Table>> {
         let partition = self.layout.partitions.get(&shard.partition);
         if !partition.is_some_and(|partition| partition.replicas.contains(&me)) {
             return Err(Error::unavailable("it is no longer a replica"));

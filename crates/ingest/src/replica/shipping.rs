@@ -88,7 +88,7 @@ impl Sweep<'_> {
                 Err(error) if error.code == Code::Corrupt => {
                     tracing::info!(shard = %self.shard, %holder, %error, "a segment was not shipped");
                 }
-                outcome => outcome.inspect_err(|error| self.replica.note_if_disk_failed(error))?,
+                outcome => outcome?,
             }
         }
         Ok(())
@@ -136,12 +136,16 @@ impl Sweep<'_> {
     }
 
     async fn ship(&self, holder: NodeId, id: SegmentId, erasure: Erasure) -> Result<()> {
-        let mut incoming = self.replica.store.receive(self.shard, id, erasure).await?;
+        let Replica { store, disk, .. } = self.replica;
+        let mut incoming = disk.watch(0, store.receive(self.shard, id, erasure)).await?;
         let ask = |range| self.read_chunk(holder, id, range).boxed();
         let chunks = stream::iter(incoming.missing_chunks()).map(ask);
         let mut chunks = chunks.buffered(CHUNKS_AT_ONCE).boxed();
         while let Some(chunk) = chunks.try_next().await? {
-            incoming = incoming.append(chunk).await?;
+            // A failure deletes the file, so it is all of that which does not fit.
+            let appended = disk.watch(chunk.len(), incoming.append(chunk)).await;
+            incoming =
+                appended.inspect_err(|error| disk.note_failure(id.size_bytes as usize, error))?;
         }
         let are_right = |copies: Vec<_>| {
             let count = copies.len();

@@ -7,6 +7,7 @@
 pub(crate) mod erasure;
 pub(crate) mod losses;
 mod plan;
+pub(crate) mod restart;
 mod status;
 pub(crate) mod survey;
 
@@ -31,6 +32,8 @@ use crate::Config;
 
 /// How many surveys in a row a node should miss, within `replace_after`, before it is taken for dead.
 const SURVEYS_TO_DIE: u32 = 12;
+/// After so many times `replace_after`, even a site that is down is no longer waited for.
+const LONG_DEAD_AFTER: u32 = 10;
 /// The pause between surveys while something is on the move.
 const BUSY_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -53,6 +56,9 @@ impl Steward {
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
         net.serve_with(ledger.clone(), |ledger, _, erasure::ProbeLogErasure| {
             std::future::ready(Ok(ledger.log_erased_through()))
+        });
+        net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
+            restart::renew_epochs(ledger, worker)
         });
         let hold = erasure::ErasureHold::default();
         net.serve_with(hold.clone(), |hold, _, erasure::HoldErasure| async move {
@@ -130,17 +136,32 @@ impl Steward {
         let fences = self.ledger.fences();
         let is_gone = |node| {
             !survey.answers.contains_key(&node)
-                && standings.get(&node).is_none_or(|&it| it == Standing::Dead)
+                && standings.get(&node).is_none_or(|&it| it <= Standing::Dead)
         };
         // Fencing a live gateway by mistake only makes it open a new writer.
         let orphans = fences.writers().filter(|&(_, node)| is_gone(node));
         let orphans: Vec<_> = orphans.map(|(writer, _)| self.ledger.fence_writer(writer)).collect();
 
-        let whole = layout.partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect();
-        let changes = plan(layout, &Facts { standings, whole }).into_iter().map(|it| self.make(it));
+        let changes =
+            plan(layout, &self.facts(survey, standings)).into_iter().map(|it| self.make(it));
         let all = futures::future::join(join_all(orphans), join_all(changes));
         // Whatever fails or is late is planned again after the next survey.
         drop(timeout(LEDGER_TIMEOUT, all).await);
+    }
+
+    fn facts(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Facts {
+        let Layout { partitions, members, .. } = &*survey.layout;
+        let replicas =
+            partitions.iter().flat_map(|(&id, it)| it.replicas.iter().map(move |&node| (id, node)));
+        Facts {
+            standings,
+            whole: partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect(),
+            complete: replicas.filter(|&(id, node)| survey.lacking(id, node) == Some(0)).collect(),
+            failing: survey.failing(),
+            voters: members.keys().copied().filter(|&node| self.ledger.may_vote(node)).collect(),
+            sizes_kib: partitions.keys().map(|&id| (id, survey.size_kib(id))).collect(),
+            room_kib: members.keys().filter_map(|&it| Some((it, survey.room_kib(it)?))).collect(),
+        }
     }
 
     async fn make(&self, change: Change) {
@@ -189,6 +210,9 @@ impl Streaks {
             let standing = match is_up {
                 true if streak >= self.idle_pause => Standing::Steady,
                 true => Standing::Up,
+                false if streak >= self.replace_after.saturating_mul(LONG_DEAD_AFTER) => {
+                    Standing::LongDead
+                }
                 false if streak >= self.replace_after => Standing::Dead,
                 false => Standing::Down,
             };

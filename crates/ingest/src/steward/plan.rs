@@ -14,6 +14,8 @@ const MOST_MOVING: usize = 8;
 /// How a node has fared lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
+    /// Dead for so long that a third copy in another site is better than none.
+    LongDead,
     /// Down for so long that it is not expected back.
     Dead,
     Down,
@@ -23,11 +25,21 @@ pub enum Standing {
 }
 
 /// What the steward knows beyond the layout.
+#[derive(Default)]
 pub struct Facts {
     /// A member that is not listed is down.
     pub standings: BTreeMap<NodeId, Standing>,
     /// The partitions whose replicas have all just shown that they hold every batch.
     pub whole: BTreeSet<PartitionId>,
+    /// The replicas that have just shown it.
+    pub complete: BTreeSet<(PartitionId, NodeId)>,
+    /// The workers that are down only in that their disks take no copies. They can still give some.
+    pub failing: BTreeSet<NodeId>,
+    /// The nodes whose votes the ledger may still need.
+    pub voters: BTreeSet<NodeId>,
+    pub sizes_kib: BTreeMap<PartitionId, u64>,
+    /// A worker that is not listed is taken to have room.
+    pub room_kib: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,9 +78,16 @@ pub fn plan(layout: &Layout, facts: &Facts) -> Vec<Change> {
     }
 
     let holders: BTreeSet<_> = partitions().flat_map(|(_, it)| it.holders()).collect();
-    let done = layout.members.values().filter(|it| it.retiring && !holders.contains(&it.id));
+    let is_needed = |node| holders.contains(node) || facts.voters.contains(node);
+    let done = layout.members.values().filter(|it| it.retiring && !is_needed(&it.id));
     changes.extend(done.map(|member| Change::Remove(member.id)));
     changes
+}
+
+/// Whether enough of a partition's replicas have disks that are not known to refuse copies.
+pub fn is_writable(partition: &Partition, failing: &BTreeSet<NodeId>) -> bool {
+    let sound = partition.replicas.iter().filter(|node| !failing.contains(node));
+    sound.count() >= partition.write_quorum()
 }
 
 struct Planner<'a> {
@@ -76,6 +95,8 @@ struct Planner<'a> {
     facts: &'a Facts,
     /// How many partitions each node is a replica of, counting the changes planned so far.
     loads: BTreeMap<NodeId, usize>,
+    /// How much room each has, likewise.
+    room_kib: BTreeMap<NodeId, u64>,
     /// By site, the workers that can take a partition now, the least loaded first. Among equals,
     /// those that keep the ledger come last, since every request passes through them.
     takers: BTreeMap<&'a str, BTreeSet<(usize, bool, NodeId)>>,
@@ -92,7 +113,13 @@ struct Taker {
 
 impl<'a> Planner<'a> {
     fn new(layout: &'a Layout, facts: &'a Facts) -> Self {
-        let mut planner = Self { layout, facts, loads: BTreeMap::new(), takers: BTreeMap::new() };
+        let mut planner = Self {
+            layout,
+            facts,
+            loads: BTreeMap::new(),
+            room_kib: facts.room_kib.clone(),
+            takers: BTreeMap::new(),
+        };
         for member in layout.members.values() {
             if member.roles.worker
                 && !member.retiring
@@ -111,21 +138,32 @@ impl<'a> Planner<'a> {
     fn mend(&mut self, id: PartitionId, partition: &Partition) -> Option<Change> {
         let Partition { epoch, replicas, leaving } = partition;
         // With nobody to copy from, new replicas could only make the partition look healthy.
-        if partition.holders().all(|node| self.standing(node) < Standing::Up) {
+        let can_give =
+            |node| self.standing(node) >= Standing::Up || self.facts.failing.contains(&node);
+        if !partition.holders().any(can_give) {
             return None;
         }
+        let is_filling = !leaving.is_empty() && !self.facts.whole.contains(&id);
+        // A former replica has most of the partition already.
+        let fits = |node| leaving.contains(&node) || self.has_room(node, self.size_kib(id));
         let replacement = replicas.iter().find_map(|&from| {
             let is_retiring = self.layout.members.get(&from).is_none_or(|it| it.retiring);
-            if !is_retiring && self.standing(from) != Standing::Dead {
+            if !is_retiring && self.standing(from) > Standing::Dead {
                 return None;
             }
-            let (to, neighbours_now) = self.best_instead_of(from, replicas)?;
+            // Those that can answer for the partition go one at a time.
+            if is_filling && self.facts.complete.contains(&(id, from)) {
+                return None;
+            }
+            let (to, neighbours_now) = self.best_instead_of(from, replicas, fits)?;
             // A site that is down comes back. Two replicas in one site would then be a weakness.
-            (is_retiring || to.neighbours <= neighbours_now).then_some((Some(from), to.node))
+            let is_for_good = is_retiring || self.standing(from) == Standing::LongDead;
+            (is_for_good || to.neighbours <= neighbours_now).then_some((Some(from), to.node))
         });
         let addition = || {
-            let to =
-                self.best_taker(replicas, None).filter(|_| replicas.len() < Partition::REPLICAS)?;
+            let to = self
+                .best_taker(replicas, None, fits)
+                .filter(|_| replicas.len() < Partition::REPLICAS)?;
             Some((None, to.node))
         };
         if let Some((from, to)) = replacement.or_else(addition) {
@@ -136,15 +174,20 @@ impl<'a> Planner<'a> {
     }
 
     /// Keeps as many partitions as the largest site has workers, so that each has one to keep.
+    /// Adds one more if full disks keep all from taking batches, and there are workers for it.
     fn new_partitions(&mut self) -> Vec<Change> {
         let is_steady = |(.., node): &&(_, _, NodeId)| self.standing(*node) == Standing::Steady;
-        let wanted = self.takers.values().map(|site| site.iter().filter(is_steady).count()).max();
+        let steady = || self.takers.values().map(|site| site.iter().filter(is_steady).count());
+        let is_stuck = steady().sum::<usize>() >= Partition::REPLICAS
+            && !self.layout.partitions.values().any(|it| is_writable(it, &self.facts.failing));
         let unused = self.layout.partitions.keys().last().map_or(0, |last| last.0 + 1);
-        let missing = wanted.unwrap_or(0).saturating_sub(self.layout.partitions.len());
+        let missing = steady().max().unwrap_or(0).saturating_sub(self.layout.partitions.len());
+        let missing = missing.max(is_stuck.into());
         let add = |id| {
             let mut replicas = Vec::new();
-            while let Some(to) =
-                self.best_taker(&replicas, None).filter(|_| replicas.len() < Partition::REPLICAS)
+            while let Some(to) = self
+                .best_taker(&replicas, None, |_| true)
+                .filter(|_| replicas.len() < Partition::REPLICAS)
             {
                 replicas.push(to.node);
                 self.change_load(to.node, 1);
@@ -158,8 +201,10 @@ impl<'a> Planner<'a> {
     fn even_out(&mut self, id: PartitionId, partition: &Partition) -> Option<Change> {
         let mut busiest_first = partition.replicas.clone();
         busiest_first.sort_by_key(|node| std::cmp::Reverse(self.loads[node]));
+        // A move that nothing forces must leave room for the partition to grow.
+        let fits = |node| self.has_room(node, 2 * self.size_kib(id));
         let (from, to) = busiest_first.into_iter().find_map(|from| {
-            let (to, neighbours_now) = self.best_instead_of(from, &partition.replicas)?;
+            let (to, neighbours_now) = self.best_instead_of(from, &partition.replicas, fits)?;
             let is_better = (to.neighbours, to.load + 1) < (neighbours_now, self.loads[&from]);
             (is_better && self.standing(to.node) == Standing::Steady).then_some((from, to.node))
         })?;
@@ -175,18 +220,31 @@ impl<'a> Planner<'a> {
     ) -> Change {
         from.into_iter().for_each(|from| self.change_load(from, -1));
         self.change_load(to, 1);
+        let size_kib = self.size_kib(id);
+        self.room_kib.entry(to).and_modify(|room| *room = room.saturating_sub(size_kib));
         Change::Replace { partition: id, epoch: at.epoch, from, to }
     }
 
     /// The best successor of `from`, and how many neighbours `from` has itself.
-    fn best_instead_of(&self, from: NodeId, replicas: &[NodeId]) -> Option<(Taker, usize)> {
+    fn best_instead_of(
+        &self,
+        from: NodeId,
+        replicas: &[NodeId],
+        fits: impl Fn(NodeId) -> bool,
+    ) -> Option<(Taker, usize)> {
         let neighbours_now = self.neighbours(self.layout.site(from), replicas, Some(from));
-        Some((self.best_taker(replicas, Some(from))?, neighbours_now))
+        Some((self.best_taker(replicas, Some(from), fits)?, neighbours_now))
     }
 
-    fn best_taker(&self, replicas: &[NodeId], going: Option<NodeId>) -> Option<Taker> {
+    fn best_taker(
+        &self,
+        replicas: &[NodeId],
+        going: Option<NodeId>,
+        fits: impl Fn(NodeId) -> bool,
+    ) -> Option<Taker> {
         let best_of_each_site = self.takers.iter().filter_map(|(site, takers)| {
-            let &(load, _, node) = takers.iter().find(|(.., node)| !replicas.contains(node))?;
+            let &(load, _, node) =
+                takers.iter().find(|(.., node)| !replicas.contains(node) && fits(*node))?;
             Some(Taker { neighbours: self.neighbours(Some(site), replicas, going), load, node })
         });
         best_of_each_site.min()
@@ -206,6 +264,14 @@ impl<'a> Planner<'a> {
         {
             takers.insert((*load, roles.keeps_ledger(), node));
         }
+    }
+
+    fn size_kib(&self, partition: PartitionId) -> u64 {
+        self.facts.sizes_kib.get(&partition).copied().unwrap_or(0)
+    }
+
+    fn has_room(&self, node: NodeId, kib: u64) -> bool {
+        self.room_kib.get(&node).is_none_or(|&room| room > kib)
     }
 
     fn standing(&self, node: NodeId) -> Standing {

@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tallyfold_model::{Member, NodeId, Partition, PartitionId};
 
-use super::survey::Survey;
+use super::{plan::is_writable, survey::Survey};
 
 /// The state of the cluster, in the shape of `GET /v1/cluster`.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
     /// Who leads the ledger, or `None` if no quorum could be reached.
     pub ledger_leader: Option<String>,
-    /// Whether there is a leader, every voter has caught up, and no partition is under-replicated.
+    /// Whether there are no problems.
     pub healthy: bool,
+    /// Why the cluster is not healthy.
+    pub problems: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,
     /// Every partition.
@@ -41,7 +43,7 @@ pub struct NodeStatus {
     pub alive: bool,
     /// Whether it holds all that it should, of the ledger and of its partitions.
     pub caught_up: bool,
-    /// Whether its disk refused the last copy.
+    /// Whether its disk refuses copies, or has stopped answering.
     pub disk_failing: bool,
     /// How many of its files cannot be read, or have missed an erasure, and are kept until their
     /// batches are held again.
@@ -63,7 +65,7 @@ pub struct PartitionStatus {
     pub rows: u64,
     /// How many batches each replica lacks, or `None` if it is down, behind the ledger, or checking its disk.
     pub lacking: BTreeMap<String, Option<u64>>,
-    /// False only if every replica has just shown that it holds every batch.
+    /// False only if it has all its replicas, and each has just shown that it holds every batch.
     pub under_replicated: bool,
 }
 
@@ -71,6 +73,8 @@ impl ClusterStatus {
     /// Without a `leader`, the survey rests on a ledger that may be behind, and proves nothing.
     pub(super) fn of(survey: &Survey, leader: Option<NodeId>, voters: &[NodeId]) -> Self {
         let names = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect();
+        let workers = survey.layout.members.values().filter(|it| it.roles.worker && !it.retiring);
+        let copies = workers.count().min(Partition::REPLICAS);
         let partition = |(&id, partition): (&PartitionId, &Partition)| {
             let lacking = |&node: &NodeId| (node.to_string(), survey.lacking(id, node));
             PartitionStatus {
@@ -79,18 +83,30 @@ impl ClusterStatus {
                 leaving: names(&partition.leaving),
                 rows: survey.rows.get(&id).copied().unwrap_or(0),
                 lacking: partition.replicas.iter().map(lacking).collect(),
-                under_replicated: leader.is_none() || !survey.is_whole(id),
+                under_replicated: leader.is_none()
+                    || partition.replicas.len() < copies
+                    || !survey.is_whole(id),
             }
         };
         let partitions: Vec<_> = survey.layout.partitions.iter().map(partition).collect();
         let node = |member: &Member| NodeStatus::of(survey, member, voters.contains(&member.id));
         let nodes: Vec<_> = survey.layout.members.values().map(node).collect();
-        let healthy = leader.is_some()
-            && nodes.iter().all(|node| node.caught_up || !node.voter)
-            && partitions.iter().all(|partition| !partition.under_replicated);
+        let failing = survey.failing();
+        let takes_batches = survey.layout.partitions.values().any(|it| is_writable(it, &failing));
+        let problems = [
+            (leader.is_none(), "the ledger has no leader"),
+            (nodes.iter().any(|it| it.voter && !it.caught_up), "a voter has not caught up"),
+            (!survey.are_seats_settled, "the ledger's seats have yet to be filled or moved"),
+            (partitions.iter().any(|it| it.under_replicated), "a partition is under-replicated"),
+            (copies > 0 && !takes_batches, "no partition has enough disks that take batches"),
+        ];
+        let problems = problems.into_iter().filter(|&(is_so, _)| is_so);
+        let problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
+        let ledger_leader = leader.map(|node| node.to_string());
         Self {
-            ledger_leader: leader.map(|node| node.to_string()),
-            healthy,
+            ledger_leader,
+            healthy: problems.is_empty(),
+            problems,
             nodes,
             partitions,
             clock_gap_s: None,

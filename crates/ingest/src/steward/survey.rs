@@ -4,7 +4,11 @@
 //! same in a cluster of any size, and there is no second, gossiped view of the cluster to disagree
 //! with the ledger's.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -30,6 +34,10 @@ pub struct Report {
     pub lacking: Vec<Option<u64>>,
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
+    /// How much room its disk has, if that is known.
+    pub free_kib: Option<u64>,
+    /// How much each partition asked about takes of it.
+    pub used_kib: Vec<u64>,
 }
 
 impl Request for Probe {
@@ -52,6 +60,8 @@ pub struct Survey {
     pub rows: BTreeMap<PartitionId, u64>,
     /// The nodes that answered.
     pub answers: BTreeMap<NodeId, Answer>,
+    /// Whether no seat of the ledger has yet to be filled or moved.
+    pub are_seats_settled: bool,
 }
 
 pub struct Answer {
@@ -60,6 +70,8 @@ pub struct Answer {
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
     pub is_ledger_behind: bool,
+    pub free_kib: Option<u64>,
+    pub used_kib: BTreeMap<PartitionId, u64>,
 }
 
 impl Survey {
@@ -69,7 +81,12 @@ impl Survey {
         let at = ledger.applied().max(layout.version);
         let (mut rows, mut changes) = (BTreeMap::new(), BTreeMap::new());
         for &table in ledger.catalog().tables.keys() {
-            for shard in ledger.shards(table, at).unwrap_or_default() {
+            let Ok(shards) = ledger.shards(table, at) else {
+                // Any partition may have had a batch just now.
+                changes.extend(layout.partitions.keys().map(|&partition| (partition, at)));
+                continue;
+            };
+            for shard in shards {
                 *rows.entry(shard.partition).or_default() += shard.rows;
                 let changed = changes.entry(shard.partition).or_insert(shard.changed);
                 *changed = shard.changed.max(*changed);
@@ -89,8 +106,10 @@ impl Survey {
             calls.push(ask(net, member, probe).map(move |answer| (node, answer)));
         }
         let answers: Vec<_> = calls.collect().await;
-        let answers = answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
-        Self { layout, rows, answers }
+        let answers: BTreeMap<_, _> =
+            answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
+        let are_seats_settled = ledger.are_seats_settled(|node| answers.contains_key(&node));
+        Self { layout, rows, answers, are_seats_settled }
     }
 
     /// How many of a partition's batches a replica lacks, if that is known.
@@ -103,6 +122,26 @@ impl Survey {
         let replicas = &self.layout.partitions[&partition].replicas;
         replicas.iter().all(|&node| self.lacking(partition, node) == Some(0))
     }
+
+    /// The workers that answer, but whose disks take no copies.
+    pub fn failing(&self) -> BTreeSet<NodeId> {
+        self.answers.iter().filter(|(_, it)| it.is_disk_failing).map(|(&node, _)| node).collect()
+    }
+
+    /// About how much room a partition takes on a replica that has all of it.
+    pub fn size_kib(&self, partition: PartitionId) -> u64 {
+        let replicas = self.layout.partitions[&partition].replicas.iter();
+        let used = replicas.filter_map(|node| self.answers.get(node)?.used_kib.get(&partition));
+        used.copied().max().unwrap_or(0)
+    }
+
+    /// How much room a worker will have once it has fetched what it lacks, if that is known.
+    pub fn room_kib(&self, node: NodeId) -> Option<u64> {
+        let answer = self.answers.get(&node)?;
+        let unfilled = answer.used_kib.iter().filter(|(id, _)| self.lacking(**id, node) != Some(0));
+        let to_come: u64 = unfilled.map(|(&id, used)| self.size_kib(id) - used).sum();
+        Some(answer.free_kib?.saturating_sub(to_come))
+    }
 }
 
 async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
@@ -113,10 +152,13 @@ async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
     let (report, has_recovered) = futures::future::join(worker, keeper).await;
     let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
     let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;
+    let used_kib = report.iter().flat_map(|report| report.used_kib.iter().copied());
     Some(Answer {
         lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
         files_set_aside: report.as_ref().map_or(0, |report| report.files_set_aside),
         is_ledger_behind: has_recovered == Some(false),
+        free_kib: report.as_ref().and_then(|report| report.free_kib),
+        used_kib: probe.0.iter().map(|&(id, _)| id).zip(used_kib).collect(),
     })
 }

@@ -3,6 +3,7 @@
 use arrow::array::RecordBatch;
 use std::{collections::BTreeMap, time::Duration};
 
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
     ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, Receipt, Relay,
@@ -15,6 +16,8 @@ use tallyfold_store::{Status, Store, StoreConfig};
 use tokio::time::{sleep, timeout};
 
 pub const REPLACE_AFTER: Duration = Duration::from_secs(60);
+/// So many seconds suffice to replace a worker.
+pub const LONG_ENOUGH: u64 = REPLACE_AFTER.as_secs() + 20;
 const GATEWAYS: u32 = 3;
 
 /// Nodes 0 to 2 vote and are gateways. The others are workers, so the ledger outlives their faults.
@@ -166,6 +169,13 @@ impl Cluster {
         for seq in seqs {
             self.save_csv(seq as u32 % 2, seq, &format!("v\n{seq}")).await.unwrap();
         }
+    }
+
+    /// Saves a batch that takes about eight bytes a row on a disk.
+    pub async fn save_noise(&self, seq: u64, rows: usize) -> Result<Receipt> {
+        let mut chance = SmallRng::seed_from_u64(seq);
+        let rows: String = (0..rows).map(|_| format!("{}\n", chance.random::<i64>())).collect();
+        self.save_csv(0, seq, &format!("v\n{rows}")).await
     }
 
     /// Waits until the cluster says that it is healthy.

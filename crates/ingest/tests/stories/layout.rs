@@ -6,11 +6,9 @@ use futures::future::join;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
-
-const LONG_ENOUGH: u64 = REPLACE_AFTER.as_secs() + 20;
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_worker_is_replaced_and_gets_a_share_when_it_returns() {
@@ -86,7 +84,8 @@ async fn a_leader_that_is_cut_off_moves_nothing_and_is_fenced_harmlessly() {
     // Its copies arrive, but it never hears that they did.
     (0..9).for_each(|other| cluster.wires.cut_one_way(NodeId(other), leader));
     drop(timeout(Duration::from_secs(1), cluster.save_csv(leader.0, 0, "v\n0")).await);
-    assert_eq!(cluster.total(uncommitted), 3);
+    // It tries the second partition too, if a probe that was under way makes the first look dead.
+    assert!(matches!(cluster.total(uncommitted), 3 | 6));
     cluster.wires.isolate(leader);
     seconds(LONG_ENOUGH).await;
     assert_eq!(cluster.total(uncommitted), 0);
@@ -109,4 +108,77 @@ async fn watching_an_idle_node_costs_a_few_bytes_a_second_at_any_size() {
         let each = (cluster.sent_bytes(Purpose::Upkeep) - before) / 20 / u64::from(workers);
         assert!((1..=8).contains(&each), "{each} bytes a second, with {workers} workers");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_voter_stays_a_member_for_as_long_as_it_votes() {
+    let mut cluster = Cluster::of(3).await;
+    let machine = cluster.kill(1);
+    seconds(5).await;
+    cluster.ledger(0).retire(NodeId(2)).await.unwrap();
+    seconds(20).await;
+    assert!(cluster.ledger(0).voters().contains(&NodeId(2)));
+    assert!(cluster.ledger(0).layout().members.contains_key(&NodeId(2)));
+
+    cluster.start(1, machine).await;
+    seconds(20).await;
+    assert!(!cluster.ledger(0).layout().members.contains_key(&NodeId(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_has_grown_is_not_healthy_until_its_partition_has() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.save(0..5).await;
+    for id in [4, 5] {
+        cluster.start(id, MemoryMachine::new(id.into())).await;
+    }
+    for _ in 0..200 {
+        let status = cluster.status(0).await;
+        let workers = status.nodes.len() - 3;
+        assert!(!status.healthy || status.partitions[0].replicas.len() == workers, "{status:?}");
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.heal().await;
+    cluster.assert_holds(5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn some_holder_has_every_batch_while_all_replicas_retire_together() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..10).await;
+    for new in 6..9 {
+        // The copying does not end while these links are cut.
+        (3..6).for_each(|old| cluster.wires.cut(NodeId(old), NodeId(new)));
+        cluster.start(new, MemoryMachine::new(new.into())).await;
+    }
+    for old in 3..6 {
+        cluster.ledger(0).retire(NodeId(old)).await.unwrap();
+    }
+    seconds(10).await;
+    cluster.save(10..20).await;
+    seconds(5).await;
+    let rows = cluster.status(0).await.partitions[0].rows;
+    assert!(rows > 10);
+    assert_eq!([3, 4, 5].map(|old| cluster.count(old, held)), [rows; 3]);
+
+    cluster.wires.heal();
+    seconds(30).await;
+    assert_eq!(cluster.ledger(0).layout().members.len(), 6);
+    (3..6).for_each(|old| drop(cluster.kill(old)));
+    cluster.assert_holds(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_was_alone_in_its_site_is_replaced_in_the_end() {
+    let mut cluster = Cluster::of(5).await;
+    cluster.save(0..10).await;
+    let machine = cluster.kill(5);
+    seconds(5 * REPLACE_AFTER.as_secs()).await;
+    assert!(cluster.replicas(0).contains(&5));
+    seconds(6 * REPLACE_AFTER.as_secs()).await;
+    cluster.assert_holds(10).await;
+
+    cluster.start(5, machine).await;
+    seconds(30).await;
+    assert_eq!(cluster.count(5, held), 10);
 }

@@ -2,9 +2,12 @@
 
 mod cluster;
 mod deltas;
+mod disks;
+mod fences;
 mod homes;
 mod layout;
 mod proofs;
 mod repair;
+mod resending;
 mod saving;
 mod shipping;

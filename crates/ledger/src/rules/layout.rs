@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Snapshot,
+    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot,
 };
 
-use super::State;
+use super::{State, seats::FEWEST_SAFE_SEATS};
 
 fn conflict(message: String) -> Error {
     Error::new(Code::Conflict, message)
@@ -57,6 +57,28 @@ impl State {
         self.keep_a_replica(node)?;
         self.set_member(at, node, Some(Member { retiring: true, ..member }));
         Ok(())
+    }
+
+    /// Fails if the cluster would be left with too few copies of its rows or of the ledger.
+    pub(super) fn require_successors(&self, node: NodeId) -> Result<()> {
+        let members = &self.layout.members;
+        let require = |has_role: fn(Roles) -> bool, fewest, what| {
+            let staying = members.values().filter(|m| has_role(m.roles) && !m.retiring);
+            let (going, others): (Vec<&Member>, _) = staying.partition(|m| m.id == node);
+            if going.is_empty() || others.len() >= fewest {
+                return Ok(());
+            }
+            let left = others.len();
+            Err(conflict(format!(
+                "without {node} only {left} of the {fewest} {what} would be left; add a node first"
+            )))
+        };
+        require(|roles| roles.worker, Partition::REPLICAS, "workers that a partition needs")?;
+        require(Roles::keeps_ledger, FEWEST_SAFE_SEATS, "voters or gateways that the ledger needs")
+    }
+
+    pub fn has_retired(&self, node: NodeId) -> bool {
+        self.retired.contains(&node)
     }
 
     pub(super) fn remove(&mut self, at: Snapshot, node: NodeId) -> Result<()> {

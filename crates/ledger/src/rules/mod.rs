@@ -55,7 +55,7 @@ pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets};
 pub(crate) use removals::Retraction;
 pub use removals::{ErasureStep, has_room_for};
-pub(crate) use seats::{Health, choose_voters};
+pub(crate) use seats::{Health, are_settled, choose_voters};
 pub use staged::Staged;
 pub use transaction::{CountedRows, Step, Transaction};
 
@@ -139,6 +139,7 @@ pub(crate) enum Change {
     GiveUp { table: TableId, known: usize, losses: Vec<Loss> },
     ReserveTable { spec: TableSpec, now_micros: i64 },
     CorrectTime { correction_micros: i64 },
+    RetireIfSpare(NodeId),
 }
 
 /// What a command answers.
@@ -331,6 +332,10 @@ impl State {
             }
             Change::Join(member) => self.join(at, member)?,
             Change::Retire(node) => self.retire(at, node)?,
+            Change::RetireIfSpare(node) => {
+                self.require_successors(node)?;
+                self.retire(at, node)?
+            }
             Change::Remove(node) => self.remove(at, node)?,
             Change::AddPartition { partition, replicas } => {
                 self.add_partition(at, partition, replicas)?;

@@ -4,6 +4,7 @@
 //! is filled by any replica that is up to date. Seats are spread over sites, and a dead voter's
 //! never moves to a site that would then have too many: a site that is down will come back.
 //!
+//! With replicas in three sites, no site keeps half the seats: they move, or stay empty.
 //! Four never vote. Two of them would share one of three sites, and losing it would lose the quorum.
 
 use std::collections::BTreeSet;
@@ -12,6 +13,8 @@ use tallyfold_model::{Layout, Member, NodeId};
 
 /// Two in each of three sites, so that a voter can restart while a site is down.
 const MOST_SEATS: usize = 6;
+/// With fewer, the loss of one voter's disk stops the cluster for good.
+pub(super) const FEWEST_SAFE_SEATS: usize = 3;
 
 /// What the leader sees of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,14 +36,16 @@ pub(crate) fn choose_voters(
     let seats_in = |voters: &BTreeSet<NodeId>, site: &str| {
         voters.iter().filter(|&&voter| layout.site(voter) == Some(site)).count()
     };
-    let best_spare = |voters: &BTreeSet<NodeId>| -> Option<&Member> {
-        let spares =
-            staying().filter(|m| !voters.contains(&m.id) && health(m.id) == Health::Current);
-        spares.min_by_key(|m| (!m.roles.ledger, seats_in(voters, &m.site)))
+    // The best first.
+    let spares = |voters: &BTreeSet<NodeId>| {
+        let is_spare = |m: &&Member| !voters.contains(&m.id) && health(m.id) == Health::Current;
+        let mut spares = Vec::from_iter(staying().filter(is_spare));
+        spares.sort_by_key(|m| (!m.roles.ledger, seats_in(voters, &m.site)));
+        spares
     };
 
     let mut voters: BTreeSet<_> = staying().map(|m| m.id).filter(|id| now.contains(id)).collect();
-    while let Some(spare) = best_spare(&voters).filter(|_| voters.len() < seats) {
+    while let Some(spare) = spares(&voters).first().filter(|_| voters.len() < seats) {
         voters.insert(spare.id);
     }
     for dead in staying().filter(|m| now.contains(&m.id) && health(m.id) == Health::Dead) {
@@ -54,18 +59,42 @@ pub(crate) fn choose_voters(
             voters.insert(heir.id);
         }
     }
-    if voters.len() == 4 {
-        // One of the most crowded site stands by. A sitting voter goes before a newcomer only if dead.
-        let seated = staying().filter(|m| voters.contains(&m.id));
-        let fourth = seated.max_by_key(|m| {
+    // The voter of the most crowded site that stands by first. One that sits goes before a newcomer
+    // only if it is dead.
+    let least_needed = |voters: &BTreeSet<NodeId>| {
+        staying().filter(|m| voters.contains(&m.id)).max_by_key(|m| {
             let (is_dead, is_lagging) =
                 (health(m.id) == Health::Dead, health(m.id) == Health::Lagging);
-            (seats_in(&voters, &m.site), is_dead, !now.contains(&m.id), is_lagging)
-        });
-        voters.retain(|&voter| Some(voter) != fourth.map(|m| m.id));
+            (seats_in(voters, &m.site), is_dead, !now.contains(&m.id), is_lagging)
+        })
+    };
+    let at_hand = staying().filter(|m| voters.contains(&m.id) || health(m.id) == Health::Current);
+    let has_three_sites = BTreeSet::from_iter(at_hand.map(|m| &m.site)).len() >= 3;
+    while let Some(going) = least_needed(&voters) {
+        let crowd = seats_in(&voters, &going.site);
+        let is_lopsided = has_three_sites && crowd > 1 && 2 * crowd >= voters.len();
+        if !is_lopsided && voters.len() != 4 {
+            break;
+        }
+        let heir = spares(&voters).into_iter().find(|m| seats_in(&voters, &m.site) + 1 < crowd);
+        voters.remove(&going.id);
+        voters.extend(heir.filter(|_| is_lopsided).map(|m| m.id));
     }
 
-    // A change is made only if those who are up could carry on after it.
+    // A change is made only if those who are up could carry on after it. A retiring voter that is
+    // one of the last few waits for its heir.
     let current = voters.iter().filter(|&&voter| health(voter) == Health::Current).count();
-    if current > voters.len() / 2 { voters } else { now.clone() }
+    let fewest = FEWEST_SAFE_SEATS.min(now.len()).min(staying().count());
+    if current > voters.len() / 2 && voters.len() >= fewest { voters } else { now.clone() }
+}
+
+/// Whether the seats are as they should be, given which replicas are up.
+pub(crate) fn are_settled(
+    layout: &Layout,
+    now: &BTreeSet<NodeId>,
+    is_up: impl Fn(NodeId) -> bool,
+) -> bool {
+    let health = |node| if is_up(node) { Health::Current } else { Health::Lagging };
+    let willing = layout.members.values().filter(|m| m.roles.ledger && !m.retiring).count();
+    now.len() >= willing.min(FEWEST_SAFE_SEATS) && choose_voters(layout, now, health) == *now
 }

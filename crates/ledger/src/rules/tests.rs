@@ -355,3 +355,38 @@ fn a_transaction_takes_no_identity_that_has_a_record() {
     let outcome = story.change(Change::Transact { steps: Vec::new(), staged, now_micros: None });
     assert_eq!(outcome.unwrap_err().code, Code::SerializationFailure);
 }
+
+/// The voters after the leader has looked twice, with all replicas but `lagging` current.
+fn seated(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
+    let layout = founding_layout(members).unwrap();
+    let health =
+        |id: NodeId| if lagging.contains(&id.0) { Health::Lagging } else { Health::Current };
+    let voters = choose_voters(&layout, &now.iter().copied().map(NodeId).collect(), health);
+    assert_eq!(choose_voters(&layout, &voters, health), voters, "the seats do not settle");
+    voters.iter().map(|id| id.0).collect()
+}
+
+#[test]
+fn no_site_keeps_half_the_seats_once_there_are_three() {
+    let in_sites = |sites: &[u32]| {
+        let member = |(member, site): (Member, &u32)| Member {
+            site: format!("s{site}"),
+            roles: Roles { ledger: true, ..member.roles },
+            ..member
+        };
+        Vec::from_iter(members(9, 3).into_iter().zip(sites).map(member))
+    };
+    let seats = seated(&in_sites(&[0, 0, 0, 1, 2, 1, 2]), &[0, 1, 2, 3, 4, 5], &[]);
+    assert_eq!(seats, [0, 1, 3, 4, 5, 6]);
+    assert_eq!(seated(&in_sites(&[0, 0, 0, 1, 2]), &[0, 1, 2, 3, 4], &[]), [0, 3, 4]);
+    assert_eq!(seated(&in_sites(&[0, 0, 0, 1, 1]), &[0, 1, 2, 3, 4], &[]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn the_third_voter_keeps_its_seat_until_its_heir_is_ready() {
+    let mut founders = members(4, 3);
+    founders[2].retiring = true;
+    founders[3].roles = Roles { gateway: true, ..Roles::default() };
+    assert_eq!(seated(&founders, &[0, 1, 2], &[3]), [0, 1, 2]);
+    assert_eq!(seated(&founders, &[0, 1, 2], &[]), [0, 1, 3]);
+}

@@ -119,14 +119,21 @@ impl Node {
                 Some(clause) => Command::CommitWith { commit: commit.clone(), checked, clause },
             };
             let (at, mut answers) = self.submit(vec![command]).await?;
-            let refusal = match answers.remove(0)? {
-                Done::Commit(outcome) => return Ok(outcome),
-                Done::CheckAgain => None,
+            let refusal = match answers.remove(0) {
+                Ok(Done::Commit(outcome)) => return Ok(outcome),
+                Ok(Done::CheckAgain) => None,
                 // An earlier try at this very batch may be what has moved the offset.
-                Done::WrongOffset { from, actual } => {
+                Ok(Done::WrongOffset { from, actual }) => {
                     Some(wrong_offset(&commit.batch.producer, from, actual))
                 }
-                other => return Err(unexpected(other)),
+                Ok(other) => return Err(unexpected(other)),
+                // It may also have been saved before its table was dropped.
+                Err(refusal) => {
+                    self.reached(at).await;
+                    let saved = self.find(commit.shard.table, &commit.batch).await?;
+                    let ours = saved.filter(|(_, saved)| saved.attempt == commit.attempt);
+                    return ours.map(|(_, saved)| Outcome::Saved(saved.snapshot)).ok_or(refusal);
+                }
             };
             self.reached(at).await;
             // The record may be sealed and not yet swept, and would then be found again.

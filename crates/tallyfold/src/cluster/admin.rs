@@ -17,6 +17,8 @@ use crate::http::Identity;
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long the cluster may be out of reach before a command gives up.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How often a retirement says what it waits for.
+const TELL_EVERY: Duration = Duration::from_secs(10);
 
 /// Asks `/healthz` or `/readyz`.
 pub async fn identity(client: &Client, path: &str) -> Result<Identity> {
@@ -53,11 +55,19 @@ pub async fn found(nodes: &[Client]) -> Result<bool> {
 pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
     ensure!(!gateways.is_empty(), "{id} is the only gateway");
     let path = format!("/v1/nodes/{id}/retire");
+    let mut last_told = Instant::now();
     loop {
         let reply = persist(gateways, async |gateway| gateway.post(&path, &()).await).await?;
-        if serde_json::from_slice::<Value>(&reply)?["member"] == false {
+        let reply: Value = serde_json::from_slice(&reply)?;
+        if reply["member"] == false {
             println!("{id} has left the cluster");
             return Ok(());
+        }
+        if let Some(awaited) = reply["waiting_for"].as_str()
+            && last_told.elapsed() >= TELL_EVERY
+        {
+            eprintln!("{id} is waiting for {awaited}");
+            last_told = Instant::now();
         }
         sleep(PAUSE).await;
     }

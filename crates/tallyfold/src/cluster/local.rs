@@ -26,7 +26,7 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
     let lock = plan::lock(dir)?;
     let mut plan = Plan::extended(dir, shape)?;
     let everyone = 0..plan.nodes.len();
-    let started = start_missing(&mut plan, everyone).await?;
+    let mut started = start_missing(&mut plan, everyone).await?;
     if !plan.founded
         && let Err(error) = found(&mut plan).await
     {
@@ -35,7 +35,13 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
     }
     // Other commands may be what the cluster is waiting for.
     drop(lock);
-    await_all(&started, "/readyz").await?;
+    while let Err(error) = await_all(&started, "/readyz").await {
+        // `retire --url` does not know of this folder, so the node is still in the plan.
+        let retired = started.iter().position(|node| process::was_retired(node.folder()));
+        let retired = started.swap_remove(retired.ok_or(error)?);
+        eprintln!("note: {} has been retired, and is left out from now on", retired.id);
+        plan = forget(dir, &retired).await?;
+    }
     Ok(plan)
 }
 
@@ -129,12 +135,17 @@ pub async fn retire(dir: &Path, id: NodeId) -> Result<()> {
     let leaver = &plan.nodes[plan.position(id)?];
     let others = plan.with_role(Role::Gateway).filter(|gateway| gateway.id != leaver.id);
     admin::retire(&others.map(Planned::client).collect::<Vec<_>>(), id).await?;
+    forget(dir, leaver).await.map(drop)
+}
 
+/// Stops a node that has retired, and takes it out of the plan.
+async fn forget(dir: &Path, leaver: &Planned) -> Result<Plan> {
     let _lock = plan::lock(dir)?;
     process::stop(leaver.folder()).await?;
     let mut plan = Plan::load(dir)?;
     plan.nodes.retain(|node| node.id != leaver.id);
-    plan.save()
+    plan.save()?;
+    Ok(plan)
 }
 
 pub async fn status(dir: &Path) -> Result<()> {

@@ -221,7 +221,9 @@ impl Plan {
 
     /// What a node's `node.toml` should say.
     pub fn settings_of(&self, node: &Planned) -> Result<toml::Table> {
-        let seeds: Vec<_> = self.with_role(Role::Ledger).map(|voter| &voter.advertise).collect();
+        // A gateway inherits the seat of a voter that retires.
+        let keepers = self.nodes.iter().filter(|node| node.roles != [Role::Worker]);
+        let seeds: Vec<_> = keepers.map(|keeper| &keeper.advertise).collect();
         let mut settings = toml::Table::try_from(node)?;
         settings.retain(|name, _| name != "pid");
         settings.insert("cluster".into(), self.name.as_str().into());

@@ -76,3 +76,8 @@ pub fn last_words(folder: &Path) -> String {
     let line = log.lines().rfind(|line| !line.trim().is_empty()).unwrap_or("it said nothing");
     format!("{} (see {})", line.trim_start_matches("error: "), path.display())
 }
+
+/// Whether a node has stopped because its cluster has retired it.
+pub fn was_retired(folder: &Path) -> bool {
+    running(folder).is_none() && last_words(folder).contains("has been retired")
+}

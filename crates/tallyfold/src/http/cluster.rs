@@ -64,6 +64,8 @@ pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>
 
 pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {
     let retiring = app.node.front()?.retire(id.parse()?);
-    let is_member = within(TIMEOUT, Error::NO_LEDGER, retiring).await?;
-    Ok(Json(json!({"id": id, "member": is_member})))
+    Ok(Json(match within(TIMEOUT, Error::NO_LEDGER, retiring).await? {
+        Some(awaited) => json!({"id": id, "member": true, "waiting_for": awaited}),
+        None => json!({"id": id, "member": false}),
+    }))
 }

@@ -143,3 +143,26 @@ fn the_demo_leaves_no_process_behind_however_it_ends() {
         }
     }
 }
+
+#[tokio::test]
+async fn only_a_member_that_the_cluster_can_spare_is_retired() {
+    let cluster = Cluster::start(4);
+    let url = cluster.node(0).http.to_string();
+    let retire = |node| cluster.run(&["cluster", "retire", "--url", &url, "--node", node], b"");
+    let refusal = |node| text(&retire(node).stderr);
+    assert!(refusal("n33").contains("n33 is not a member"));
+    assert!(refusal("n2").contains("that the ledger needs"));
+    assert!(retire("n3").status.success() && retire("n3").status.success());
+    assert!(refusal("n2").contains("that a partition needs"));
+
+    cluster.local.command(&["down"]).unwrap();
+    cluster.local.command(&["up"]).unwrap();
+    assert_eq!(cluster.local.nodes().unwrap().len(), 3);
+}
+
+#[test]
+fn gateways_are_seeds_since_they_may_inherit_all_the_seats() {
+    let cluster = Cluster::with_options(4, vec!["--gateways=4".into()]);
+    let settings = std::fs::read_to_string(cluster.node(0).data_dir.with_file_name("node.toml"));
+    assert!(settings.unwrap().contains(&cluster.node(3).peer.to_string()));
+}

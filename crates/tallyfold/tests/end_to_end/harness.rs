@@ -45,7 +45,7 @@ impl Cluster {
         Self::with_options(nodes, vec!["--secure".into()])
     }
 
-    fn with_options(nodes: usize, mut options: Vec<String>) -> Self {
+    pub fn with_options(nodes: usize, mut options: Vec<String>) -> Self {
         let folder = TempDir::new().unwrap();
         let tether_path = folder.path().join("tether");
         let tether = File::create(&tether_path).unwrap();

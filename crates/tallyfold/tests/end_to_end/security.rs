@@ -84,11 +84,13 @@ async fn each_route_wants_its_right() {
         }
         assert_eq!(status(client.get("/v1/tokens").await), administers);
         let new = json!({"name": "new", "rights": ["admin"]});
-        for path in ["/v1/tokens", "/v1/tokens/new/revoke", "/v1/nodes/n9/retire"] {
+        for path in ["/v1/tokens", "/v1/tokens/new/revoke"] {
             assert_eq!(status(client.post(path, &new).await), administers, "{path}");
         }
-        let init = status(client.post("/v1/cluster/init", &json!([])).await);
-        assert_eq!(init, if administers == 200 { 400 } else { administers });
+        for path in ["/v1/cluster/init", "/v1/nodes/n9/retire"] {
+            let refused = status(client.post(path, &json!([])).await);
+            assert_eq!(refused, if administers == 200 { 400 } else { administers }, "{path}");
+        }
         assert_eq!(status(client.get("/readyz").await), 200);
     }
 

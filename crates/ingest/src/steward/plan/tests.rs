@@ -12,8 +12,7 @@ struct World {
 impl World {
     /// Node `i` stands in site `i mod sites`.
     fn settled(nodes: u32, sites: u32) -> Self {
-        let facts = Facts { standings: BTreeMap::new(), whole: BTreeSet::new() };
-        let mut world = Self { layout: Layout::default(), facts, sites };
+        let mut world = Self { layout: Layout::default(), facts: Facts::default(), sites };
         (0..nodes).for_each(|node| world.join(node));
         world.settle();
         world

@@ -1,0 +1,56 @@
+//! Attempts that must not be committed any more, and the garbage that they leave.
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use tallyfold_host::MemoryMachine;
+use tallyfold_ingest::StagedBatch;
+use tallyfold_ledger::{ErasureStep, Outcome};
+
+use crate::cluster::*;
+
+async fn stage(cluster: &Cluster) -> StagedBatch {
+    let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
+    let values = Arc::new(Int64Array::from(vec![7]));
+    let rows = RecordBatch::try_new(table.spec.arrow_schema(), vec![values]).unwrap();
+    cluster.intake(0).stage(&table, rows).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_not_committed_on_the_word_of_disks_that_have_been_replaced() {
+    let mut cluster = Cluster::of(3).await;
+    let staged = stage(&cluster).await;
+    for id in 3..6 {
+        cluster.kill(id);
+        cluster.start(id, MemoryMachine::new(u64::from(id) + 10)).await;
+        cluster.heal().await;
+    }
+    assert_eq!(cluster.ledger(0).commit(staged.commit.clone()).await, Ok(Outcome::Stale));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_was_taken_for_dead_stages_under_a_new_writer() {
+    let cluster = Cluster::of(3).await;
+    let ledger = cluster.ledger(0);
+    ledger.fence_writer(stage(&cluster).await.commit.attempt.writer).await.unwrap();
+    ledger.newest().await.unwrap();
+    let staged = stage(&cluster).await;
+    assert!(!ledger.fences().covers(staged.commit.attempt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_does_not_wait_for_leases_to_run_out() {
+    let cluster = Cluster::of(3).await;
+    for worker in [3, 4] {
+        cluster.save_csv(worker, 0, "v\n0").await.unwrap();
+    }
+    assert!(cluster.total(uncommitted) > 0);
+    let removed = cluster.intake(0).retract("t", &batch(0)).await.unwrap();
+    let removals = cluster.ledger(0).removals(cluster.ledger(0).catalog().table("t").unwrap().id);
+    for step in [ErasureStep::Schedule(0), ErasureStep::Begin(removed)] {
+        removals.erase(step).await.unwrap();
+    }
+    seconds(5).await;
+    assert_eq!(cluster.total(uncommitted), 0);
+    assert!(!cluster.save_csv(4, 1, "v\n1").await.unwrap().duplicate);
+}

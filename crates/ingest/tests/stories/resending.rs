@@ -1,0 +1,73 @@
+//! Requests that take effect, and whose answers are lost.
+
+use futures::future::join;
+use tallyfold_ledger::{Advance, AlterTable, Ledger, Step};
+use tallyfold_model::{Code, Column, NodeId};
+
+use crate::cluster::*;
+
+/// Runs a request of a gateway that does not hear from the other voters until `meanwhile` has run.
+async fn unanswered<T>(
+    cluster: &Cluster,
+    request: impl AsyncFnOnce(u32) -> T,
+    meanwhile: impl AsyncFnOnce(&Ledger),
+) -> T {
+    let leader = cluster.ledger(0).leader().unwrap().0;
+    let sender = (leader + 1) % 3;
+    (0..3).for_each(|voter| cluster.wires.cut_one_way(NodeId(voter), NodeId(sender)));
+    cluster.wires.cut_one_way(NodeId(sender), NodeId((leader + 2) % 3));
+    let others = async {
+        seconds(2).await;
+        meanwhile(cluster.ledger(leader)).await;
+        cluster.wires.heal();
+    };
+    join(request(sender), others).await.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_saved_is_not_saved_again_in_a_table_that_has_taken_the_name() {
+    let cluster = Cluster::of(3).await;
+    let request = async |sender| cluster.save_csv(sender, 0, "v\n0").await;
+    let meanwhile = async |ledger: &Ledger| {
+        let table = ledger.catalog().table("t").unwrap().id;
+        assert!(ledger.find(table, &batch(0)).await.unwrap().is_some());
+        replace_table(ledger, table_of("v")).await;
+    };
+    let reply = unanswered(&cluster, request, meanwhile).await;
+    assert_eq!(reply.unwrap_err().code, Code::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offset_that_was_moved_is_not_said_to_be_a_rival_s() {
+    let cluster = Cluster::of(3).await;
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let advance = |from, to| Advance { table, producer: "p".into(), from, to };
+    let request = async |sender| cluster.ledger(sender).advance(advance(0, 100)).await;
+    let meanwhile = async |ledger: &Ledger| _ = ledger.advance(advance(100, 150)).await.unwrap();
+    let reply = unanswered(&cluster, request, meanwhile).await;
+    assert_eq!(reply.unwrap_err().code, Code::Unavailable);
+
+    seconds(10).await;
+    assert_eq!(cluster.ledger(0).advance(advance(0, 100)).await.unwrap_err().code, Code::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_is_not_too_large_for_the_columns_that_were_added_since() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.config.unpacked_bytes = 100_000;
+    let machine = cluster.kill(3);
+    cluster.start(3, machine).await;
+    cluster.heal().await;
+    let csv = format!("v\n{}", "1\n".repeat(10_000));
+    cluster.save_csv(3, 0, &csv).await.unwrap();
+
+    let mut spec = table_of("v");
+    spec.columns.push(Column { name: "w".into(), nullable: true, ..spec.columns[0].clone() });
+    let id = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new() };
+    cluster.ledger(0).transact(Step::AlterTable(alter).into()).await.unwrap();
+    seconds(1).await;
+    assert!(cluster.save_csv(3, 0, &csv).await.unwrap().duplicate);
+    assert_eq!(cluster.save_csv(3, 0, &csv.repeat(2)).await.unwrap_err().code, Code::Conflict);
+    assert_eq!(cluster.save_csv(3, 1, &csv).await.unwrap_err().code, Code::TooLarge);
+}
