@@ -59,7 +59,8 @@ async fn the_scrubber_finds_rot_that_no_query_has_met() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..30).await;
     seconds(5).await;
-    (0..20).for_each(|_| drop(cluster.machine(3).flip_bit("")));
+    // More than parity can mend, whichever files are hit.
+    (0..200).for_each(|_| drop(cluster.machine(3).flip_bit("")));
     seconds(65).await;
     assert!(cluster.sent_bytes(Purpose::Repair) > 0);
 
