@@ -198,15 +198,19 @@ impl Query {
     }
 
     /// A number that two stages share only if they make the same of the same fragments' results.
-    pub(crate) fn digest_of_steps(&self) -> u128 {
+    /// A stage has none if it also reads rows in memory, since a plan's hash leaves those out.
+    pub(crate) fn digest_of_steps(&self) -> Option<u128> {
         let mut hasher = Xxh3Default::new();
         // The hash leaves out the types of NULLs, and the text leaves out subqueries.
         self.plan.hash(&mut hasher);
-        let _ = self.plan.apply_with_subqueries(|step| {
+        let visited = self.plan.apply_with_subqueries(|step| {
             hasher.update(format!("{:?}", step.expressions()).as_bytes());
-            Ok(TreeNodeRecursion::Continue)
+            Ok(match step {
+                LogicalPlan::TableScan(_) if !session::is_slot(step) => TreeNodeRecursion::Stop,
+                _ => TreeNodeRecursion::Continue,
+            })
         });
-        hasher.digest128()
+        matches!(visited, Ok(TreeNodeRecursion::Continue)).then(|| hasher.digest128())
     }
 
     /// Puts the filter of another query's only fragment wherever a template has this placeholder.

@@ -112,8 +112,9 @@ pub(super) enum Supplied {
 pub struct SideOutline {
     /// How many of its columns are keys.
     pub keys: usize,
-    /// Two stages with equal fragments and an equal digest have the same rows.
-    pub digest_of_steps: u128,
+    /// Two stages with equal fragments and an equal digest have the same rows. Of one without a
+    /// digest, nothing is known.
+    pub digest_of_steps: Option<u128>,
 }
 
 /// The next rows of a fragment's result.

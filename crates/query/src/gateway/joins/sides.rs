@@ -86,12 +86,17 @@ pub async fn small_side(
     let table_of = |fragment: &Fragment| &run.catalog.tables[&fragment.table];
     let footprints =
         Vec::from_iter(query.fragments.iter().map(|it| Footprint::of(table_of(it), it)));
-    let encoded =
-        query.fragments.iter().map(|it| it.encode(table_of(it))).collect::<Result<Vec<Bytes>>>()?;
-    let fragments = postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
     let left_out = run.left_out.clone();
-    let entry =
-        gateway.sides.entry((outline.digest_of_steps, xxh3_128(&fragments), left_out.clone()));
+    let entry = match outline.digest_of_steps.filter(|_| run.may_cache) {
+        Some(steps) => {
+            let encoded = query.fragments.iter().map(|it| it.encode(table_of(it)));
+            let encoded = encoded.collect::<Result<Vec<Bytes>>>()?;
+            let fragments = postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
+            gateway.sides.entry((steps, xxh3_128(&fragments), left_out.clone()))
+        }
+        // No other query finds this one.
+        None => Arc::default(),
+    };
 
     // The query that is reading it may be willing to wait for a partition, and this one may not.
     let patience =
