@@ -212,7 +212,9 @@ impl ShardReader {
             })
         };
         let folder = self.folder.clone();
-        let schema = schema.clone();
+        // A deletion may test a column that was added after the caller had taken its schema.
+        let is_wider = |newest: &&SchemaRef| newest.fields().len() > schema.fields().len();
+        let schema = selection.removed.schema.as_ref().filter(is_wider).unwrap_or(schema).clone();
         Morsels::new(Request { folder, selection, schema, columns, conditions }, selected)
     }
 }

@@ -1,13 +1,13 @@
 //! A compiled `SELECT expressions WHERE conjuncts`, for one batch at a time.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, slice, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
     compute::filter_record_batch,
     datatypes::{DataType, Schema, SchemaRef},
 };
-use datafusion::logical_expr::{Expr, utils::conjunction};
+use datafusion::logical_expr::Expr;
 use tallyfold_codec::{Reader, Tile, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, Program};
@@ -21,7 +21,8 @@ pub struct Selection {
     pub reads: Vec<usize>,
     /// The types of the columns that it computes.
     pub types: Vec<DataType>,
-    filter: Option<Program>,
+    /// As in a scan, each is tried only on the rows that have passed those before it.
+    conjuncts: Vec<Program>,
     outputs: Program,
     /// What it is given, though with NULL allowed everywhere.
     schema: SchemaRef,
@@ -44,23 +45,22 @@ impl Selection {
         let reads = columns.map(|column| input.index_of(&column.name).or_model());
         let reads: Vec<usize> = reads.collect::<Result<BTreeSet<_>>>()?.into_iter().collect();
         let schema: SchemaRef = Arc::new(input.project(&reads).or_model()?);
-        let filter = conjunction(conjuncts.to_vec());
-        let filter = filter.map(|filter| planner.compile(&[filter], &schema)).transpose()?;
+        let conjuncts = conjuncts.iter().map(|it| planner.compile(slice::from_ref(it), &schema));
+        let conjuncts = conjuncts.collect::<Result<_>>()?;
         let outputs = planner.compile(outputs, &schema)?;
         let types = outputs.types.clone();
         let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        Ok(Self { reads, types, filter, outputs, schema })
+        Ok(Self { reads, types, conjuncts, outputs, schema })
     }
 
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {
-        let passed = match &self.filter {
-            Some(filter) => {
-                &filter_record_batch(batch, filter.evaluate(batch)?[0].as_boolean()).or_model()?
-            }
-            None => batch,
-        };
-        Ok(Selected { columns: self.outputs.evaluate(passed)?, rows: passed.num_rows() })
+        let mut passed = batch.clone();
+        for conjunct in &self.conjuncts {
+            let truths = conjunct.evaluate(&passed)?.remove(0);
+            passed = filter_record_batch(&passed, truths.as_boolean()).or_model()?;
+        }
+        Ok(Selected { columns: self.outputs.evaluate(&passed)?, rows: passed.num_rows() })
     }
 
     /// As [`Program::evaluate_coded`], for a selection without a filter.

@@ -250,7 +250,8 @@ impl<'a> Execution<'a, '_, '_> {
                 let sheet = self.read(definition, Method::Deltas, &[], *is_own).await?.sheet;
                 let projection = projection.clone();
                 let rows = self.run.gateway.tree.host.compute(move || projection.apply(&sheet));
-                vec![rows.await?.ok_or(Stop::GaveUp)?]
+                // An error may lie in a group that the query does not ask about.
+                vec![rows.await.ok().flatten().ok_or(Stop::GaveUp)?]
             }
             Step::Union(parts) => {
                 let mut rows = Vec::new();

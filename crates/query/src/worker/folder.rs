@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use tallyfold_codec::{Condition, Expression, Tile};
-use tallyfold_model::{ColumnType, Result, Span, Table, TableSpec, TimeSpan};
+use tallyfold_model::{ColumnType, Result, Span, TableSpec, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
@@ -17,7 +17,6 @@ use crate::{
     error::OrModelError,
     fold::{Argument, Cells, Numbering, TileFold},
     plan::{GroupPlan, Plan},
-    region::Region,
 };
 
 /// A group with more rows than this is never smaller as rows: for each state of a fixed size, and for
@@ -136,10 +135,15 @@ pub fn is_same(one: &Option<Arc<KeyDictionary>>, other: &Option<Arc<KeyDictionar
 }
 
 /// The rows of some batches that pass a plan's filter, with the columns that it reads: all of them, or
-/// only those whose time lies in `edge`.
-pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, edge: Option<TimeSpan>) -> Morsels {
-    let (Region { times, keys }, Table { spec, .. }) = (plan.region.clone(), &*plan.table);
-    let times = edge.or(times);
+/// only those whose time also lies in `part`.
+pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, part: Option<TimeSpan>) -> Morsels {
+    let times = plan.region.times.into_iter().chain(part).reduce(TimeSpan::intersection);
+    rows_during(plan, reader, span, times)
+}
+
+/// The rows that would pass it if these times took the place of its window.
+pub fn rows_during(plan: &Plan, reader: &ShardReader, span: Span, times: Option<TimeSpan>) -> Morsels {
+    let (keys, spec) = (plan.region.keys.clone(), &plan.table.spec);
     let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
     let window = spec.time_column.zip(times).map(|(column, times)| within(spec, column, times));
     let conditions = window.into_iter().chain(plan.conditions.iter().cloned()).collect();

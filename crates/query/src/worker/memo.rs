@@ -10,7 +10,7 @@ use tallyfold_model::{Error, Floor, Result, Snapshot, Span, TimeSpan};
 
 use super::{
     export::{Export, Sketches},
-    folder::{Folder, rows_for},
+    folder::{Folder, rows_during},
     margin::Margin,
     piece::Folding,
     rollup::Gap,
@@ -144,12 +144,13 @@ impl Folding<'_> {
             return Ok(memo);
         }
         self.load_margins(&mut memo, export, extensions).await?;
-        let all_batches = Gap::of(Span::through(memo.through));
+        let all_batches = Span::through(memo.through);
         let mut begun = Vec::new();
         for extension in extensions {
             let mut cells = export.folder.empty()?;
             for &times in extension.iter().filter(|&&times| memo.margin(times).is_none()) {
-                cells = self.scan(export, cells, Gap { times: Some(times), ..all_batches }).await?;
+                let rows = rows_during(&self.plan, &self.reader, all_batches, Some(times));
+                cells = self.fold_rows(export, cells, (all_batches, rows), Ok).await?;
             }
             begun.push((cells, extension.clone()));
         }
@@ -190,7 +191,7 @@ impl Folding<'_> {
         for mut margin in std::mem::take(&mut memo.margins) {
             let span = Span { after: margin.through, through: memo.through };
             if !span.is_empty() && !margin.has_overflowed() {
-                let rows = rows_for(&self.plan, &self.reader, span, Some(margin.times));
+                let rows = rows_during(&self.plan, &self.reader, span, Some(margin.times));
                 let scanned;
                 (margin, scanned) = self.worker.scanner.fold(span, margin, rows, Ok).await?;
                 self.rows_scanned += scanned;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_sql::SmallSide;
-use tallyfold_store::ShardReader;
+use tallyfold_store::{Morsels, ShardReader};
 
 use super::{
     Worker,
@@ -212,7 +212,7 @@ impl Folding<'_> {
     pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
         let through = self.piece.span.through;
         let taken = self.summaries.take(&self.plan, &export.folder, &self.reader);
-        let (mut cells, gaps) = match taken.await? {
+        let (mut cells, gaps) = match taken.await {
             Some(Taken { cells, gaps }) => (cells, gaps),
             None => (
                 export.folder.empty()?,
@@ -247,13 +247,23 @@ impl Folding<'_> {
         Gap { span, times, is_long }: Gap,
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let rows = rows_for(&self.plan, &self.reader, span, times);
+        let scheduled_as = if is_long { Span::through(span.through) } else { span };
+        self.fold_rows(export, cells, (scheduled_as, rows), finish).await
+    }
+
+    pub(super) async fn fold_rows<T: Send + 'static>(
+        &mut self,
+        export: &Arc<Export>,
+        cells: Cells,
+        (scheduled_as, rows): (Span, Morsels),
+        finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let plan = &export.folder.plan;
         let is_first = self.piece.span.after == Snapshot::EMPTY;
         let sends_every_group = is_first && plan.sieve.is_none() && plan.rounds.is_none();
         let room = Some(self.room.clone());
         let fold = GroupsFold { export: export.clone(), cells, room, sends_every_group };
-        let rows = rows_for(&self.plan, &self.reader, span, times);
-        let scheduled_as = if is_long { Span::through(span.through) } else { span };
         let (finished, rows) =
             self.worker.scanner.fold(scheduled_as, fold, rows, |it| finish(it.cells)).await?;
         self.rows_scanned += rows;

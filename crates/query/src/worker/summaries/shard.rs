@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 use super::{Context, Unsaved};
 use crate::{
     checkpoint::{Checkpoint, Draft},
+    error::contained,
     plan::Plan,
     worker::{
         dictionary::{Dictionaries, Lineage, StoredKeys},
@@ -59,14 +60,16 @@ impl ShardSummaries {
         self.checkpoint.is_removed()
     }
 
-    /// The best that a rollup can give towards a query of what a reader has.
+    /// The best that a rollup can give towards a query of what a reader has. If that fails the query
+    /// reads the rows, and meets the error there if it is its own.
     pub async fn take(
         &self,
         plan: &Arc<Plan>,
         folder: &Folder,
         reader: &ShardReader,
-    ) -> Result<Option<Taken>> {
-        rollup::take(&self.context, self.rollups(), (plan, folder), reader).await
+    ) -> Option<Taken> {
+        let taking = rollup::take(&self.context, self.rollups(), (plan, folder), reader);
+        contained(taking).await.flatten().ok()?
     }
 
     pub(super) fn rollups(&self) -> Vec<Arc<Rollup>> {
