@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tallyfold_codec::{Tile, Writer};
 use tallyfold_model::{Code, Error, Result, Shard, Span};
 use tallyfold_sql::batch_bytes;
+use tallyfold_store::ShardReader;
 use tokio::time::Instant;
 
 use super::{
@@ -90,9 +91,13 @@ impl Worker {
             let message = format!("{} keeps too many large results", self.net.me());
             return Err(Error::new(Code::Overloaded, message));
         }
-        let plan = self.plan(&request.task).await?;
+        // The reader comes first, since the catalog is new enough only once the shard has caught up.
+        let OpenRows { task, piece, .. } = &request;
+        let shard = Shard { table: task.table, partition: piece.partition };
+        let reader = self.reader(shard, piece.span.through, piece.batches).await?;
+        let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
-        let (mut rows, rows_scanned) = self.sort_input(&plan, stream, &request).await?;
+        let (mut rows, rows_scanned) = self.sort_input(&plan, stream, reader, &request).await?;
         let mut format = stream.input();
         if stream.has_windows() && request.share == Share::Private {
             let scanner = self.scanner.clone();
@@ -126,10 +131,10 @@ impl Worker {
         &self,
         plan: &Arc<Plan>,
         stream: &StreamPlan,
+        reader: ShardReader,
         OpenRows { task, piece, span, share, .. }: &OpenRows,
     ) -> Result<(SortedRows, u64)> {
         let shard = Shard { table: task.table, partition: piece.partition };
-        let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
             return Err(Error::corrupt("a stream began before its census had ended"));
         }

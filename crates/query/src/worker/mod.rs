@@ -29,7 +29,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::try_join};
 use tallyfold_host::{Admitted, Backlog, Host, aside};
 use tallyfold_ledger::Follower;
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Shard, Snapshot, Table, TableId};
 use tallyfold_net::Net;
 use tallyfold_sql::{Fragment, Planner, Weight};
 use tallyfold_store::{ShardReader, Store};
@@ -203,22 +203,24 @@ impl Worker {
     }
 
     async fn summaries(&self, shard: Shard, reader: &ShardReader) -> Result<Arc<ShardSummaries>> {
-        let table = self.table(shard.table)?;
-        Ok(self.summaries.of(shard, reader, &self.follower.catalog(), &table).await)
+        let catalog = self.follower.catalog();
+        let table = self.table_in(&catalog, shard.table)?;
+        Ok(self.summaries.of(shard, reader, &catalog, &table).await)
     }
 
     /// The asker's catalog may be newer than ours, so an unknown table is no fault of the question.
-    fn table(&self, id: TableId) -> Result<Arc<Table>> {
-        let table = self.follower.catalog().tables.get(&id).cloned();
-        table.ok_or_else(|| {
+    fn table_in(&self, catalog: &Catalog, id: TableId) -> Result<Arc<Table>> {
+        catalog.tables.get(&id).cloned().ok_or_else(|| {
             Error::unavailable(format!("{} does not know table {id}", self.net.me()))
         })
     }
 
     async fn plan(&self, task: &Task) -> Result<Arc<Plan>> {
-        let table = self.table(task.table)?;
+        // Positions become names and names become positions again, which must be by one catalog.
+        let catalog = self.follower.catalog();
+        let table = self.table_in(&catalog, task.table)?;
         let compile = async |encoded: &[u8]| {
-            let decoding = async { self.planner.decode(encoded, &self.follower.catalog()) };
+            let decoding = async { self.planner.decode(encoded, &catalog) };
             let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
             if fragment.table != task.table {
                 return Err(Error::corrupt("a task and its fragment name different tables"));
@@ -324,7 +326,7 @@ impl Worker {
         if span.through < reader.erasing_since() {
             return Err(Error::unavailable(format!("the keys of {shard} have been erased since")));
         }
-        let table = self.table(shard.table)?;
+        let table = self.table_in(&self.follower.catalog(), shard.table)?;
         let summaries = self.summaries(shard, &reader).await?;
         let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
             return Ok(None);
