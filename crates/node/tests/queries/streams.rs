@@ -19,6 +19,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_replica_that_fails_in_the_middle_costs_no_row", || a_death().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
+    ("a_gateway_whose_ledger_fails_drops_no_row", || ledger_fails().boxed_local()),
     ("one_that_is_dark_from_the_start_is_left_out", || dark_at_first().boxed_local()),
     ("a_slow_or_absent_client_holds_the_workers_back", || abandoned().boxed_local()),
     ("only_strays_move_for_a_window", || only_strays().boxed_local()),
@@ -162,6 +163,19 @@ async fn darkness() -> Result<()> {
         }
     }
     Ok(())
+}
+
+async fn ledger_fails() -> Result<()> {
+    let cluster = filled("packed").await?;
+    let begun = begun(&cluster, question(ROWS)).await?;
+    cluster.machines[0].fail_syncs(true);
+    cluster.put_at(1, Question::new("CREATE TABLE other (k INT)")).await?;
+    sleep(Duration::from_secs(2)).await;
+    let heal = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.machines[0].fail_syncs(false);
+    };
+    tokio::join!(check(ROWS, begun), heal).0.map(drop)
 }
 
 async fn dark_at_first() -> Result<()> {

@@ -49,20 +49,22 @@ pub struct Source {
     terms: Arc<Terms>,
     piece: Piece,
     share: Share,
-    /// `None` once all rows have arrived.
-    range: Option<SnapshotRange>,
+    range: SnapshotRange,
     cursor: Option<RemoteCursor>,
     first_page: Option<RecordBatch>,
     /// For a page with a huge row, until the next is fetched.
     grant: Grant,
 }
 
+#[derive(Clone, Copy)]
 struct SnapshotRange {
     span: Span,
     /// About how many of the table's rows it was cut to hold.
     table_rows: u64,
     received_rows: u64,
     received_bytes: usize,
+    /// Whether its last page has arrived.
+    is_received: bool,
 }
 
 struct RemoteCursor {
@@ -72,18 +74,16 @@ struct RemoteCursor {
 
 impl Source {
     pub fn new(terms: &Arc<Terms>, piece: &Piece, share: Share) -> Result<Self> {
-        let mut source = Self {
+        let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
+        Ok(Self {
             terms: terms.clone(),
             piece: piece.clone(),
             share,
-            range: None,
+            range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
             cursor: None,
             first_page: None,
             grant: terms.gateway.tree.memory.grant(),
-        };
-        let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
-        source.range = Some(source.range_after(Snapshot::EMPTY, table_rows as u64)?);
-        Ok(source)
+        })
     }
 
     pub fn partition(&self) -> PartitionId {
@@ -171,7 +171,14 @@ impl Source {
 
     /// One attempt at the next page, which may be empty. After a failure it may be called again.
     async fn fetch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(SnapshotRange { span, received_rows, .. }) = self.range else { return Ok(None) };
+        if self.range.is_received {
+            // The rows end here only if the ranges have covered the piece.
+            if self.range.span.through >= self.piece.span.through {
+                return Ok(None);
+            }
+            self.range = self.next_range()?;
+        }
+        let SnapshotRange { span, received_rows, .. } = self.range;
         let RowPage { rows, is_last, .. } = match self.read_cursor(received_rows).await? {
             Some(page) => page,
             None => self.open_cursor(span, received_rows).await?,
@@ -184,14 +191,13 @@ impl Source {
         let bytes = batch_bytes(&rows);
         self.grant.resize(ROW_COPIES * bytes.saturating_sub(2 * PAGE_BYTES))?;
 
-        let mut range = self.range.take().expect("it had one above");
-        range.received_rows += rows.num_rows() as u64;
-        range.received_bytes += bytes;
+        self.range.received_rows += rows.num_rows() as u64;
+        self.range.received_bytes += bytes;
+        self.range.is_received = is_last;
         if is_last {
             // The worker has dropped the cursor, and need not be told to.
             self.cursor.take().inspect(|cursor| cursor.lease.holders.lock().clear());
         }
-        self.range = if is_last { self.range_following(&range)? } else { Some(range) };
         Ok(Some(rows))
     }
 
@@ -236,22 +242,24 @@ impl Source {
     }
 
     /// The next range is cut to give about a slice of rows, if it is like the last.
-    fn range_following(&self, last: &SnapshotRange) -> Result<Option<SnapshotRange>> {
-        if last.span.through >= self.piece.span.through {
-            return Ok(None);
-        }
-        let wanted_bytes = self.terms.gateway.tree.config.slice_bytes as f64;
+    fn next_range(&self) -> Result<SnapshotRange> {
+        let Self { terms, piece, range: last, .. } = self;
+        let wanted_bytes = terms.gateway.tree.config.slice_bytes as f64;
         let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
-        self.range_after(last.span.through, (last.table_rows as f64 * growth) as u64).map(Some)
+        let table_rows = (last.table_rows as f64 * growth) as u64;
+        SnapshotRange::after(last.span.through, table_rows, terms, piece)
     }
+}
 
-    fn range_after(&self, after: Snapshot, table_rows: u64) -> Result<SnapshotRange> {
-        let Terms { gateway, stream, .. } = &*self.terms;
+impl SnapshotRange {
+    fn after(after: Snapshot, table_rows: u64, terms: &Terms, piece: &Piece) -> Result<Self> {
+        let Terms { gateway, stream, task, .. } = terms;
         let table_rows = table_rows.max(1);
-        let mut span = Span { after, through: self.piece.span.through };
+        let mut span = Span { after, through: piece.span.through };
         if !stream.is_ordered && !stream.has_windows() {
-            span.through = gateway.ledger.end_of_first_rows(self.shard(), span, table_rows)?;
+            let shard = Shard { table: task.table, partition: piece.partition };
+            span.through = gateway.ledger.end_of_first_rows(shard, span, table_rows)?;
         }
-        Ok(SnapshotRange { span, table_rows, received_rows: 0, received_bytes: 0 })
+        Ok(Self { span, table_rows, received_rows: 0, received_bytes: 0, is_received: false })
     }
 }
