@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -181,9 +180,10 @@ impl ColumnKeys {
             removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {
             // All slots are filled again if some have keys of batches that this reader lacks.
-            let retention =
-                table.spec.retention.filter(|_| !has_untimed_rows && through <= reader.through());
-            let (slots, times) = slots_of(times, retention, reader.floor());
+            let (slots, times) = match !has_untimed_rows && through <= reader.through() {
+                true => slots_of(times, reader.floor()),
+                false => (Floor::NONE..=Floor(i64::MAX), None),
+            };
             let through = through.min(reader.through());
             let step = Step { span: Span::through(through), is_last: true };
             let (remaining, rows) = self.scan(table, &reader, step, times).await?;
@@ -257,18 +257,15 @@ impl ColumnKeys {
 }
 
 /// The slots that rows of some times may be in, and the times of all the rows in those slots.
-fn slots_of(
-    times: TimeSpan,
-    retention: Option<Duration>,
-    floor: Floor,
-) -> (RangeInclusive<Floor>, Option<TimeSpan>) {
-    let Some(retention) = retention else { return (Floor::NONE..=Floor(i64::MAX), None) };
-    let slot = |time| Floor::under(time, retention).max(floor);
-    let slots = slot(times.first)..=slot(times.last);
-    // The lowest slot also has the rows below the floor. No slot is longer than a day.
-    let first = if *slots.start() == floor { i64::MIN } else { slots.start().0 };
-    let last = slots.end().0.saturating_add(TimeSpan::MICROS_PER_DAY);
-    (slots, Some(TimeSpan { first, last }))
+///
+/// Each was cut under the retention of its day, so all that is known is that it is no longer than the
+/// longest step. The lowest also has the rows below the floor.
+fn slots_of(times: TimeSpan, floor: Floor) -> (RangeInclusive<Floor>, Option<TimeSpan>) {
+    let reach = Floor::LONGEST_STEP_MICROS - 1;
+    let lowest = Floor(times.first.saturating_sub(reach)).max(floor);
+    let highest = Floor(times.last).max(floor);
+    let first = if lowest == floor { i64::MIN } else { lowest.0 };
+    (lowest..=highest, Some(TimeSpan { first, last: highest.0.saturating_add(reach) }))
 }
 
 impl Drop for ColumnKeys {
