@@ -140,9 +140,7 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
                 (PercentileDisc(_), share, true) => PercentileDisc(share),
                 (PercentileDisc(_), share, false) => PercentileDiscDesc(share),
                 (_, share, true) => PercentileCont(share),
-                (_, share, false) => {
-                    PercentileCont(Fraction::new(1.0 - share.get()).map_err(carry)?)
-                }
+                (_, share, false) => PercentileContDesc(share),
             }
         }
         ("approx_quantile", _, [_, share]) => ApproxQuantile(fraction(share)?),
@@ -232,7 +230,7 @@ fn counted(mut arguments: Vec<Expr>, typer: &Typer) -> Result<Expr> {
 
 fn input_type(statistic: &Statistic, given: &DataType) -> DataType {
     match statistic {
-        Statistic::PercentileCont(_) if given.is_numeric() || given.is_null() => DataType::Float64,
+        Statistic::PercentileCont(_) | Statistic::PercentileContDesc(_) if given.is_numeric() || given.is_null() => DataType::Float64,
         _ if given.is_null() => DataType::Int32,
         _ => canonical(given),
     }

@@ -21,12 +21,15 @@ pub fn finish<V: Value>(
         let value = |state: &&Histogram<V>| state.value_at(ranks(statistic, state.rows())[end]);
         V::to_array(states.iter().map(value).collect(), input)
     };
-    let Statistic::PercentileCont(share) = *statistic else { return pick(0) };
-    let (lower, upper) = (pick(0)?, pick(1)?);
-    let ends = lower.as_primitive::<Float64Type>().iter().zip(upper.as_primitive::<Float64Type>());
-    let between = ends.zip(states).map(|((lower, upper), state)| {
-        let (lower, upper, onward) = (lower?, upper?, place(share, state.rows()).fract());
-        Some(if onward == 0.0 { lower } else { lower + onward * (upper - lower) })
+    let (share, from, to) = match *statistic {
+        Statistic::PercentileCont(share) => (share, pick(0)?, pick(1)?),
+        Statistic::PercentileContDesc(share) => (share, pick(1)?, pick(0)?),
+        _ => return pick(0),
+    };
+    let ends = from.as_primitive::<Float64Type>().iter().zip(to.as_primitive::<Float64Type>());
+    let between = ends.zip(states).map(|((from, to), state)| {
+        let (from, to, onward) = (from?, to?, place(share, state.rows()).fract());
+        Some(if onward == 0.0 { from } else { from + onward * (to - from) })
     });
     Ok(Arc::new(between.collect::<Float64Array>()))
 }
@@ -40,6 +43,9 @@ pub fn ranks(statistic: &Statistic, rows: u64) -> [u64; 2] {
         Statistic::PercentileDiscDesc(share) => [rows + 1 - rank(share, rows); 2],
         Statistic::PercentileCont(share) => {
             [f64::floor, f64::ceil].map(|round| round(place(share, rows)) as u64 + 1)
+        }
+        Statistic::PercentileContDesc(share) => {
+            [f64::ceil, f64::floor].map(|round| rows.max(1) - round(place(share, rows)) as u64)
         }
         _ => unreachable!("no other statistic is finished from a histogram"),
     }

@@ -65,6 +65,8 @@ pub enum Statistic {
     ArrayAggDistinct,
     /// The state itself, encoded, for a later step to merge with others before it is finished.
     State(Kind),
+    /// As [`Self::PercentileCont`], going down from the greatest value.
+    PercentileContDesc(Fraction),
 }
 
 /// The statistics of two variables, as the SQL standard defines them.
@@ -99,6 +101,17 @@ impl Statistic {
     /// stands out from the error of 0.1%.
     pub const MOST_TOP_K: u32 = 1000;
 
+    /// Whether it is an exact percentile, and so needs only the values near one rank.
+    pub fn is_exact_percentile(&self) -> bool {
+        matches!(
+            self,
+            Self::PercentileDisc(_)
+                | Self::PercentileDiscDesc(_)
+                | Self::PercentileCont(_)
+                | Self::PercentileContDesc(_)
+        )
+    }
+
     /// The state that it is finished from.
     pub fn kind(&self) -> Kind {
         match self {
@@ -109,7 +122,7 @@ impl Statistic {
             Self::Min => Kind::Min,
             Self::Max => Kind::Max,
             Self::CountDistinct => Kind::DistinctValues,
-            Self::PercentileDisc(_) | Self::PercentileDiscDesc(_) | Self::PercentileCont(_) => {
+            Self::PercentileDisc(_) | Self::PercentileDiscDesc(_) | Self::PercentileCont(_) | Self::PercentileContDesc(_) => {
                 Kind::Histogram
             }
             Self::ApproxCountDistinct => Kind::DistinctSketch,
@@ -155,7 +168,7 @@ impl Statistic {
             Self::Avg | Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => {
                 DataType::Float64
             }
-            Self::PercentileCont(_) if *input != DataType::Float64 => {
+            Self::PercentileCont(_) | Self::PercentileContDesc(_) if *input != DataType::Float64 => {
                 return Err(Error::new(Code::BadSql, "only doubles can be interpolated"));
             }
             Self::Min
@@ -164,6 +177,7 @@ impl Statistic {
             | Self::PercentileDisc(_)
             | Self::PercentileDiscDesc(_)
             | Self::PercentileCont(_)
+            | Self::PercentileContDesc(_)
             | Self::ApproxQuantile(_) => input.clone(),
             Self::ApproxTopK(1..=Self::MOST_TOP_K) => {
                 DataType::new_list(DataType::Struct(top_k_fields(input)), true)

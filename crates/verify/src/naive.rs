@@ -168,9 +168,11 @@ impl Tally {
             (ApproxQuantile(q), Side::Greatest) => {
                 self.nth(((q.get() + RANK_ERROR) * n).floor() + 1.0)
             }
-            (PercentileCont(q), _) => {
+            (statistic @ (PercentileCont(q) | PercentileContDesc(q)), _) => {
                 let place = q.get() * (n - 1.0);
-                let at = |place: f64| self.nth(place + 1.0).as_double().context("not a double");
+                let rises = matches!(statistic, PercentileCont(_));
+                let rank = |place: f64| if rises { place + 1.0 } else { n - place };
+                let at = |place: f64| self.nth(rank(place)).as_double().context("not a double");
                 let (below, above) = (at(place.floor())?, at(place.ceil())?);
                 Cell::double(if place.fract() == 0.0 {
                     below

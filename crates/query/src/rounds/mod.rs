@@ -86,9 +86,8 @@ impl Method {
         let states = 0..plan.types.states.len();
         let histograms = states.filter(|&state| plan.types.states[state].0 == Kind::Histogram);
         let mut histograms: Vec<(usize, Vec<_>)> = histograms.map(taken_of).collect();
-        // The mode may lie anywhere, so its histogram cannot be narrowed.
-        let is_mode = |statistic: &Statistic| matches!(statistic, Statistic::Mode { .. });
-        histograms.retain(|(_, statistics)| !statistics.iter().any(is_mode));
+        // The mode may lie anywhere, and a state that is merged later needs all its values.
+        histograms.retain(|(_, statistics)| statistics.iter().all(Statistic::is_exact_percentile));
         let narrowing = (!histograms.is_empty()).then_some(Self::Narrowing(histograms));
         Goal::of(&fragment.sieve, plan).map(Self::Thresholds).or(narrowing)
     }

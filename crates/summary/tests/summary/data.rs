@@ -56,6 +56,7 @@ pub fn statistics(kind: Kind) -> Vec<Statistic> {
             PercentileDisc(q),
             PercentileDiscDesc(q),
             PercentileCont(q),
+            PercentileContDesc(q),
             ApproxQuantile(q),
         ]);
     }
