@@ -4,7 +4,8 @@
 //!
 //! 1. Pass over partitions whose new batches lie outside the question.
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
-//! 3. If any held values that a directory had not seen, take a census, and go back to 2.
+//! 3. If any held values that a directory had not seen, take a census, and go back to 2. If any
+//!    failed on a value, take a census of all, and go back to 2 once.
 //!
 //! If rows that it may have are removed, it begins again from nothing.
 
@@ -231,6 +232,7 @@ impl Gathering {
         assert!(self.furthest <= snapshot, "a partial cannot give batches back");
         self.furthest = snapshot;
         self.notes.clear();
+        let mut registers_all = false;
         loop {
             let scope = Scope::of(gateway, &self.plan, snapshot, left_out)?;
             let is_asked = |held: &PartitionId| {
@@ -240,9 +242,16 @@ impl Gathering {
                 self.begin_again(gateway)?;
                 self.privacy = scope.privacy();
             }
-            let unreached = match self.round(fanout, &scope, extensions).await {
+            let unreached = match self.round(fanout, &scope, extensions, registers_all).await {
                 // A worker or a census has found some directory not worth its keep.
                 Err(error) if error.code == Code::Conflict && !scope.directories.is_empty() => {
+                    continue;
+                }
+                // Under a directory that is out of date, a worker may have finished a part of a group.
+                Err(Error { code: Code::BadValue | Code::Overflow, .. })
+                    if !scope.directories.is_empty() && !registers_all =>
+                {
+                    registers_all = true;
                     continue;
                 }
                 unreached => unreached?,
@@ -295,11 +304,12 @@ impl Gathering {
         fanout: &Fanout<'_>,
         scope: &Scope,
         extensions: &[Vec<TimeSpan>],
+        registers_all: bool,
     ) -> Result<Vec<(PartitionId, Error)>> {
         let Fanout { gateway, stats, ref cutoff, .. } = *fanout;
         let Shared { tree, ledger, .. } = gateway;
         let is_due = |directory: &Directory, partition| {
-            directory.lacks(partition)
+            registers_all || directory.lacks(partition)
                 || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
         };
         let census = cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));
