@@ -108,6 +108,12 @@ impl Checkpoint {
         self.host.io(commit).await
     }
 
+    /// Removes all its files.
+    pub async fn clear(&self) -> Result<()> {
+        let blobs = self.blobs.clone();
+        self.host.io(move || blobs.list()?.iter().try_for_each(|name| blobs.remove(name))).await
+    }
+
     async fn get(&self, name: String) -> Option<Bytes> {
         let blobs = self.blobs.clone();
         self.host.io(move || blobs.get(&name)).await

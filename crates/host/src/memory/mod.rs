@@ -49,6 +49,8 @@ struct State {
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
     unreadable: Option<String>,
+    /// See [`MemoryMachine::panic_on`].
+    cursed: Option<&'static str>,
     steps_left: Option<u64>,
     steps_before_error: Option<u64>,
 }
@@ -70,6 +72,7 @@ impl MemoryMachine {
             open_files: Vec::new(),
             syncs_fail: false,
             unreadable: None,
+            cursed: None,
             steps_left: None,
             steps_before_error: None,
         };
@@ -171,6 +174,11 @@ impl MemoryMachine {
         self.state.lock().unreadable = part.map(String::from);
     }
 
+    /// Makes whoever creates or opens a file with this in its path panic, as a bug there would.
+    pub fn panic_on(&self, part_of_path: &'static str) {
+        self.state.lock().cursed = Some(part_of_path);
+    }
+
     /// Makes each job in the disk's lane take so much longer.
     pub fn slow_disk(&self, delay: Duration) {
         self.state.lock().disk_delay = delay;
@@ -203,6 +211,11 @@ impl MemoryMachine {
         state.steps_before_error = state.steps_before_error.and_then(|steps| steps.checked_sub(1));
         drop(state);
         self.alive().and_then(|state| if fails { Err(io_failure()) } else { Ok(state) })
+    }
+
+    fn check_curse(&self, path: &str) {
+        let cursed = self.state.lock().cursed;
+        assert!(cursed.is_none_or(|part| !path.contains(part)), "a panic was asked for at {path}");
     }
 
     fn handle(&self, inode: Inode) -> Arc<dyn File> {
@@ -251,11 +264,13 @@ impl Machine for MemoryMachine {
 
 impl Disk for MemoryMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
+        self.check_curse(path);
         let inode = self.step()?.volume.create(path);
         Ok(self.handle(inode))
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
+        self.check_curse(path);
         let inode = self.alive()?.volume.open(path)?;
         Ok(self.handle(inode))
     }

@@ -50,6 +50,7 @@ use self::{
 pub use self::{passing::Passing, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
+    error::contained,
     log::Log,
     merger::write_rows,
     messages::{
@@ -169,7 +170,9 @@ impl Worker {
         let mut maintenance = Maintenance::new(&self.summaries);
         loop {
             maintenance.rest().await;
-            maintenance.round(&self.follower.catalog()).await;
+            if contained(maintenance.round(&self.follower.catalog())).await.is_err() {
+                tracing::warn!("the upkeep of summaries has panicked, and goes on");
+            }
             self.readiness.note_warm(maintenance.warm());
         }
     }

@@ -15,7 +15,7 @@ use super::{Definition, Sheet, refresh::Refresher};
 use crate::{
     gateway::{
         Shared, Stats,
-        execute::Attempt,
+        execute::{Attempt, Stop},
         rounds::History,
         validity::{Footprint, ReadPoint},
     },
@@ -176,7 +176,8 @@ impl Entry {
         if let Some(refresher) = idle_refresher {
             gateway.tree.host.spawn(refresher.run(self.clone(), gateway.clone()));
         }
-        served.await.map_err(|_| Error::unavailable("this node is stopping"))?
+        // A refresh that panics leaves its waiters without a word.
+        served.await.unwrap_or(Err(Stop::GaveUp))
     }
 
     /// Says whether the entry has been filled.

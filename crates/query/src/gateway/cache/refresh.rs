@@ -3,10 +3,9 @@
 //! A refresh never waits for a partition that is out of reach. It keeps what it got, and tells its
 //! waiters what is lacking. Each of them then waits, fails or does without, as its client has asked.
 
-use std::{mem, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
-use futures::FutureExt;
 use tallyfold_model::{Code, Error, Result, Snapshot, TimeSpan};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -16,6 +15,7 @@ use super::{
     entry::{Entry, Waiter},
 };
 use crate::{
+    error::contained,
     fold::Keys,
     gateway::{
         Shared,
@@ -59,10 +59,16 @@ impl Refresher {
                 }
                 mem::take(&mut state.queue)
             };
-            if let Some(mut flight) = self.board(&entry, &gateway, queue) {
-                let outcome = self.fly(&entry, &gateway, &mut flight).await;
-                let outcome = self.record(&entry, &gateway, flight.snapshot, outcome);
-                flight.land(outcome);
+            let refresh = async {
+                if let Some(mut flight) = self.board(&entry, &gateway, queue) {
+                    let outcome = self.fly(&entry, &gateway, &mut flight).await;
+                    let outcome = self.record(&entry, &gateway, flight.snapshot, outcome);
+                    flight.land(outcome);
+                }
+            };
+            if let Err(bug) = contained(refresh).await {
+                *self = Self::default();
+                self.record(&entry, &gateway, Snapshot::EMPTY, Err(bug.into())).ok();
             }
         }
     }
@@ -162,12 +168,12 @@ impl Refresher {
         let began = Instant::now();
         let outcome = tokio::select! {
             biased;
-            outcome = AssertUnwindSafe(refresh).catch_unwind() => outcome,
+            outcome = refresh => outcome,
             never = watch => never,
         };
         // The workers may only be slow, so the next refresh has twice as long as this one took.
         self.patience = LONGEST_PATIENCE.min(2 * began.elapsed());
-        outcome.unwrap_or_else(|_| Err(Error::met_a_bug().into()))
+        outcome
     }
 
     async fn by_deltas(

@@ -36,6 +36,7 @@ use tokio::sync::OnceCell;
 use self::{register::Register, stored::Manifest};
 use super::Stats;
 use crate::{
+    error::contained,
     fingerprint,
     fold::identifying_column,
     messages::{Census, Strays},
@@ -106,7 +107,8 @@ impl Directory {
             return Ok(Vec::new());
         }
         let _counting = self.counting.lock().await;
-        self.stored.get_or_init(async || Mutex::new(self.restore(&tree.host).await)).await;
+        let restore = async || contained(self.restore(&tree.host)).await.unwrap_or_default().into();
+        self.stored.get_or_init(restore).await;
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
         let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
         if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Directory, stored};
 use crate::{
+    error::contained,
     gateway::{Shared, Stats},
     tuning::directory::{BUSY_PAUSE, CENSUS_TIMEOUT, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT},
     worker::RollupPlan,
@@ -22,9 +23,16 @@ pub async fn run(gateway: Arc<Shared>) {
             while timeout(CENSUS_TIMEOUT, count(&gateway, &table, column)).await.is_err() {}
         }
     };
-    timeout(WARM_UP_TIMEOUT, warm_up).await.ok();
+    timeout(WARM_UP_TIMEOUT, contained(warm_up)).await.ok();
     gateway.is_warm.send_replace(true);
-    tokio::join!(biased; keep_counting(&gateway), keep_saving(&gateway));
+    tokio::join!(biased; despite_panics(|| keep_counting(&gateway)), despite_panics(|| keep_saving(&gateway)));
+}
+
+async fn despite_panics<F: Future>(upkeep: impl Fn() -> F) {
+    while contained(upkeep()).await.is_err() {
+        tracing::warn!("the upkeep of key directories has panicked, and begins again");
+        sleep(QUIET_PAUSE).await;
+    }
 }
 
 async fn keep_counting(gateway: &Shared) {

@@ -37,6 +37,7 @@ pub use self::{
     stored::StoredKeys,
 };
 use super::summaries::Context;
+use crate::error::contained;
 
 /// A dictionary that only queries use is dropped after this long without one. A daily report keeps its own.
 const UNUSED: Duration = Duration::from_secs(48 * 3600);
@@ -48,7 +49,7 @@ enum Form {
     Fingerprints,
 }
 
-/// By column and form. `None` for one that outgrew the budget, which is not tried again until a restart.
+/// By column and form. `None` for one that outgrew the budget or met a bug, which is not tried again until a restart.
 type ByColumn = BTreeMap<(usize, Form), Option<Arc<ColumnKeys>>>;
 
 /// The key dictionaries of one shard. Each is made when it is first asked for.
@@ -118,6 +119,12 @@ impl Dictionaries {
         Ok(())
     }
 
+    /// Drops all, and does not make them again.
+    pub fn give_up(&self) {
+        self.columns.lock().values_mut().for_each(|keys| *keys = None);
+        self.has_dropped.store(true, Relaxed);
+    }
+
     /// Drops the dictionaries that have long been unused, except those that rollups are numbered by.
     pub fn drop_unused(&self, needed: &[Lineage]) {
         let is_unused = |keys: &Arc<ColumnKeys>| {
@@ -141,8 +148,8 @@ impl Dictionaries {
         through: Snapshot,
     ) -> Result<Option<Arc<ColumnKeys>>> {
         let Some(keys) = self.find_or_make(table, key)? else { return Ok(None) };
-        match keys.catch_up(table, reader, through).await {
-            Err(Error { code: Code::TooLarge, .. }) => {
+        match contained(keys.catch_up(table, reader, through)).await.flatten() {
+            Err(Error { code: Code::TooLarge | Code::Internal, .. }) => {
                 self.columns.lock().insert(key, None);
                 Ok(None)
             }

@@ -1,11 +1,12 @@
 //! Folds the batches that a rollup's pages lack into them, one bounded step at a time.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, panic::{AssertUnwindSafe, catch_unwind}, sync::Arc, time::Duration};
 
 use arrow::{array::AsArray, datatypes::TimestampMicrosecondType};
 use tallyfold_codec::Tile;
 use tallyfold_model::{Code, Error, Floor, Result, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
+use tokio::time::{Instant, timeout};
 
 use super::{
     PageCells, Rollup,
@@ -22,16 +23,33 @@ use crate::{
 
 /// The cells of one step should take no more than this part of the budget for rollups.
 const STEPS_IN_BUDGET: f64 = 8.0;
+/// A step is cut off after this long, since all other upkeep waits for it. It is meant to take a quarter.
+const LONGEST_STEP: Duration = Duration::from_secs(10);
+/// The rollup then rests. Each further overrun in a row doubles that, so many times.
+const FIRST_REST: Duration = Duration::from_secs(30);
+const MOST_DOUBLINGS: u32 = 7;
 
 #[derive(Default)]
 pub struct Progress {
     stride: Stride,
+    /// How many steps in a row have been cut off, and when the next may begin.
+    overruns: u32,
+    rests_until: Option<Instant>,
     /// Whether the newest batches are more than a step away.
     pub is_behind: bool,
     /// The rows that have been folded since the last checkpoint.
     pub unsaved_rows: u64,
     /// Whether anything has changed since the last checkpoint.
     pub is_changed: bool,
+}
+
+impl Progress {
+    fn note_overrun(&mut self, step: Step) {
+        self.stride.adapt(step, f64::INFINITY);
+        self.rests_until = Some(Instant::now() + FIRST_REST * (1 << self.overruns));
+        self.overruns = MOST_DOUBLINGS.min(self.overruns + 1);
+        self.is_behind = true;
+    }
 }
 
 /// The next step of some pages.
@@ -71,6 +89,9 @@ impl Rollup {
             return Vec::new();
         }
         let mut progress = self.progress.lock();
+        if progress.rests_until.is_some_and(|until| Instant::now() < until) {
+            return Vec::new();
+        }
         let task = |times, lacking: Span| {
             let lacking = Span { through: lacking.through.min(reader.changed()), ..lacking };
             let step = progress.stride.next(lacking)?;
@@ -120,8 +141,15 @@ impl Rollup {
         let rows = rows_for(&self.layout.view.plan, reader, step.span, times);
         let rollup = self.clone();
         let sort = move |fold: DeltaFold| rollup.sort_by_page(fold.cells, step.span.after);
-        let (delta, rows) =
-            match self.context.scanner.fold(step.scheduled_as(), fold, rows, sort).await {
+        let began = Instant::now();
+        let folding = self.context.scanner.fold(step.scheduled_as(), fold, rows, sort);
+        let Ok(folded) = timeout(LONGEST_STEP, folding).await else {
+            tracing::warn!(view = %self.layout.id, "a step of a rollup took too long, so it rests");
+            self.progress.lock().note_overrun(step);
+            return Err(Error::new(Code::Timeout, "a step of a rollup took too long"));
+        };
+        let by_time = began.elapsed().div_duration_f64(LONGEST_STEP / 4);
+        let (delta, rows) = match folded {
                 Err(Error { code: Code::TooLarge, .. })
                     if step.span.through.0 > step.span.after.0 + 1 =>
                 {
@@ -134,7 +162,8 @@ impl Rollup {
         let by_memory = delta.cells.heap_bytes() as f64 * STEPS_IN_BUDGET / budget_bytes as f64;
         {
             let mut progress = self.progress.lock();
-            progress.stride.adapt(step, by_rows.max(by_memory));
+            progress.stride.adapt(step, by_rows.max(by_memory).max(by_time));
+            progress.overruns = 0;
             progress.unsaved_rows += rows;
             progress.is_changed = true;
         }
@@ -195,7 +224,8 @@ impl Rollup {
         for (key, cells) in loaded {
             table.pages.entry(key).or_default().contents = Contents::Dirty(Box::new(cells));
         }
-        let applied = self.merge(&mut table, task, delta);
+        let applied = catch_unwind(AssertUnwindSafe(|| self.merge(&mut table, task, delta)));
+        let applied = applied.unwrap_or_else(|_| Err(Error::met_a_bug()));
         // A page may have taken in only a part of the step, and no query may see that.
         applied.inspect_err(|_| table.invalidate(self.layout.view.age_grain(), None))
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Extent, Result, Snapshot, TimeSpan};
+use tallyfold_model::{Error, Extent, Result, Snapshot, TimeSpan};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -83,6 +83,20 @@ impl Rollup {
             rollup.progress.lock().is_changed = true;
         };
         self.context.host.compute(finish).await;
+    }
+
+    /// Leaves no cell with a row that is being erased.
+    pub async fn erase(self: &Arc<Self>, reader: &ShardReader) -> Result<()> {
+        self.prune(reader).await;
+        if self.as_of() < reader.erasing() {
+            return Err(Error::unavailable("a rollup has yet to drop its removed rows"));
+        }
+        // The first page may still have expired cells, and no deletion finds the rows of those.
+        let first = self.table.read().timed().next().map(|(range, _)| range);
+        match first.filter(|range| range.first > i64::MIN) {
+            Some(range) => self.cut(range, &[]).await,
+            None => Ok(()),
+        }
     }
 
     /// Replaces a page by its parts outside some buckets, and by empty pages for the rest.

@@ -8,11 +8,11 @@ use tallyfold_codec::Tile;
 use tallyfold_model::{Result, Shard, Span, Table, TimeSpan};
 
 use super::Context;
-use crate::worker::scan::{Appetite, Fold};
+use crate::{error::contained, worker::scan::{Appetite, Fold}};
 
 /// A deletion that cannot be located now counts as touching all that its predicate allows.
 pub async fn locate_deletions(context: &Context, shard: Shard, table: &Table) {
-    if let Err(error) = try_locate(context, shard, table).await {
+    if let Err(error) = contained(try_locate(context, shard, table)).await.flatten() {
         tracing::debug!(%shard, %error, "the rows of a deletion were not located");
     }
 }

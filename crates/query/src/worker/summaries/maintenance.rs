@@ -3,6 +3,8 @@
 //! A round first folds the newest batches into every rollup. It then takes one step of one backfill,
 //! so a new view delays the others by a step at most, and all backfills together use the cores of
 //! one background scan. Rounds are a second apart, or follow at once while a backfill remains.
+//!
+//! A rollup whose step panics is given up, and one whose step is too slow rests. Queries scan instead.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tallyfold_model::{Catalog, Shard, Table};
+use tallyfold_model::{Catalog, Code, Error, Shard, Table};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -98,6 +100,7 @@ impl<'a> Maintenance<'a> {
     }
 
     pub async fn round(&mut self, catalog: &Catalog) {
+        self.is_backfilling = false;
         if Instant::now() >= self.next_tick {
             self.tick(catalog);
         }
@@ -107,13 +110,17 @@ impl<'a> Maintenance<'a> {
             let summaries = self.summaries.of(*shard, reader, catalog, table).await;
             if !summaries.is_restored() {
                 self.built.insert(*shard);
-                if reader.erasing() <= reader.through() {
+                // A shard whose batches have all expired may still have a checkpoint.
+                if reader.must_erase_summaries()
+                    && reader.erasing() <= reader.through()
+                    && summaries.discard_stored().await.is_ok()
+                {
                     reader.note_summaries_erased();
                 }
                 continue;
             }
             locate_deletions(&self.summaries.context, *shard, table).await;
-            summaries.follow_catalog(catalog, table);
+            summaries.follow_catalog(catalog, table).await;
             let reader = reader.under_newest_floor();
             targets.push(Target { shard: *shard, table: table.clone(), reader, summaries });
         }
@@ -136,18 +143,23 @@ impl<'a> Maintenance<'a> {
         self.next_tick = Instant::now() + TICK;
     }
 
-    /// Says whether it took a step of a backfill.
+    /// Says whether more is left to do at once. A step that runs out of time ends it, so that no
+    /// number of slow views can keep erasures and checkpoints waiting.
     async fn advance(&mut self, targets: &[Target]) -> bool {
+        let is_overrun = |error: Error| error.code == Code::Timeout;
         let mut backfills = Vec::new();
         for target in targets {
             let Target { table, reader, summaries, .. } = target;
             for rollup in summaries.rollups() {
-                rollup.prune(reader).await;
+                if summaries.guarded(rollup.prune(reader)).await.is_err() {
+                    break;
+                }
                 let routine = rollup.tasks(reader).into_iter().find(Task::is_routine);
                 if let Some(task) = routine
                     && self.make_room(targets).await
+                    && summaries.advance(table, &rollup, task, reader).await.is_err_and(is_overrun)
                 {
-                    summaries.advance(table, &rollup, task, reader).await;
+                    return true;
                 }
             }
             // A routine task may have replaced its rollup, so the list is taken again.
@@ -164,7 +176,7 @@ impl<'a> Maintenance<'a> {
         backfills.sort_by_key(|(.., task)| task.remaining);
         for (Target { table, reader, summaries, .. }, rollup, task) in backfills {
             if self.make_room(targets).await
-                && summaries.advance(table, &rollup, task, reader).await
+                && summaries.advance(table, &rollup, task, reader).await.err().is_none_or(is_overrun)
             {
                 return true;
             }
@@ -200,7 +212,7 @@ impl<'a> Maintenance<'a> {
         for target @ Target { table, reader, summaries, .. } in targets {
             if reader.must_erase_summaries()
                 && reader.erasing() <= reader.through()
-                && summaries.erase(table, reader).await.is_ok()
+                && summaries.guarded(summaries.erase(table, reader)).await.flatten().is_ok()
                 && self.save(target).await
             {
                 reader.note_summaries_erased();
@@ -231,7 +243,7 @@ impl<'a> Maintenance<'a> {
         if last.has_failed && last.at.elapsed() < RETRY {
             return false;
         }
-        let saved = summaries.save(table).await;
+        let saved = summaries.guarded(summaries.save(table)).await.flatten();
         if let Some(error) = saved.as_ref().err().filter(|_| !last.has_failed) {
             tracing::warn!(%shard, %error, "summaries cannot be saved, and will be tried again");
         }

@@ -77,13 +77,14 @@ impl ShardSummaries {
     }
 
     /// Begins a rollup for each new view, and drops what no view or query needs any more.
-    pub(super) fn follow_catalog(&self, catalog: &Catalog, table: &Arc<Table>) {
+    pub(super) async fn follow_catalog(&self, catalog: &Catalog, table: &Arc<Table>) {
         self.rollups.lock().retain(|view, _| catalog.views.contains_key(view));
         for view in catalog.views_of(table.id) {
             if self.rollups.lock().contains_key(&view.id) {
                 continue;
             }
-            match RollupPlan::new(&self.context.planner, view, table) {
+            let planning = async { RollupPlan::new(&self.context.planner, view, table) };
+            match contained(planning).await.flatten() {
                 Ok(plan) => {
                     let lineages = vec![None; plan.groups.grouping.needs.len()];
                     self.install(Layout { id: view.id, view: Arc::new(plan), lineages });
@@ -96,20 +97,19 @@ impl ShardSummaries {
         self.dictionaries.drop_unused(&Vec::from_iter(needed.copied()));
     }
 
-    /// Does one task of a rollup, and says whether it could. A rollup that fails for a reason that
-    /// will not pass is given up.
+    /// Does one task of a rollup. One that fails for a reason that will not pass is given up.
     pub(super) async fn advance(
         &self,
         table: &Table,
         rollup: &Arc<Rollup>,
         task: Task,
         reader: &ShardReader,
-    ) -> bool {
-        let outcome = self.try_advance(table, rollup, task, reader).await;
+    ) -> Result<()> {
+        let outcome = contained(self.try_advance(table, rollup, task, reader)).await.flatten();
         if let Some(error) = outcome.as_ref().err().filter(|it| !it.code.is_retryable()) {
             self.give_up(rollup.layout.id, error);
         }
-        outcome.is_ok()
+        outcome
     }
 
     async fn try_advance(
@@ -160,12 +160,22 @@ impl ShardSummaries {
         self.rollups.lock().insert(view, None);
     }
 
+    /// Does some work on these summaries. If it panics, none of them is trusted any more.
+    pub(super) async fn guarded<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        contained(work).await.inspect_err(|_| {
+            tracing::warn!(shard = %self.shard, "not keeping summaries, after a panic");
+            self.rollups.lock().values_mut().for_each(|rollup| *rollup = None);
+            self.dictionaries.give_up();
+        })
+    }
+
     pub(super) fn is_restored(&self) -> bool {
         self.restored.initialized()
     }
 
     pub(super) async fn restore_once(&self, catalog: &Catalog, table: &Arc<Table>) {
-        self.restored.get_or_init(|| self.restore(catalog, table)).await;
+        let restore = async || self.guarded(self.restore(catalog, table)).await.unwrap_or(());
+        self.restored.get_or_init(restore).await;
     }
 
     async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
@@ -212,10 +222,15 @@ impl ShardSummaries {
 
     /// Takes the rows that are being erased out of all that the next checkpoint will have.
     pub(super) async fn erase(&self, table: &Table, reader: &ShardReader) -> Result<()> {
-        if self.rollups().iter().any(|rollup| rollup.as_of() < reader.erasing()) {
-            return Err(Error::unavailable("a rollup has yet to drop its removed rows"));
+        for rollup in self.rollups() {
+            rollup.erase(reader).await?;
         }
         self.dictionaries.erase(table, reader).await
+    }
+
+    /// Removes a checkpoint that has not been restored, and so cannot be gone through.
+    pub(super) async fn discard_stored(&self) -> Result<()> {
+        self.checkpoint.clear().await
     }
 
     /// Writes a checkpoint. No rollup may be advanced meanwhile.
