@@ -24,7 +24,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::Host;
-use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, Relay, Replica, Steward};
+use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward};
 use tallyfold_ledger::{Follower, Ledger, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
@@ -142,6 +142,12 @@ impl Node {
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });
+            if let Some(gateway) = node.front.as_ref().map(|front| front.gateway.clone()) {
+                net.serve(move |_, ProbeKeyErasure(table)| {
+                    let gateway = gateway.clone();
+                    async move { gateway.erase_keys(table).await }
+                });
+            }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());
             node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
             node.ledger = Some(ledger);

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{ErasureStep, Ledger, has_room_for};
@@ -61,6 +61,15 @@ pub struct ProbeErasure(pub TableId);
 impl Request for ProbeErasure {
     type Reply = Snapshot;
     const METHOD: Method = Method { id: 58, purpose: Purpose::Upkeep, cancellable: true };
+}
+
+/// Asks a gateway the same of its key directories.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeKeyErasure(pub TableId);
+
+impl Request for ProbeKeyErasure {
+    type Reply = Snapshot;
+    const METHOD: Method = Method { id: 79, purpose: Purpose::Upkeep, cancellable: true };
 }
 
 /// Asks a node that keeps the ledger through which snapshot its disk has no entry of the log.
@@ -172,10 +181,16 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
     })
 }
 
-/// What each worker says. One that holds no partition any more is asked too, since it may have been
-/// away and still have its files.
+/// What each worker and gateway says. One that holds no partition any more is asked too, since it may
+/// have been away and still have its files.
 async fn survey_workers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<NodeId, Snapshot> {
-    survey(net, layout, |roles| roles.worker, &ProbeErasure(table)).await
+    let (of_rows, of_keys) = (ProbeErasure(table), ProbeKeyErasure(table));
+    let workers = survey(net, layout, |roles| roles.worker, &of_rows);
+    let (mut erased, gateways) = join(workers, survey(net, layout, |it| it.gateway, &of_keys)).await;
+    for (node, through) in gateways {
+        erased.entry(node).and_modify(|rows| *rows = through.min(*rows)).or_insert(through);
+    }
+    erased
 }
 
 async fn survey_ledgers(net: &Net, layout: &Layout) -> BTreeMap<NodeId, Snapshot> {

@@ -27,10 +27,10 @@ use std::sync::{Arc, atomic::AtomicU32};
 
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tallyfold_net::Net;
 use tallyfold_sql::Planner;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use self::access::authorize_step;
 pub use self::own_writes::OwnRows;
@@ -112,6 +112,18 @@ impl Gateway {
     /// Returns once it has learned what makes dashboards quick. It answers rightly before that, too.
     pub async fn warm(&self) {
         self.0.is_warm.subscribe().wait_for(|&is_warm| is_warm).await.ok();
+    }
+
+    /// Has its key directories forget the rows that are being erased from a table, and says through
+    /// which removal they have.
+    pub async fn erase_keys(&self, table: TableId) -> Result<Snapshot> {
+        let (done, outcome) = oneshot::channel();
+        let gateway = self.0.clone();
+        // In a task of its own, so that it ends even if it takes longer than its asker waits.
+        self.0.tree.host.spawn(async move {
+            done.send(directory::upkeep::erase(&gateway, table).await).ok();
+        });
+        outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 }
 

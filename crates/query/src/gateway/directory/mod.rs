@@ -214,7 +214,11 @@ impl Directory {
 
 /// All of one gateway's directories.
 #[derive(Default)]
-pub struct Directories(Mutex<Kept>);
+pub struct Directories {
+    kept: Mutex<Kept>,
+    /// For each table, the last removal whose keys have been erased. Whoever writes to the disk holds it.
+    erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
+}
 
 #[derive(Default)]
 struct Kept {
@@ -269,7 +273,7 @@ impl Directories {
         shards: &[ShardStatus],
         may_make: bool,
     ) -> Option<Arc<Directory>> {
-        let Kept { by_column, made } = &mut *self.0.lock();
+        let Kept { by_column, made } = &mut *self.kept.lock();
         let directory = match by_column.get(&(table.id, column)) {
             Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
                 directory.clone()
@@ -298,12 +302,12 @@ impl Directories {
     }
 
     fn in_use(&self) -> Vec<Arc<Directory>> {
-        self.0.lock().by_column.values().filter_map(Slot::directory).cloned().collect()
+        self.kept.lock().by_column.values().filter_map(Slot::directory).cloned().collect()
     }
 
     /// An empty directory of the same column, which takes nothing from the disk.
     fn successor(&self, old: &Directory) -> Arc<Directory> {
-        let made = &mut self.0.lock().made;
+        let made = &mut self.kept.lock().made;
         *made += 1;
         let new = Directory::new(*made, old.table, old.column, Register::default());
         new.ignore_disk();
@@ -317,14 +321,14 @@ impl Directories {
 
     /// Does nothing if the directory has been replaced or given up meanwhile.
     fn set_slot(&self, of: &Directory, new: Slot) -> bool {
-        let by_column = &mut self.0.lock().by_column;
+        let by_column = &mut self.kept.lock().by_column;
         let slot = by_column.get_mut(&(of.table, of.column));
         let slot = slot.filter(|slot| slot.directory().is_some_and(|it| it.id == of.id));
         slot.map(|slot| *slot = new).is_some()
     }
 
     pub fn retain(&self, exists: impl Fn(TableId) -> bool) {
-        self.0.lock().by_column.retain(|&(table, _), _| exists(table));
+        self.kept.lock().by_column.retain(|&(table, _), _| exists(table));
     }
 
     /// A worker's request for its list.

@@ -117,17 +117,16 @@ enum Change {
 }
 
 /// Deletes the directories of the tables that fail a test.
-pub async fn retain(host: &Host, exists: impl Fn(TableId) -> bool + Send + 'static) {
+pub async fn retain(host: &Host, exists: impl Fn(TableId) -> bool + Send + 'static) -> Result<()> {
     let disk = host.clone();
     let sweep = move || {
         let is_orphan = |name: &String| {
             let table = name.split_once('-').and_then(|(table, _)| table.parse().ok());
             table.is_some_and(|table| !exists(TableId(table)))
         };
-        for name in disk.list(ROOT).into_iter().flatten().filter(is_orphan) {
-            // Should this fail, the next change of the catalog tries again.
-            let _ = disk.remove(&format!("{ROOT}/{name}"));
-        }
+        let orphans = Vec::from_iter(disk.list(ROOT)?.into_iter().filter(is_orphan));
+        orphans.iter().try_for_each(|name| disk.remove(&format!("{ROOT}/{name}")))?;
+        if orphans.is_empty() { Ok(()) } else { disk.sync_folder(ROOT) }
     };
-    host.io(sweep).await;
+    Ok(host.io(sweep).await?)
 }

@@ -1,10 +1,10 @@
 //! Keeps a directory ready for each column that a rollup counts, before anyone asks. It also saves
-//! all directories, and replaces those that are full of expired keys.
+//! all directories, and replaces those that are full of expired keys or may have erased ones.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Catalog, Code, Result, Table, TableId, View};
+use tallyfold_model::{Catalog, Code, Result, Snapshot, Table, TableId, View};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Directory, stored};
@@ -64,15 +64,44 @@ async fn keep_saving(gateway: &Shared) {
         sleep(SAVE_PAUSE).await;
         for directory in gateway.directories.in_use() {
             let directory = renewed(gateway, directory).await;
-            if let Err(error) = directory.save(host).await {
+            if let Err(error) = save(gateway, &directory).await {
                 tracing::debug!(%error, "a key directory cannot be saved");
             }
         }
         let catalog = gateway.ledger.catalog();
         if catalog.version > std::mem::replace(&mut swept_at, catalog.version) {
-            stored::retain(host, move |table| catalog.tables.contains_key(&table)).await;
+            let exists = move |table| catalog.tables.contains_key(&table);
+            gateway.directories.erased.lock().await.retain(|&table, _| exists(table));
+            // Should this fail, the next change of the catalog tries again.
+            stored::retain(host, exists).await.ok();
         }
     }
+}
+
+async fn save(gateway: &Shared, directory: &Directory) -> Result<()> {
+    let Shared { ledger, tree, directories, .. } = gateway;
+    let _disk = directories.erased.lock().await;
+    let catalog = ledger.catalog();
+    let cluster_by = catalog.tables.get(&directory.table).and_then(|table| table.spec.cluster_by);
+    // Such a directory is also told of values by the ledger, whose outlines no erasure narrows.
+    let may_have_erased_keys = cluster_by == Some(directory.column)
+        && ledger.removals(directory.table).erasing() > Snapshot::EMPTY;
+    let is_in_use = directories.in_use().iter().any(|it| it.id == directory.id);
+    if is_in_use && !may_have_erased_keys { directory.save(&tree.host).await } else { Ok(()) }
+}
+
+/// Drops a table's directories if an erasure has begun since they were last dropped, since a small
+/// number is its own fingerprint. Gives the last removal whose keys they are without.
+pub async fn erase(gateway: &Shared, table: TableId) -> Result<Snapshot> {
+    let mut erased = gateway.directories.erased.lock().await;
+    let erasing = gateway.ledger.removals(table).erasing();
+    if erased.get(&table).is_none_or(|through| *through < erasing) {
+        // The files go first, or a new directory might be filled from them.
+        stored::retain(&gateway.tree.host, move |other| other != table).await?;
+        gateway.directories.retain(|other| other != table);
+        erased.insert(table, erasing);
+    }
+    Ok(erasing)
 }
 
 /// A directory only ever adds keys. Once too many of them have expired, another is filled beside it
