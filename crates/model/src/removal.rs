@@ -156,6 +156,12 @@ impl Removals {
         self.lingering_after.unwrap_or(self.erased)
     }
 
+    /// Whether a batch that counts at a snapshot may have lost some of its rows to a `DELETE`.
+    pub fn may_have_trimmed(&self, at: Snapshot) -> bool {
+        let since = Span { after: self.last_truncation(at), through: at };
+        self.forgotten_at > Some(since.after) || self.deletions_in(since).next().is_some()
+    }
+
     /// The last `TRUNCATE` through a snapshot that is not before `erased`.
     pub fn last_truncation(&self, at: Snapshot) -> Snapshot {
         let truncations = self.deletions_in(Span::through(at)).filter(|it| it.predicate.is_none());

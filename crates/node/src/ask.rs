@@ -208,6 +208,7 @@ impl Front {
         Ok(Answer {
             tables: Vec::new(),
             columns: query.columns,
+            caveats: query.caveats,
             rows: rows.boxed(),
             cached: None,
             snapshot: self.ledger.applied(),

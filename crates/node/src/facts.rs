@@ -6,10 +6,10 @@ use arrow::{
     error::ArrowError,
 };
 use futures::StreamExt;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tallyfold_model::{Code, Error, Result, Snapshot};
 use tallyfold_query::{Answer, Missing, QueryId};
-use tallyfold_sql::{Accuracy, Fact, OutputColumn};
+use tallyfold_sql::{Accuracy, Caveat, Fact, OutputColumn};
 use tallyfold_summary::Bound;
 
 use crate::{ask::in_pieces, json};
@@ -24,12 +24,13 @@ pub struct Facts {
     missing: Vec<Missing>,
     given_up: Vec<Value>,
     columns: Vec<OutputColumn>,
+    caveats: Vec<Caveat>,
 }
 
 impl Facts {
     /// Those of this answer.
     pub fn of(answer: &Answer) -> Self {
-        let Answer { session, snapshot, missing, tables, columns, stats, .. } = answer;
+        let Answer { session, snapshot, missing, tables, columns, caveats, stats, .. } = answer;
         Self {
             session: session.clone(),
             query: stats.query(),
@@ -37,6 +38,7 @@ impl Facts {
             missing: missing.clone(),
             given_up: json::given_up(tables, *snapshot),
             columns: columns.clone(),
+            caveats: caveats.clone(),
         }
     }
 
@@ -47,10 +49,11 @@ impl Facts {
             Fact::Complete => self.missing.is_empty().to_string(),
             Fact::Missing => Value::from_iter(self.missing.iter().map(json::gap)).to_string(),
             Fact::GivenUp => Value::from(&self.given_up[..]).to_string(),
-            Fact::Bounds => match self.columns.iter().filter_map(bound).collect::<Vec<_>>() {
-                none if none.is_empty() => "exact".into(),
-                bounds => bounds.join("; "),
-            },
+            Fact::Bounds => {
+                let caveats = self.caveats.iter().map(|caveat| caveat.text().to_owned());
+                let all = Vec::from_iter(self.columns.iter().filter_map(bound).chain(caveats));
+                if all.is_empty() { "exact".into() } else { all.join("; ") }
+            }
         }
     }
 
@@ -67,6 +70,9 @@ impl Facts {
         if !self.given_up.is_empty() {
             named.push(("given_up", self.text(Fact::GivenUp)));
         }
+        if !self.caveats.is_empty() {
+            named.push(("caveats", json!(self.caveats).to_string()));
+        }
         named
     }
 
@@ -81,7 +87,8 @@ impl Facts {
     pub fn shortfall(&self) -> Option<String> {
         let total = |of: fn(&Missing) -> u64| self.missing.iter().map(of).sum::<u64>();
         let (rows, batches) = (total(|gap| gap.rows), total(|gap| gap.batches));
-        (!self.missing.is_empty()).then(|| format!("{rows} rows in {batches} batches"))
+        let up_to = if self.missing.iter().any(|it| it.may_have_fewer_rows) { "up to " } else { "" };
+        (!self.missing.is_empty()).then(|| format!("{up_to}{rows} rows in {batches} batches"))
     }
 
     /// Writes facts into the columns with these names.

@@ -3,12 +3,15 @@
 //! An estimate keeps its bound while it is only passed on. Whatever is computed from one is
 //! *derived*, and promises nothing. An estimate can also pick rows, in `HAVING`, in a join or
 //! before a `LIMIT`. Each row that it picks still holds true values, but anything computed over
-//! those rows together, be it an exact sum or a rank, is derived.
+//! those rows together, be it an exact sum or a rank, is derived. So is whatever depends on an order
+//! that an estimate has made.
+
+use std::sync::Arc;
 
 use datafusion::{
     common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
-    logical_expr::{Distinct, Expr, JoinType, LogicalPlan, WindowFunctionDefinition},
+    logical_expr::{AggregateUDF, Distinct, Expr, JoinType, LogicalPlan, SortExpr, WindowFrame, WindowFrameUnits, WindowFunctionDefinition},
     prelude::Column,
 };
 use tallyfold_summary::Bound;
@@ -26,6 +29,37 @@ pub enum Accuracy {
     Derived,
 }
 
+/// What must be known of an answer's rows as a whole, whatever its columns promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Caveat {
+    /// The true values might have picked other rows.
+    PickedByEstimate,
+    /// The true values might have put them in another order.
+    OrderedByEstimate,
+    /// The batches that a partial answer lacks might have ruled some of them out.
+    PickedByPartialData,
+}
+
+impl Caveat {
+    /// The same in words.
+    pub fn text(self) -> &'static str {
+        match self {
+            Self::PickedByEstimate => "an estimate has picked the rows",
+            Self::OrderedByEstimate => "an estimate has ordered the rows",
+            Self::PickedByPartialData => "the missing batches might have ruled out some rows",
+        }
+    }
+}
+
+/// Which values count as uncertain.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Doubt {
+    Estimates,
+    /// All that is computed over several rows, as in a partial answer. Only filters count as picking.
+    Totals,
+}
+
 /// The accuracy of a plan's result.
 #[derive(Clone, Default)]
 pub(crate) struct Promises {
@@ -35,21 +69,29 @@ pub(crate) struct Promises {
     ordered_by_estimate: bool,
 }
 
+impl Promises {
+    pub(crate) fn caveats(&self) -> Vec<Caveat> {
+        let picked = self.picked_by_estimate.then_some(Caveat::PickedByEstimate);
+        let ordered = self.ordered_by_estimate.then_some(Caveat::OrderedByEstimate);
+        picked.into_iter().chain(ordered).collect()
+    }
+}
+
 /// `outer` holds the columns of the queries around a subquery.
 #[recursive::recursive]
-pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Result<Promises> {
+pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)], doubt: Doubt) -> Result<Promises> {
     let mut inputs: Vec<Promises> = Vec::new();
     let mut below = Promises::default();
     for input in plan.inputs() {
         // The right side of a lateral join may read the left.
-        let input = promises(input, &[&below.columns, outer].concat())?;
+        let input = promises(input, &[&below.columns, outer].concat(), doubt)?;
         below.columns.extend(input.columns.iter().cloned());
         below.picked_by_estimate |= input.picked_by_estimate;
         below.ordered_by_estimate |= input.ordered_by_estimate;
         inputs.push(input);
     }
     let scope =
-        Scope { visible: [&below.columns, outer].concat(), picked: below.picked_by_estimate };
+        Scope { visible: [&below.columns, outer].concat(), picked: below.picked_by_estimate, ordered: below.ordered_by_estimate, doubt };
     let passed_on = below.columns.iter().map(|(_, accuracy)| *accuracy);
     let any_estimate = passed_on.clone().any(|accuracy| accuracy != Accuracy::Exact);
     let mut own = Vec::new();
@@ -72,6 +114,7 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Resu
                 own[keys..].fill(Accuracy::Derived);
             }
             picked &= keys > 0;
+            ordered &= keys > 0;
             own
         }
         LogicalPlan::Union(_) => {
@@ -107,7 +150,16 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Resu
             let (keys, rest) = own.split_at(on.on_expr.len());
             let (selected, order) = rest.split_at(width);
             picked |= is_inexact(keys) || is_inexact(order);
-            selected.to_vec()
+            // Unless it is told otherwise, it takes the row of each key that comes first.
+            let asked = on.sort_expr.iter().flatten().filter(|key| !is_tiebreaker(key)).count();
+            let is_by_order = ordered && asked <= keys.len();
+            picked |= is_by_order;
+            let is_key = |value: &Expr| on.on_expr.contains(&value.clone().unalias());
+            let taken = |(value, accuracy): (&Expr, &Accuracy)| match is_by_order && !is_key(value) {
+                true => Accuracy::Derived,
+                false => *accuracy,
+            };
+            on.select_expr.iter().zip(selected).map(taken).collect()
         }
         LogicalPlan::Unnest(unnest) => {
             picked |= unnest
@@ -125,7 +177,7 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Resu
             match plan {
                 LogicalPlan::Sort(sort) => {
                     let asked = sort.expr.iter().filter(|key| !is_tiebreaker(key)).count();
-                    ordered = is_inexact(&own[..asked]);
+                    ordered = doubt == Doubt::Estimates && is_inexact(&own[..asked]);
                 }
                 LogicalPlan::Limit(_) => picked |= ordered,
                 LogicalPlan::Distinct(_) => picked |= any_estimate,
@@ -143,6 +195,8 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)]) -> Resu
 struct Scope {
     visible: Vec<(Column, Accuracy)>,
     picked: bool,
+    ordered: bool,
+    doubt: Doubt,
 }
 
 impl Scope {
@@ -161,16 +215,22 @@ impl Scope {
                 inexact = self.of_subquery(&among.subquery.subquery)? != Accuracy::Exact
             }
             Expr::Exists(exists) => {
-                inexact = promises(&exists.subquery.subquery, &self.visible)?.picked_by_estimate
+                inexact = promises(&exists.subquery.subquery, &self.visible, self.doubt)?.picked_by_estimate
             }
             Expr::AggregateFunction(call) => {
-                (inexact, bound) = (self.picked, statistic_of(&call.func).and_then(|s| s.bound()));
+                let follows_rows = makes_a_list(&call.func) && is_unasked(&call.params.order_by);
+                inexact = self.doubts_total(follows_rows);
+                bound = statistic_of(&call.func).and_then(|statistic| statistic.bound());
             }
             Expr::WindowFunction(window) => {
-                inexact = self.picked;
+                let mut heeds_order = true;
                 if let WindowFunctionDefinition::AggregateUDF(function) = &window.fun {
+                    let WindowFrame { units, start_bound, end_bound, .. } = &window.params.window_frame;
+                    let is_whole = start_bound.is_unbounded() && end_bound.is_unbounded();
+                    heeds_order = makes_a_list(function) || *units == WindowFrameUnits::Rows && !is_whole;
                     bound = statistic_of(function).and_then(|statistic| statistic.bound());
                 }
+                inexact = self.doubts_total(heeds_order && is_unasked(&window.params.order_by));
             }
             _ => {}
         }
@@ -185,9 +245,24 @@ impl Scope {
         })
     }
 
+    /// Whether a value that is computed over several rows is uncertain, whatever its operands are.
+    fn doubts_total(&self, follows_rows: bool) -> bool {
+        self.picked || self.ordered && follows_rows || self.doubt == Doubt::Totals
+    }
+
     fn of_subquery(&self, plan: &LogicalPlan) -> Result<Accuracy> {
-        let result = promises(plan, &self.visible)?;
+        let result = promises(plan, &self.visible, self.doubt)?;
         let first = result.columns.first().filter(|_| !result.picked_by_estimate);
         Ok(first.map_or(Accuracy::Derived, |(_, accuracy)| *accuracy))
     }
+}
+
+/// Whether it lists its values as they come. Our own statistic of that name sorts them.
+fn makes_a_list(function: &Arc<AggregateUDF>) -> bool {
+    matches!(function.name(), "array_agg" | "string_agg") && statistic_of(function).is_none()
+}
+
+/// Whether the query has asked for none of this order.
+fn is_unasked(order: &[SortExpr]) -> bool {
+    order.iter().all(|key| is_tiebreaker(key) || key.expr.column_refs().is_empty())
 }

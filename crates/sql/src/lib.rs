@@ -27,6 +27,7 @@
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
 //! behind our back. This crate must not know about disks, the network, partitions or snapshots.
 
+mod absence;
 mod accumulator;
 mod accuracy;
 mod aggregate;
@@ -72,7 +73,8 @@ mod typing;
 mod weight;
 mod wire;
 
-pub use accuracy::Accuracy;
+pub use absence::Absence;
+pub use accuracy::{Accuracy, Caveat};
 pub use aggregate::statistic_of;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use delete::Delete;

@@ -21,8 +21,8 @@ use tallyfold_model::Result;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Accuracy, Fragment, JoinStatistics,
-    accuracy::promises,
+    Absence, Accuracy, Caveat, Fragment, JoinStatistics,
+    accuracy::{Doubt, promises},
     clock::Readings,
     cut::{Stage, cut},
     error::bad_value,
@@ -86,6 +86,10 @@ pub struct Query {
     pub fragments: Vec<Fragment>,
     /// Whether an estimate decides which rows the answer has.
     pub picked_by_estimate: bool,
+    /// What every answer must say of its rows.
+    pub(crate) caveats: Vec<Caveat>,
+    /// What a partial one may have to say besides.
+    pub(crate) absence: Absence,
     /// How it depends on the time of asking.
     pub(crate) readings: Readings,
     /// What was decided of its joins, and from which inputs.
@@ -108,13 +112,16 @@ impl Query {
     ) -> datafusion::error::Result<Self> {
         let whole = expand(lists::as_statistics(break_ties(typed)?)?)?;
         let plan = without_unread_columns(whole.clone())?;
-        let promised = promises(&plan, &[])?;
+        let promised = promises(&plan, &[], Doubt::Estimates)?;
+        let absence = Absence::of(&plan)?;
         let mut query = match place_joins(&whole, None)? {
             Some((plan, joins)) => {
                 Self { joins, unplaced: Some(Arc::new(whole)), ..Self::cut(plan, session)? }
             }
             None => Self::cut(plan, session)?,
         };
+        query.caveats = promised.caveats();
+        query.absence = absence;
         for (column, (_, accuracy)) in query.columns.iter_mut().zip(promised.columns) {
             column.bound = accuracy;
         }
@@ -155,6 +162,8 @@ impl Query {
             columns,
             fragments,
             picked_by_estimate: false,
+            caveats: Vec::new(),
+            absence: Absence::default(),
             readings: Readings::default(),
             joins: JoinPlan::default(),
             unplaced: None,

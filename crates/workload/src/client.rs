@@ -496,6 +496,9 @@ pub struct Answer {
     /// The batches of its tables that an operator has given up.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub given_up: Vec<Value>,
+    /// What must be known of its rows as a whole, such as `picked_by_estimate`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caveats: Vec<String>,
     /// To send with the client's next question.
     pub session: String,
     /// What it cost, by the gateway's own account.

@@ -125,6 +125,7 @@ pub fn snapshot_of(reply: &[u8]) -> Result<u64, Failure> {
 pub fn parse(reply: &[u8]) -> Result<Answer, Failure> {
     let mut answer = Answer {
         given_up: Vec::new(),
+        caveats: Vec::new(),
         columns: Vec::new(),
         rows: Vec::new(),
         snapshot: 0,

@@ -23,7 +23,7 @@ use tallyfold_model::{
     Table,
 };
 use tallyfold_query::{Answer, CachedRows, Edge, Missing, Stats};
-use tallyfold_sql::{Accuracy, OutputColumn, batch_bytes};
+use tallyfold_sql::{Accuracy, Caveat, OutputColumn, batch_bytes};
 use tallyfold_summary::Bound;
 use tokio::{task::yield_now, time::Instant};
 
@@ -41,6 +41,7 @@ pub fn answer(
 ) -> impl Stream<Item = Result<Bytes>> + Send {
     let Answer {
         columns,
+        caveats,
         rows,
         cached,
         snapshot,
@@ -66,6 +67,7 @@ pub fn answer(
             complete: missing.is_empty(),
             missing: missing.iter().map(gap).collect(),
             given_up: given_up(&tables, snapshot),
+            caveats,
             session,
             query_id: stats.query().to_string(),
             stats: Costs::of(&stats, asked, trace),
@@ -109,6 +111,8 @@ struct Closing {
     missing: Vec<Value>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     given_up: Vec<Value>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    caveats: Vec<Caveat>,
     session: String,
     query_id: String,
     stats: Costs,
@@ -194,6 +198,10 @@ pub(crate) fn gap(missing: &Missing) -> Value {
     let amount = Amount { batches: missing.batches, rows: missing.rows };
     let mut gap = outline(&missing.table, missing.partition, amount, &missing.extent);
     gap["after"] = json!(missing.after);
+    if let Some(fields) = gap.as_object_mut().filter(|_| missing.may_have_fewer_rows) {
+        fields.remove("rows");
+        fields.insert("rows_at_most".into(), missing.rows.into());
+    }
     gap
 }
 

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
-use tallyfold_sql::{Insert, OutputColumn};
+use tallyfold_sql::{Caveat, Insert, OutputColumn};
 use tokio::time::Instant;
 
 use super::{CachedRows, OwnRows};
@@ -135,6 +135,8 @@ impl OnUnreachable {
 pub struct Answer {
     /// Each column's name, type and accuracy.
     pub columns: Vec<OutputColumn>,
+    /// What must be known of the rows as a whole.
+    pub caveats: Vec<Caveat>,
     /// The rows. They are the whole answer only if the stream ends without an error.
     pub rows: BoxStream<'static, Result<RecordBatch>>,
     /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
@@ -166,6 +168,7 @@ impl Answer {
         let (columns, missing) = Default::default();
         Self {
             columns,
+            caveats: Vec::new(),
             rows: Box::pin(futures::stream::empty()),
             cached: None,
             snapshot,
@@ -192,8 +195,10 @@ pub struct Missing {
     pub after: Snapshot,
     /// How many they are.
     pub batches: u64,
-    /// How many rows they have.
+    /// How many rows they were saved with.
     pub rows: u64,
+    /// Whether a `DELETE` may have taken some of those. The ledger cannot know how many.
+    pub may_have_fewer_rows: bool,
     /// The times and `cluster_by` values that they lie within.
     pub extent: Arc<Extent>,
 }

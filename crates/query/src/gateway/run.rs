@@ -8,7 +8,7 @@ use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_sql::{
-    Fragment, JoinSite, JoinStatistics, PlannedQuery, Shape, Weight, is_several_matches,
+    Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape, Weight, is_several_matches,
     may_match_several,
 };
 use tokio::time::{Instant, timeout_at};
@@ -98,8 +98,10 @@ impl<'a> Run<'a> {
             true => session,
             false => session.after(self.snapshot, self.left_out.iter().copied()),
         };
+        let (columns, caveats) = promises(query, &missing);
         Ok(Answer {
-            columns: query.columns.clone(),
+            columns,
+            caveats,
             rows,
             cached: None,
             snapshot: self.snapshot,
@@ -232,8 +234,14 @@ impl<'a> Run<'a> {
         for table in self.tables.iter().filter(|_| !self.left_out.is_empty()) {
             let shards =
                 self.gateway.shards(&self.catalog.tables[table], self.snapshot)?.into_iter();
+            let removals = ledger.removals(*table);
+            let has_deleted = removals.state().is_some_and(|it| it.may_have_trimmed(self.snapshot));
             for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
                 let partition = shard.partition;
+                let removed = removals.amount(partition, self.snapshot)?;
+                if shard.batches <= removed.batches {
+                    continue;
+                }
                 let seen = Span::through(session.covered(partition));
                 if !ledger.extents(Shard { table: *table, partition }, seen, 1)?.is_empty() {
                     let message = format!(
@@ -242,17 +250,30 @@ impl<'a> Run<'a> {
                     );
                     return Err(Error::new(Code::WouldGoBackwards, message));
                 }
-                let removed = ledger.removals(*table).amount(partition, self.snapshot)?;
                 missing.push(Missing {
                     table: self.catalog.tables[table].clone(),
                     partition,
                     after: Snapshot::EMPTY,
-                    batches: shard.batches.saturating_sub(removed.batches),
+                    batches: shard.batches - removed.batches,
                     rows: shard.rows.saturating_sub(removed.rows),
+                    may_have_fewer_rows: has_deleted,
                     extent: shard.extent,
                 });
             }
         }
         Ok(missing)
     }
+}
+
+/// What the columns and the rows of an answer promise, given what it lacks.
+fn promises(query: &PlannedQuery, missing: &[Missing]) -> (Vec<OutputColumn>, Vec<Caveat>) {
+    let (mut columns, mut caveats) = (query.columns.clone(), query.caveats.clone());
+    let may_invent_rows = missing.iter().any(|gap| query.absence.tested.contains(&gap.table.id));
+    if may_invent_rows {
+        columns.iter_mut().for_each(|column| column.bound = Accuracy::Derived);
+    }
+    if may_invent_rows || query.absence.picks_by_totals && !missing.is_empty() {
+        caveats.push(Caveat::PickedByPartialData);
+    }
+    (columns, caveats)
 }

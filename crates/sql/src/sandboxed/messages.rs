@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Error, Result, TableId};
 
 use crate::{
-    Accuracy, JoinStatistics, SideVersion, Statement, Subject, System, pipeline::Pipeline,
+    Absence, Accuracy, Caveat, JoinStatistics, SideVersion, Statement, Subject, System, pipeline::Pipeline,
 };
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
@@ -150,6 +150,8 @@ pub(super) struct Outline {
     pub(super) bounds: Vec<Accuracy>,
     /// A schema with the [`crate::OutputColumn::sql_type`] of each column, unless that tells nothing new.
     pub(super) sql_types: Option<Bytes>,
+    pub(super) caveats: Vec<Caveat>,
+    pub(super) absence: Absence,
     /// How many subqueries are answered before the query itself. Each of them, and it, is a *stage*.
     pub(super) prerequisites: usize,
     /// Those of the first stage.

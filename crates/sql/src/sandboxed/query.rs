@@ -27,7 +27,7 @@ use super::{
     },
 };
 use crate::{
-    Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide, Weight,
+    Absence, Caveat, Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide, Weight,
     clock::{Readings, Validity},
     error_of,
     pipeline::Pipeline,
@@ -50,6 +50,10 @@ pub(super) type Rows = BoxStream<'static, Result<RecordBatch>>;
 pub struct PlannedQuery {
     /// The columns of the answer.
     pub columns: Vec<OutputColumn>,
+    /// What every answer must say of its rows.
+    pub caveats: Vec<Caveat>,
+    /// What a partial one may have to say besides.
+    pub absence: Absence,
     /// What this stage asks of the tables. All stages must read the same snapshot.
     pub fragments: Vec<Fragment>,
     sandboxed: Arc<Sandboxed>,
@@ -125,6 +129,8 @@ impl PlannedQuery {
         let validity = Readings::decode(&outline.readings)?.validity(source.now_micros)?;
         Ok(Self {
             columns: columns.collect(),
+            caveats: outline.caveats,
+            absence: outline.absence,
             fragments: decoded(&outline.fragments, &catalog).await?,
             sandboxed,
             plan: PlanRef { source, fingerprint: outline.fingerprint },

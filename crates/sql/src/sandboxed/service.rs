@@ -185,6 +185,8 @@ impl SqlService {
             sql_types: sql_types.transpose()?,
             fingerprint: plan.fingerprint,
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
+            caveats: plan.query.caveats.clone(),
+            absence: plan.query.absence.clone(),
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
             later_tables: later_fragments.map(|fragment| fragment.table).collect(),

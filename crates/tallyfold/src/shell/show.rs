@@ -95,6 +95,7 @@ pub fn footer(answer: &Answer) -> String {
     }
     let mut lines = vec![format!("{} · {cost}", count(answer.rows.len() as u64, "row", "rows"))];
     lines.extend(answer.columns.iter().filter(|column| !column.exact).map(promise));
+    lines.extend(answer.caveats.iter().map(|it| format!("the rows are {}", printable(it).replace('_', " "))));
     lines.extend((!answer.complete).then(|| shortfall(answer)));
     if let rows @ 1.. = answer.given_up.iter().filter_map(|loss| loss["rows"].as_u64()).sum() {
         lines.push(format!("without {} that were lost and given up", count(rows, "row", "rows")));
@@ -118,8 +119,7 @@ fn promise(column: &Column) -> String {
 
 /// What a partial answer lacks.
 pub fn shortfall(answer: &Answer) -> String {
-    let rows = answer.missing.iter().map(|gap| number(gap, "rows")).sum();
-    let lacking = count(rows, "row", "rows");
+    let lacking = rows_in(&answer.missing);
     let mut lines = vec![alarm(&format!("PARTIAL ANSWER: it lacks {lacking}, out of reach"))];
     lines.extend(answer.missing.iter().take(SHOWN_GAPS).map(gap));
     if let more @ 1.. = answer.missing.len().saturating_sub(SHOWN_GAPS) {
@@ -130,7 +130,7 @@ pub fn shortfall(answer: &Answer) -> String {
 
 fn gap(gap: &Missing) -> String {
     let (partition, after) = (gap.partition, gap.after);
-    let rows = count(number(gap, "rows"), "row", "rows");
+    let rows = rows_in(std::slice::from_ref(gap));
     let mut line = format!("  partition {partition}: {rows} after snapshot {after}");
     if let Some(times @ Value::Object(_)) = gap.extent.get("times") {
         line += &format!(", from {} to {}", cell(&times["first"]), cell(&times["last"]));
@@ -143,8 +143,12 @@ fn gap(gap: &Missing) -> String {
     line
 }
 
-fn number(gap: &Missing, name: &str) -> u64 {
-    gap.extent.get(name).and_then(Value::as_u64).unwrap_or_default()
+fn rows_in(gaps: &[Missing]) -> String {
+    let total = |name| gaps.iter().filter_map(|gap| gap.extent.get(name)?.as_u64()).sum::<u64>();
+    match total("rows_at_most") {
+        0 => count(total("rows"), "row", "rows"),
+        bound => format!("up to {}", count(total("rows") + bound, "row", "rows")),
+    }
 }
 
 fn alarm(text: &str) -> String {

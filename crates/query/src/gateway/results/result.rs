@@ -215,6 +215,7 @@ impl CachedQuery {
         Answer {
             tables,
             columns: self.plan.columns.clone(),
+            caveats: self.plan.caveats.clone(),
             rows: stream::iter(batch).map(|rows| Ok(RecordBatch::clone(&rows))).boxed(),
             cached: Some(CachedRows { entry: entry.clone(), rows }),
             snapshot,

@@ -52,7 +52,7 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
                 }
             }
             let outcome = check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)
-                .and_then(|()| check_gaps(answer, batches, |_| false))
+                .and_then(|()| check_gaps(answer, batches, false, |_| false))
                 .and_then(|()| check_columns(question, answer))
                 .and_then(|()| check_rows(question, answer, &truth, &mut errors));
             if let Err((promise, fault)) = outcome {
@@ -99,6 +99,7 @@ pub fn check_coverage(
 pub fn check_gaps(
     answer: &Answer,
     batches: &[Batch],
+    may_have_deleted: bool,
     may_have_expired: impl Fn(&Batch) -> bool,
 ) -> Result<(), Complaint> {
     for gap in answer.missing.chunks(1) {
@@ -106,9 +107,12 @@ pub fn check_gaps(
         let most: Vec<u64> = lacking.clone().map(|batch| batch.rows.len() as u64).collect();
         let kept = lacking.filter(|batch| !may_have_expired(batch));
         let least: Vec<u64> = kept.map(|batch| batch.rows.len() as u64).collect();
+        // The ledger counts the rows as they were saved, which after a `DELETE` is only a bound.
+        let is_bound = may_have_deleted && !gap[0].extent.contains_key("rows");
+        let rows_name = if is_bound { "rows_at_most" } else { "rows" };
         let counts = [
             ("batches", least.len() as u64..=most.len() as u64),
-            ("rows", least.iter().sum()..=most.iter().sum()),
+            (rows_name, least.iter().sum()..=most.iter().sum()),
         ];
         for (name, count) in counts {
             if !gap[0]
