@@ -17,8 +17,8 @@ use tallyfold_ingest::{Format, Intake, Receipt, Steward};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
-use tallyfold_node::{Caller, Config, Front, Node, json};
-use tallyfold_query::{Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig};
+use tallyfold_node::{Caller, Config, Front, Node, Writes, json};
+use tallyfold_query::{Answer, Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -128,6 +128,16 @@ pub struct Reply {
     pub missing: Vec<Value>,
     #[serde(default)]
     pub given_up: Vec<Value>,
+    #[serde(default)]
+    pub caveats: Vec<String>,
+}
+
+impl Reply {
+    async fn of(answer: Answer) -> Result<Self> {
+        let body: Vec<u8> =
+            json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
+        Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+    }
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -232,9 +242,13 @@ impl Cluster {
 
     pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
         let (answer, _) = self.nth_front(gateway).ask(question, Caller::plain("test")).await?;
-        let body: Vec<u8> =
-            json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
-        Ok(serde_json::from_slice(&body).expect("an answer is JSON"))
+        Reply::of(answer).await
+    }
+
+    /// The same within an open transaction.
+    pub async fn put_in(&self, gateway: usize, writes: &mut Writes, question: Question) -> Result<Reply> {
+        let front = self.nth_front(gateway);
+        Reply::of(front.ask_in(writes, question, Caller::plain("test")).await?.0).await
     }
 
     pub fn nth_front(&self, nth: usize) -> &Front {

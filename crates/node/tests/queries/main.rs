@@ -12,6 +12,9 @@
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
 //! - `joins::*` holds joins to budgets of bytes, and takes away their nodes and partitions.
+//! - `catalog::*` renames and replaces tables under statements that have begun.
+//! - `caveats::*` has estimates and missing rows decide which rows an answer has.
+//! - `erasure::*` looks for erased values in summaries and key directories.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
@@ -26,10 +29,13 @@
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
+mod catalog;
+mod caveats;
 mod cluster;
 mod crowds;
 mod darkness;
 mod dialect;
+mod erasure;
 mod frozen;
 mod joins;
 mod leader_loss;
@@ -48,6 +54,7 @@ mod subsets;
 mod summaries;
 mod tiles;
 mod transactions;
+mod two_homes;
 mod windows;
 
 use std::ops::Range;
@@ -83,6 +90,9 @@ fn main() {
         ("joins", joins::STORIES),
         ("transactions", transactions::STORIES),
         ("removals", removals::STORIES),
+        ("catalog", catalog::STORIES),
+        ("caveats", caveats::STORIES),
+        ("erasure", erasure::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
     ] {

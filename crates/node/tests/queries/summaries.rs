@@ -33,6 +33,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_new_view_is_answered_from_rows_meanwhile", || a_new_view().boxed_local()),
     ("expired_keys_and_pages_go_without_a_rescan", || expired_keys().boxed_local()),
     ("a_gateway_that_returns_fetches_only_new_keys", || a_gateway_returns().boxed_local()),
+    ("a_panic_in_summaries_costs_no_node", || a_panic().boxed_local()),
     ("a_directory_forgets_expired_keys", || a_directory_forgets().boxed_local()),
 ];
 
@@ -388,5 +389,27 @@ async fn a_directory_forgets() -> Result<()> {
     }
     let largest = |sizes: &[u64]| sizes.iter().copied().max().unwrap_or_default();
     ensure!(sizes[35] > 0 && largest(&sizes[24..]) < largest(&sizes[..12]) * 3 / 2, "{sizes:?}");
+    Ok(())
+}
+
+async fn a_panic() -> Result<()> {
+    for folder in ["summaries/", "directories/"] {
+        let mut meters = Meters::start(&SPREAD, "").await?;
+        meters.add_view().await?;
+        for bucket in 0..12 {
+            meters.save(bucket, bucket, bucket * 100..bucket * 100 + 100).await?;
+            if bucket == 5 {
+                sleep(2 * IDLE).await;
+                meters.cluster.machines.iter().for_each(|machine| machine.panic_on(folder));
+            }
+        }
+        sleep(2 * IDLE).await;
+        meters.check(0).await?;
+        for node in 0..SPREAD.nodes {
+            meters.cluster.restart(NodeId(node)).await;
+        }
+        sleep(IDLE).await;
+        meters.check(0).await?;
+    }
     Ok(())
 }

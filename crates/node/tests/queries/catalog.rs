@@ -1,0 +1,148 @@
+//! Statements that are under way while tables change their names or columns.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_model::{Code, NodeId};
+use tallyfold_node::{Caller, Writes};
+use tallyfold_query::Question;
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    two_homes::TwoHomes,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("an_answer_has_the_tables_of_its_snapshot", || swapped_while_queueing().boxed_local()),
+    ("a_worker_reads_one_column_across_a_rename", || renamed_during_a_recall().boxed_local()),
+    ("a_pinned_snapshot_refuses_a_name_that_has_passed", || pinned().boxed_local()),
+    ("a_side_is_not_shared_between_transactions", || own_sides().boxed_local()),
+];
+
+const THREE: Setup = Setup { name: "three", nodes: 3, sites: 3, tune: |_| {} };
+
+/// Runs some statements at a gateway, in a transaction that stays open.
+async fn begin(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result<Writes> {
+    let mut writes = Writes::default();
+    for &sql in statements {
+        let front = cluster.nth_front(gateway);
+        front.ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await?;
+    }
+    Ok(writes)
+}
+
+async fn transact(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result<()> {
+    let writes = begin(cluster, gateway, statements).await?;
+    cluster.nth_front(gateway).commit(writes, &Question::new("COMMIT")).await?;
+    Ok(())
+}
+
+async fn swapped_while_queueing() -> Result<()> {
+    const ONE_AT_A_TIME: Setup = Setup { tune: |it| it.query.most_running = 1, ..THREE };
+    let sql = "SELECT (SELECT max(version) FROM prices), (SELECT max(version) FROM releases)";
+    for cache in [true, false] {
+        let cluster = Cluster::start(&ONE_AT_A_TIME).await;
+        for table in ["prices", "releases"] {
+            cluster.ask(&format!("CREATE TABLE {table} (version INT)"), None).await?;
+            cluster.ask(&format!("INSERT INTO {table} VALUES (0)"), None).await?;
+        }
+        let swap = [
+            "DROP TABLE prices",
+            "CREATE TABLE prices (version INT)",
+            "INSERT INTO prices VALUES (1)",
+            "INSERT INTO releases VALUES (1)",
+        ];
+        let writes = begin(&cluster, 1, &swap).await?;
+        // An answer that nobody reads keeps the only place, so the query waits after it has begun.
+        let unread = cluster.gateway(0).ask(Question::new("SELECT 1")).await?;
+        let swapping = async {
+            sleep(Duration::from_millis(100)).await;
+            let committed = cluster.nth_front(1).commit(writes, &Question::new("COMMIT")).await?;
+            cluster.ledger.reached(committed).await;
+            drop(unread);
+            Ok(committed)
+        };
+        let asking = cluster.put_at(0, Question { cache, ..Question::new(sql) });
+        let (reply, committed) = tokio::try_join!(asking, swapping)?;
+        let version = u64::from(reply.snapshot >= committed);
+        ensure!(reply.rows == [[version; 2]], "{:?} at {}", reply.rows, reply.snapshot);
+    }
+    Ok(())
+}
+
+async fn renamed_during_a_recall() -> Result<()> {
+    let homes = TwoHomes::start().await?;
+    let cluster = &homes.cluster;
+    // Which replica answers first differs from one attempt to the next.
+    for attempt in 0..9 {
+        let (table, gateway) = (format!("t{attempt}"), attempt % 3);
+        let producers = homes.table(&format!("{table} (kwh INT, wh INT)"), "kwh,wh\n1,1000").await?;
+        let sql = format!("SELECT count(*), sum(kwh) FROM {table}");
+        cluster.put_at(gateway, Question::new(&sql)).await?;
+        cluster.save(&table, &producers.far, 1, "kwh,wh\n1,1000").await?;
+        let swap = ["kwh TO spare", "wh TO kwh", "spare TO wh"];
+        let swap = swap.map(|names| format!("ALTER TABLE {table} RENAME {names}"));
+        let writes = begin(cluster, gateway + 1, &swap.each_ref().map(String::as_str)).await?;
+        sleep(Duration::from_secs(5)).await;
+
+        // The workers get the request late, and the gateway is slow to tell them its fragment.
+        homes.far_nodes.iter().for_each(|&node| cluster.wires.pause(node));
+        let swapping = async {
+            sleep(Duration::from_millis(300)).await;
+            cluster.wires.pause(NodeId(gateway as u32));
+            homes.far_nodes.iter().for_each(|&node| cluster.wires.resume(node));
+            sleep(Duration::from_millis(100)).await;
+            cluster.nth_front(gateway + 1).commit(writes, &Question::new("COMMIT")).await?;
+            sleep(Duration::from_millis(600)).await;
+            cluster.wires.resume(NodeId(gateway as u32));
+            Ok(())
+        };
+        let (reply, ()) = tokio::try_join!(cluster.put_at(gateway, Question::new(sql)), swapping)?;
+        ensure!(reply.rows[0][0] == reply.rows[0][1], "{:?}", reply.rows);
+    }
+    Ok(())
+}
+
+async fn pinned() -> Result<()> {
+    let cluster = Cluster::start(&THREE).await;
+    for (table, price) in [("prices", 10), ("next", 99)] {
+        cluster.ask(&format!("CREATE TABLE {table} (price INT, net INT)"), None).await?;
+        cluster.ask(&format!("INSERT INTO {table} VALUES ({price}, 1)"), None).await?;
+    }
+    let sql = "SELECT sum(price) FROM prices";
+    let question =
+        Question { pinned: Some(cluster.ask(sql, None).await?.snapshot), ..Question::new(sql) };
+    let swap = ["ALTER TABLE prices RENAME TO old", "ALTER TABLE next RENAME TO prices"];
+
+    // A transaction knows what its own renames mean.
+    let columns = ["ALTER TABLE prices RENAME price TO x", "ALTER TABLE prices RENAME net TO price"];
+    for (renames, sum) in [(swap, 99), (columns, 1)] {
+        let transaction = Some(begin(&cluster, 0, &renames).await?.steps().clone());
+        let reply = cluster.put_at(0, Question { transaction, ..question.clone() }).await?;
+        ensure!(reply.rows == [[sum]], "{:?}", reply.rows);
+    }
+
+    transact(&cluster, 1, &swap).await?;
+    let outcome = cluster.put_at(0, question).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
+    Ok(())
+}
+
+async fn own_sides() -> Result<()> {
+    let cluster = Cluster::start(&THREE).await;
+    cluster.ask("CREATE TABLE readings (meter INT)", None).await?;
+    cluster.ask("CREATE TABLE customers (meter INT, name TEXT)", None).await?;
+    cluster.ask("INSERT INTO readings SELECT 1 FROM generate_series(1, 1000)", None).await?;
+    let sql = "SELECT name, count(*) FROM readings JOIN customers USING (meter) GROUP BY 1";
+    for name in ["ann", "bob"] {
+        let insert = format!("INSERT INTO customers VALUES (1, '{name}')");
+        let mut writes = begin(&cluster, 0, &[&insert]).await?;
+        let rows = json!(cluster.put_in(0, &mut writes, Question::new(sql)).await?.rows);
+        ensure!(rows == json!([[name, 1000]]), "{name} is shown {rows}");
+    }
+    Ok(())
+}

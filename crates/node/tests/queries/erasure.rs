@@ -1,0 +1,109 @@
+//! Once an erasure is done, no summary and no key directory spells out what was removed.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures::FutureExt;
+use tallyfold_query::Question;
+use tokio::time::sleep;
+
+use crate::{Story, cluster::Cluster, two_homes::TwoHomes};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_dictionary_forgets_under_any_retention", || dictionary().boxed_local()),
+    ("a_rollup_forgets_rows_that_expired_meanwhile", || expired_cells().boxed_local()),
+    ("a_directory_forgets", || directory().boxed_local()),
+];
+
+const SECRET: &str = "Zq7-private-Xk2";
+/// Long enough for all summaries and directories to be saved.
+const IDLE: Duration = Duration::from_secs(70);
+
+/// The files of all nodes that lie in a folder of this name, and have these bytes.
+fn files_with(cluster: &Cluster, folder: &str, wanted: &[u8]) -> Vec<String> {
+    let files = cluster.machines.iter().flat_map(|machine| machine.image().files);
+    let has_it = |bytes: &[u8]| bytes.windows(wanted.len()).any(|part| part == wanted);
+    files.filter(|(path, bytes)| path.contains(folder) && has_it(bytes)).map(|it| it.0).collect()
+}
+
+async fn expect_erased(cluster: &Cluster, folder: &str, secret: &[u8]) -> Result<()> {
+    for _ in 0..600 {
+        if cluster.ask("SELECT done FROM system.erasures", None).await?.rows == [[true]] {
+            let left = files_with(cluster, folder, secret);
+            ensure!(left.is_empty(), "it is still in {left:?}");
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    bail!("the erasure does not end")
+}
+
+async fn dictionary() -> Result<()> {
+    let homes = TwoHomes::start().await?;
+    let cluster = &homes.cluster;
+    let csv = |meter| format!("meter,ts\n{meter},2026-12-31 13:20:00");
+    let table = "t (meter TEXT, ts TIMESTAMP) WITH (time_column = 'ts', retention = '7 days')";
+    let producers = homes.table(table, &csv("public")).await?;
+    cluster.save("t", &producers.far, 1, &csv(SECRET)).await?;
+    cluster.ask("SELECT meter, count(*) FROM t GROUP BY 1", None).await?;
+    sleep(IDLE).await;
+    ensure!(!files_with(cluster, "summaries", SECRET.as_bytes()).is_empty());
+
+    cluster.ask("ALTER TABLE t SET (retention = '35 days')", None).await?;
+    cluster.ask(&format!("DELETE FROM t WHERE meter = '{SECRET}'"), None).await?;
+    expect_erased(cluster, "summaries", SECRET.as_bytes()).await
+}
+
+async fn expired_cells() -> Result<()> {
+    let homes = TwoHomes::start().await?;
+    let cluster = &homes.cluster;
+    let table = "t (name TEXT, ts TIMESTAMP) WITH (time_column = 'ts', retention = '30 days')";
+    let producers = homes.table(table, "name,ts\npublic,2026-12-31 10:00:00").await?;
+    let view = "SELECT name, date_trunc('hour', ts), count(*) FROM t GROUP BY 1, 2";
+    cluster.ask(&format!("CREATE MATERIALIZED VIEW hours AS {view}"), None).await?;
+    cluster.save("t", &producers.far, 1, &format!("name,ts\n{SECRET},2026-12-10 10:00:00")).await?;
+    sleep(IDLE).await;
+    ensure!(!files_with(cluster, "summaries", SECRET.as_bytes()).is_empty());
+
+    // This worker hears of the deletion only together with the expiry.
+    cluster.wires.isolate(homes.far_nodes[2]);
+    cluster.ask(&format!("DELETE FROM t WHERE name = '{SECRET}'"), None).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '5 days')", None).await?;
+    sleep(Duration::from_secs(20)).await;
+    cluster.wires.heal();
+    expect_erased(cluster, "summaries", SECRET.as_bytes()).await
+}
+
+async fn directory() -> Result<()> {
+    const METER: u32 = 1_957_246_803;
+    /// Twice that number, in seven bits a byte.
+    const STORED: [u8; 5] = {
+        let twice = 2 * METER;
+        let [a, b, c, d] = [twice, twice >> 7, twice >> 14, twice >> 21];
+        [a as u8 | 128, b as u8 | 128, c as u8 | 128, d as u8 | 128, (twice >> 28) as u8]
+    };
+    for options in ["", "WITH (cluster_by = 'meter')"] {
+        let homes = TwoHomes::start().await?;
+        let cluster = &homes.cluster;
+        cluster.ask(&format!("CREATE TABLE t (meter BIGINT) {options}"), None).await?;
+        cluster.save("t", "secret", 0, &format!("meter\n{METER}")).await?;
+        for meter in 0..20 {
+            cluster.save("t", &format!("p{meter}"), 0, &format!("meter\n{meter}")).await?;
+            let homes = cluster.partitions_of("t").await?;
+            if homes.values().min() != homes.values().max() {
+                break;
+            }
+        }
+        let by_meter = || cluster.put_at(0, Question::new("SELECT meter FROM t GROUP BY 1"));
+        let before = by_meter().await?.rows.len();
+        sleep(IDLE).await;
+        ensure!(!options.is_empty() || !files_with(cluster, "directories", &STORED).is_empty());
+
+        cluster.ask(&format!("DELETE FROM t WHERE meter = {METER}"), None).await?;
+        expect_erased(cluster, "directories", &STORED).await?;
+        ensure!(by_meter().await?.rows.len() == before - 1);
+        sleep(IDLE).await;
+        expect_erased(cluster, "directories", &STORED).await?;
+    }
+    Ok(())
+}
