@@ -132,6 +132,8 @@ impl Rights {
         // Each field is named, so that a new one is not shown to every token by oversight.
         Arc::new(Catalog {
             version: catalog.version,
+            last_ddl: catalog.last_ddl,
+            names: Arc::default(),
             tables,
             views,
             plain_views,

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, PartitionId, Result, Snapshot,
+    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, NameHistory, PartitionId, Result, Snapshot,
     TableId, TableSpec, ViewId,
 };
 
@@ -117,6 +117,17 @@ impl Table {
         })
     }
 
+    /// Whether a name stood for another of its columns at a snapshot than it does now.
+    pub fn had_other_column(&self, name: &str, at: Snapshot) -> bool {
+        let mut names = Vec::from_iter(self.spec.columns.iter().map(|it| it.name.as_str()));
+        let now = names.iter().position(|it| *it == name);
+        for alteration in self.history.alterations.iter().rev().take_while(|it| it.snapshot > at) {
+            names.truncate(alteration.former_width);
+            alteration.former_names.iter().for_each(|(column, former)| names[*column] = former);
+        }
+        names.iter().position(|it| *it == name).is_some_and(|then| Some(then) != now)
+    }
+
     /// Its losses in one partition.
     pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<Loss>> {
         self.losses.iter().filter(move |loss| loss.partition == partition)
@@ -178,6 +189,11 @@ pub struct PlainView {
 pub struct Catalog {
     /// The snapshot of the last change, so that equal versions mean equal catalogs.
     pub version: Snapshot,
+    /// The snapshot of the last `CREATE`, `ALTER` or `DROP`. Unlike `version`, it does not move with
+    /// retention, so a plan holds at every snapshot that has the same.
+    pub last_ddl: Snapshot,
+    /// What the names of tables and views have stood for.
+    pub names: Arc<NameHistory>,
     /// The tables, with the [hidden](crate::Hidden) ones.
     pub tables: BTreeMap<TableId, Arc<Table>>,
     /// The materialized views.

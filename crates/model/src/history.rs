@@ -81,7 +81,12 @@ impl History {
         self.alterations.last().map_or(Snapshot::EMPTY, |last| last.snapshot)
     }
 
-    /// The same, among those that a snapshot has.
+    /// Whether a column has been renamed since a snapshot.
+    pub fn has_renamed_since(&self, at: Snapshot) -> bool {
+        self.alterations.iter().any(|it| it.snapshot > at && !it.former_names.is_empty())
+    }
+
+    /// The snapshot of the last `ALTER TABLE` among those that a snapshot has.
     pub fn last_altered_through(&self, at: Snapshot) -> Snapshot {
         let snapshots = self.alterations.iter().map(|alteration| alteration.snapshot);
         snapshots.rev().find(|&snapshot| snapshot <= at).unwrap_or_default()

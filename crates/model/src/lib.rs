@@ -13,6 +13,7 @@ mod history;
 mod ids;
 mod layout;
 mod loss;
+mod names;
 mod removal;
 mod schema;
 
@@ -27,5 +28,6 @@ pub use history::{Alteration, Hidden, HiddenReason, History};
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
 pub use loss::{Amount, Loss};
+pub use names::NameHistory;
 pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

@@ -207,6 +207,7 @@ impl Front {
         });
         Ok(Answer {
             tables: Vec::new(),
+            names: Arc::default(),
             columns: query.columns,
             caveats: query.caveats,
             rows: rows.boxed(),

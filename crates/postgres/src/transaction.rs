@@ -6,7 +6,7 @@
 //! This module does no I/O: the session does the committing.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
@@ -38,6 +38,8 @@ pub struct Transaction {
     pub tables_read: BTreeMap<TableId, (Arc<Table>, Snapshot)>,
     /// What `now()` stands for, once a statement has run.
     pub began_micros: Arc<OnceLock<i64>>,
+    /// The names of the tables and views by which it has read them.
+    pub names_read: BTreeSet<String>,
     /// How many statements the gateway has run in it.
     pub statements_run: usize,
     /// The last of those statements that made a write.
@@ -76,6 +78,7 @@ impl Transaction {
             pinned: None,
             tables_read: BTreeMap::new(),
             began_micros: Arc::default(),
+            names_read: BTreeSet::new(),
             statements_run: 0,
             last_write: None,
             settings_before: settings.clone(),
@@ -123,6 +126,14 @@ impl Transaction {
             if must_be_unchanged {
                 writes.require_unchanged(table, *since)?;
             }
+        }
+        let tables = self.tables_read.values().map(|(table, _)| table.spec.name.clone());
+        let names = BTreeSet::from_iter(tables.chain(self.names_read.clone()));
+        if let Some(pinned) = self.pinned
+            && isolation == Isolation::Serializable
+            && !names.is_empty()
+        {
+            writes.require_same_names(names, pinned)?;
         }
         Ok(writes)
     }

@@ -6,7 +6,7 @@
 use std::{
     borrow::Cow,
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
 };
 
@@ -135,6 +135,8 @@ pub(crate) struct Names<'a> {
     pub(crate) now_micros: Option<i64>,
     /// The arguments of the functions in `FROM`. They are evaluated at once, so the plan lacks them.
     pub(crate) evaluated: RefCell<Vec<Expr>>,
+    /// The names of the tables and views that have been looked up.
+    pub(crate) relations: RefCell<BTreeSet<String>>,
     /// The plain views that have been named. One that is still being planned has no source yet.
     plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
 }
@@ -150,6 +152,7 @@ impl<'a> Names<'a> {
             system,
             now_micros,
             evaluated: RefCell::default(),
+            relations: RefCell::default(),
             plain_views: RefCell::default(),
         }
     }
@@ -210,6 +213,9 @@ impl ContextProvider for Names<'_> {
             return Ok(source);
         }
         let is_ours = name.schema().is_none_or(|schema| schema == "public");
+        if is_ours && self.catalog.has_name(name.table()) {
+            self.relations.borrow_mut().insert(name.table().to_owned());
+        }
         if let (true, Ok(table)) = (is_ours, self.catalog.table(name.table())) {
             // Every column may hold NULL, so that a plan never rests on there being none.
             let nullable =

@@ -265,6 +265,7 @@ impl Planner {
                 column.sql_type = sql_type;
             }
         }
+        query.relations = names.relations.take();
         Ok(query)
     }
 

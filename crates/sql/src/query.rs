@@ -1,6 +1,6 @@
 //! A planned question.
 
-use std::{collections::VecDeque, fmt, hash::Hash, sync::Arc};
+use std::{collections::{BTreeSet, VecDeque}, fmt, hash::Hash, sync::Arc};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
@@ -90,6 +90,8 @@ pub struct Query {
     pub(crate) caveats: Vec<Caveat>,
     /// What a partial one may have to say besides.
     pub(crate) absence: Absence,
+    /// The tables and views that it names, also through views.
+    pub(crate) relations: BTreeSet<String>,
     /// How it depends on the time of asking.
     pub(crate) readings: Readings,
     /// What was decided of its joins, and from which inputs.
@@ -164,6 +166,7 @@ impl Query {
             picked_by_estimate: false,
             caveats: Vec::new(),
             absence: Absence::default(),
+            relations: BTreeSet::new(),
             readings: Readings::default(),
             joins: JoinPlan::default(),
             unplaced: None,

@@ -1,13 +1,13 @@
 //! Making and dropping tables and views. A drop names an id, so it cannot hit a later namesake.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
     Catalog, Code, Error, Floor, PlainView, Result, Snapshot, Table, TableId, TableSpec, View,
     ViewId,
 };
 
-use super::State;
+use super::{State, transaction::conflict};
 
 pub(super) fn dropped(table: TableId) -> Error {
     Error::new(Code::UnknownTable, format!("table {table} has been dropped"))
@@ -93,6 +93,27 @@ impl State {
     pub(super) fn next_id(&mut self) -> u32 {
         self.names_made += 1;
         self.names_made - 1
+    }
+
+    /// Records what a transaction has made of the catalog, if it has changed it.
+    pub(super) fn note_ddl(&mut self, at: Snapshot, before: &Arc<Catalog>) {
+        if Arc::ptr_eq(before, &self.catalog) {
+            return;
+        }
+        // Replicas replay an old log from different checkpoints, so its names would differ among them.
+        let names = self.is_upgraded.then(|| before.names.after(before, &self.catalog, at));
+        let catalog = self.catalog_mut(at);
+        catalog.last_ddl = at;
+        catalog.names = names.unwrap_or_default().into();
+    }
+
+    pub(super) fn require_same_names(&self, names: &BTreeSet<String>, since: Snapshot) -> Result<()> {
+        let has_changed = |name: &&String| {
+            self.catalog.names.was_released_since(name, since)
+                || self.catalog.table(name).is_ok_and(|it| it.history.has_renamed_since(since))
+        };
+        let changed = names.iter().find(has_changed);
+        changed.map_or(Ok(()), |name| Err(conflict(format!("changed what {name:?} stands for"))))
     }
 
     pub(super) fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {

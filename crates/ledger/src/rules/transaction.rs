@@ -11,7 +11,7 @@
 //! A transaction's rows are [`Staged`] on the workers, and count after all its steps, in the same
 //! snapshot. Another kind of write joins a transaction as another variant of [`Step`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -135,6 +135,14 @@ pub enum Step {
         /// confirmed since must not be taken, so the step fails if there are any.
         since: Option<Snapshot>,
     },
+    /// Changes nothing, but fails if a name that the transaction has read, or the name of a column
+    /// under it, has been given up since.
+    SameNames {
+        /// Of tables and views.
+        names: BTreeSet<String>,
+        /// The snapshot that was read.
+        since: Snapshot,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -224,6 +232,13 @@ impl Transaction {
         Ok(())
     }
 
+    /// Lets it commit only if some names still stand for what they did at a snapshot.
+    pub fn require_same_names(&mut self, names: BTreeSet<String>, since: Snapshot) -> Result<()> {
+        self.push(Step::SameNames { names, since })?;
+        Arc::make_mut(&mut self.steps).rotate_right(1);
+        Ok(())
+    }
+
     /// Whether it has added rows to a table.
     pub fn has_inserted(&self, table: TableId) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Insert { id, .. } if *id == table))
@@ -289,6 +304,7 @@ impl State {
         steps.iter().try_for_each(|step| self.check_removal(at, step))?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
+        draft.note_ddl(at, &self.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
             records.add(shard, record);
         }
@@ -349,6 +365,7 @@ impl State {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
                 }
+                Step::SameNames { names, since } => self.require_same_names(&names, since)?,
                 Step::Insert { id, name } => {
                     self.require_visible(TableId(resolve(id.0)), &name)?;
                 }

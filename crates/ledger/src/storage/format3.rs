@@ -125,6 +125,7 @@ impl From<Catalog> for model::Catalog {
     fn from(old: Catalog) -> Self {
         Self {
             version: old.version,
+            last_ddl: old.version,
             tables: converted(old.tables),
             views: old.views,
             plain_views: old.plain_views,

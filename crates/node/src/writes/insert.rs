@@ -98,6 +98,7 @@ impl Front {
                 let select = Question { sql: select.into(), on_unreachable, ..question.clone() };
                 let answer = Box::pin(self.gateway.ask(select)).await?;
                 outcome.tables = answer.tables;
+                outcome.names = answer.names;
                 outcome.snapshot = answer.snapshot;
                 let assign = |rows: RecordBatch| {
                     aside(batch_bytes(&rows) > QUICK_BYTES, async move { insert.assign(&rows) })

@@ -14,7 +14,7 @@ mod commit;
 mod insert;
 mod own_rows;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::Transaction;
@@ -64,6 +64,11 @@ impl Writes {
     /// Lets it commit only if the rows of a table are still those of a snapshot.
     pub fn require_unchanged(&mut self, table: &Table, since: Snapshot) -> Result<()> {
         self.steps.require_unchanged(table, since)
+    }
+
+    /// Lets it commit only if some names still stand for what they did at a snapshot.
+    pub fn require_same_names(&mut self, names: BTreeSet<String>, since: Snapshot) -> Result<()> {
+        self.steps.require_same_names(names, since)
     }
 
     fn staged_batches(&self) -> usize {

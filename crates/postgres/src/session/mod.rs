@@ -163,6 +163,7 @@ impl Session {
         let is_newest = facts.is_some() && !self.settings.looks_back();
         if is_newest && self.settings.isolation() != Isolation::ReadCommitted {
             self.transaction.pinned.get_or_insert(answer.snapshot);
+            self.transaction.names_read.extend(answer.names.relations.iter().cloned());
         }
         for table in answer.tables.iter().filter(|_| is_newest) {
             let since = self.transaction.pinned.unwrap_or(answer.snapshot);

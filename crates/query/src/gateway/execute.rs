@@ -172,6 +172,7 @@ impl Run<'_> {
             point: ReadPoint {
                 snapshot: self.snapshot,
                 may_advance: false,
+                last_ddl: self.catalog.last_ddl,
                 assumed_unchanged: vec![],
             },
             method: Method::Deltas,
@@ -295,6 +296,7 @@ impl<'a> Execution<'a, '_, '_> {
         let point = ReadPoint {
             snapshot: self.run.snapshot,
             may_advance: self.may_advance,
+            last_ddl: self.run.catalog.last_ddl,
             assumed_unchanged: assumed_empty.chain(self.run.assumed_unchanged.clone()).collect(),
         };
         let served = loop {

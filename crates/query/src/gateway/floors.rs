@@ -12,7 +12,7 @@ use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
-use super::{Missing, Shared, run::Run, session::Session};
+use super::{Missing, Shared, names::plan_again, run::Run, session::Session};
 use crate::{region::Region, stream::Rows};
 
 impl Run<'_> {
@@ -52,6 +52,9 @@ impl Run<'_> {
             if !keeps_snapshot {
                 self.snapshot =
                     self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
+                if !self.gateway.has_no_ddl_after(self.catalog.last_ddl) {
+                    return Err(plan_again());
+                }
             }
             self.left_out.clear();
             self.tables.clear();

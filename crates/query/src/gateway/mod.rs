@@ -11,6 +11,7 @@ mod explain;
 mod floors;
 mod gathering;
 mod joins;
+mod names;
 mod own_writes;
 mod planner;
 mod question;

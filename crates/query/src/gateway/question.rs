@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
-use tallyfold_sql::{Caveat, Insert, OutputColumn};
+use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
 use tokio::time::Instant;
 
 use super::{CachedRows, OwnRows};
@@ -147,6 +147,8 @@ pub struct Answer {
     pub missing: Vec<Missing>,
     /// The tables that it has read, with the batches that have been given up of them.
     pub tables: Vec<Arc<Table>>,
+    /// The names that it has looked up to read them.
+    pub names: Arc<NamesRead>,
     /// To be sent with the client's next question.
     pub session: String,
     /// What it cost.
@@ -174,6 +176,7 @@ impl Answer {
             snapshot,
             missing,
             tables: Vec::new(),
+            names: Arc::default(),
             session,
             stats,
             uncommitted: None,

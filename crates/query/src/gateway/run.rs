@@ -107,6 +107,7 @@ impl<'a> Run<'a> {
             snapshot: self.snapshot,
             missing,
             tables: self.tables.iter().map(|id| self.catalog.tables[id].clone()).collect(),
+            names: query.names.clone(),
             session: session.to_string(),
             stats: self.stats,
             uncommitted: None,

@@ -15,6 +15,7 @@ use tokio::{
 use super::{
     Answer, Gateway, OnUnreachable, Question, Shared, Stats,
     access::{authorize, authorize_query},
+    names::{check_names, plan_again},
     run::Run,
     session::Session,
 };
@@ -36,7 +37,8 @@ impl Gateway {
                 match statement.await?.answer().await {
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
-                        if question.transaction.is_none() && Instant::now() < deadline => {}
+                        if question.transaction.is_none() && question.pinned.is_none() && Instant::now() < deadline => {}
+                    Err(error) if error == plan_again() && Instant::now() < deadline => {}
                     outcome => return outcome,
                 }
             }
@@ -54,7 +56,9 @@ pub struct Statement<'a> {
     pub stats: Stats,
     pub deadline: Instant,
     pub catalog: Arc<Catalog>,
-    /// The oldest snapshot that it may be answered at.
+    /// The same without its transaction's changes, and with the tables that its token is not for.
+    committed: Arc<Catalog>,
+    /// The oldest snapshot that it may be answered at. The catalog is that of this snapshot.
     pub required: Snapshot,
     pub now_micros: i64,
     /// Its place among the running statements. One that the result cache answers needs none.
@@ -89,8 +93,10 @@ impl<'a> Statement<'a> {
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
-        let catalog = question.catalog(gateway.ledger.catalog())?;
-        if gateway.ledger.applied().max(catalog.version) < session.snapshot {
+        let applied = gateway.ledger.applied();
+        let committed = gateway.ledger.catalog();
+        let catalog = question.catalog(committed.clone())?;
+        if applied.max(catalog.version) < session.snapshot {
             return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
         }
         Ok(Self {
@@ -102,6 +108,7 @@ impl<'a> Statement<'a> {
             stats,
             deadline,
             catalog,
+            committed,
             place,
         })
     }
@@ -125,9 +132,11 @@ impl<'a> Statement<'a> {
         }
     }
 
-    /// The newest snapshot that this gateway has. It is never older than the required one.
+    /// The newest snapshot that this gateway has, or the required one if the statement's names may
+    /// mean something else by now. To plan again instead could go on for ever.
     pub fn newest(&self) -> Snapshot {
-        self.gateway.ledger.applied().max(self.required)
+        let newest = self.gateway.ledger.applied().max(self.required);
+        if self.gateway.has_no_ddl_after(self.catalog.last_ddl) { newest } else { self.required }
     }
 
     /// Fails if the asker lacks the right to what was planned.
@@ -200,6 +209,7 @@ impl<'a> Statement<'a> {
     /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.question.rights, query)?;
+        check_names(self.question, &self.committed, &query.names)?;
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
         Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)

@@ -124,6 +124,8 @@ pub struct ReadPoint {
     pub snapshot: Snapshot,
     /// Whether the query has yet to read any rows, so that a later snapshot would do as well.
     pub may_advance: bool,
+    /// That of the catalog which it was planned under.
+    pub last_ddl: Snapshot,
     /// The query's plan, and the small sides that it has read, hold only while these gain no rows.
     pub assumed_unchanged: Vec<Footprint>,
 }
@@ -144,7 +146,7 @@ impl ReadPoint {
     }
 
     fn may_advance_to(&self, gateway: &Shared, later: Snapshot) -> Result<bool> {
-        if !self.may_advance || later < self.snapshot {
+        if !self.may_advance || later < self.snapshot || !gateway.has_no_ddl_after(self.last_ddl) {
             return Ok(false);
         }
         for footprint in &self.assumed_unchanged {

@@ -152,6 +152,7 @@ pub(super) struct Outline {
     pub(super) sql_types: Option<Bytes>,
     pub(super) caveats: Vec<Caveat>,
     pub(super) absence: Absence,
+    pub(super) names: NamesRead,
     /// How many subqueries are answered before the query itself. Each of them, and it, is a *stage*.
     pub(super) prerequisites: usize,
     /// Those of the first stage.
@@ -168,6 +169,15 @@ pub(super) struct Outline {
     pub(super) readings: Bytes,
     /// The rest of the last stage, if the node may run that itself.
     pub(super) pipeline: Option<Pipeline>,
+}
+
+/// The names that a query has looked up in its catalog.
+#[derive(Default, Serialize, Deserialize)]
+pub struct NamesRead {
+    /// Of tables and views.
+    pub relations: BTreeSet<String>,
+    /// Of the columns that its fragments read.
+    pub columns: BTreeSet<(TableId, String)>,
 }
 
 /// What `EXPLAIN` says of a plan.

@@ -35,7 +35,7 @@ use tokio::runtime::Handle;
 use self::messages::{Reply, Request, Source, SystemRows};
 pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
-    messages::{Explanation, SideOutline},
+    messages::{Explanation, NamesRead, SideOutline},
     pass::SandboxedPass,
     query::PlannedQuery,
     service::SqlService,

@@ -22,7 +22,7 @@ use tallyfold_sandbox::{Sandbox, Slot};
 use super::{
     NumberedCatalog, Sandboxed, call, call_with,
     messages::{
-        Explanation, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, SideOutline,
+        Explanation, NamesRead, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, SideOutline,
         Source, Supplied, read_rows, write_batch, write_rows,
     },
 };
@@ -54,6 +54,8 @@ pub struct PlannedQuery {
     pub caveats: Vec<Caveat>,
     /// What a partial one may have to say besides.
     pub absence: Absence,
+    /// The names that it has looked up.
+    pub names: Arc<NamesRead>,
     /// What this stage asks of the tables. All stages must read the same snapshot.
     pub fragments: Vec<Fragment>,
     sandboxed: Arc<Sandboxed>,
@@ -131,6 +133,7 @@ impl PlannedQuery {
             columns: columns.collect(),
             caveats: outline.caveats,
             absence: outline.absence,
+            names: Arc::new(outline.names),
             fragments: decoded(&outline.fragments, &catalog).await?,
             sandboxed,
             plan: PlanRef { source, fingerprint: outline.fingerprint },

@@ -23,7 +23,7 @@ use super::{
     MOST_CATALOGS,
     cursor::Cursor,
     messages::{
-        Explanation, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source, Supplied,
+        Explanation, NamesRead, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source, Supplied,
         read_batch, read_rows, write_batch, write_rows,
     },
 };
@@ -187,6 +187,7 @@ impl SqlService {
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
             caveats: plan.query.caveats.clone(),
             absence: plan.query.absence.clone(),
+            names: plan.names(),
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
             later_tables: later_fragments.map(|fragment| fragment.table).collect(),
@@ -291,6 +292,15 @@ impl Plan {
         let may_run_again = source.may_cache && fragments().next().is_some();
         let number = source.number;
         Ok(Arc::new(Self { number, catalog, query, stages, fingerprint, may_run_again }))
+    }
+
+    fn names(&self) -> NamesRead {
+        let fragments = self.stages.iter().flat_map(|stage| &stage.fragments);
+        let columns = fragments.flat_map(|fragment| {
+            let columns = fragment.expressions().flat_map(|expr| expr.column_refs());
+            columns.map(|column| (fragment.table, column.name.clone()))
+        });
+        NamesRead { relations: self.query.relations.clone(), columns: columns.collect() }
     }
 
     fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {

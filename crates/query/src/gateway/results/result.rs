@@ -214,6 +214,7 @@ impl CachedQuery {
         let batch = (rows.num_rows() > 0).then(|| rows.clone());
         Answer {
             tables,
+            names: self.plan.names.clone(),
             columns: self.plan.columns.clone(),
             caveats: self.plan.caveats.clone(),
             rows: stream::iter(batch).map(|rows| Ok(RecordBatch::clone(&rows))).boxed(),

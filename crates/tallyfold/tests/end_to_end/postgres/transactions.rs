@@ -122,6 +122,25 @@ async fn of_two_rival_transactions_the_second_changes_nothing() {
     expect(&mut second, &[("SELECT 1", "40001 ZE"), ("COMMIT", "C Z"), (NAMES, "T t u C Z")]);
 }
 
+#[tokio::test]
+async fn a_serializable_transaction_fails_if_a_name_that_it_has_read_changes_its_meaning() {
+    let cluster = with_one_row(1).await;
+    let (mut client, mut rival) = (Client::ready(&cluster), Client::ready(&cluster));
+    let tables = "CREATE TABLE bills (n INT); CREATE TABLE next (n INT); CREATE VIEW v AS SELECT n FROM t";
+    assert_eq!(rival.ask(tables), "C C C Z");
+    for (change, outcome) in [
+        ("CREATE VIEW unrelated AS SELECT 1", "C Z"),
+        ("CREATE OR REPLACE VIEW v AS SELECT n + 1 AS n FROM t", "40001 Z"),
+        ("ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD COLUMN n INT", "40001 Z"),
+        ("ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t", "40001 Z"),
+    ] {
+        let bill = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO bills SELECT sum(n) FROM v";
+        assert_eq!(client.ask(bill), "C C ZT");
+        assert!(rival.ask(change).ends_with("C Z"));
+        assert_eq!(client.ask("COMMIT"), outcome, "{change}");
+    }
+}
+
 #[test]
 fn statements_that_commit_by_themselves_never_fail_for_a_rival() {
     let cluster = Cluster::start(3);
