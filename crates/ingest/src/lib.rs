@@ -36,7 +36,9 @@ pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, Original, Receipt, StagedBatch};
 pub use relay::Relay;
 pub use replica::Replica;
-pub use steward::{ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward, erasure::ProbeKeyErasure};
+pub use steward::{
+    ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward, erasure::ProbeKeyErasure,
+};
 
 /// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
 pub type PredicateCompiler =

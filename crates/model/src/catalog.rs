@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, NameHistory, PartitionId, Result, Snapshot,
-    TableId, TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, NameHistory, PartitionId,
+    Result, Snapshot, TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.

@@ -87,7 +87,8 @@ impl Facts {
     pub fn shortfall(&self) -> Option<String> {
         let total = |of: fn(&Missing) -> u64| self.missing.iter().map(of).sum::<u64>();
         let (rows, batches) = (total(|gap| gap.rows), total(|gap| gap.batches));
-        let up_to = if self.missing.iter().any(|it| it.may_have_fewer_rows) { "up to " } else { "" };
+        let up_to =
+            if self.missing.iter().any(|it| it.may_have_fewer_rows) { "up to " } else { "" };
         (!self.missing.is_empty()).then(|| format!("{up_to}{rows} rows in {batches} batches"))
     }
 

@@ -24,7 +24,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::Host;
-use tallyfold_ingest::{DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward};
+use tallyfold_ingest::{
+    DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
+};
 use tallyfold_ledger::{Follower, Ledger, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;

@@ -98,12 +98,8 @@ impl Checkpoint {
                 blobs.put(&id.name(), contents)?;
             }
             blobs.put(Blobs::MANIFEST, &manifest)?;
-            let is_unused = |name: &String| name != Blobs::MANIFEST && !draft.named.contains(name);
-            for name in blobs.list().into_iter().flatten().filter(is_unused) {
-                // The new checkpoint stands even if this fails, and the next one tries again.
-                let _ = blobs.remove(&name);
-            }
-            Ok(())
+            // The new checkpoint stands even if this fails, but an erasure must not count it as done.
+            blobs.retain(|name| name == Blobs::MANIFEST || draft.named.contains(name))
         };
         self.host.io(commit).await
     }
@@ -111,7 +107,7 @@ impl Checkpoint {
     /// Removes all its files.
     pub async fn clear(&self) -> Result<()> {
         let blobs = self.blobs.clone();
-        self.host.io(move || blobs.list()?.iter().try_for_each(|name| blobs.remove(name))).await
+        self.host.io(move || blobs.retain(|_| false)).await
     }
 
     async fn get(&self, name: String) -> Option<Bytes> {

@@ -11,7 +11,10 @@ use std::sync::Arc;
 use datafusion::{
     common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
-    logical_expr::{AggregateUDF, Distinct, Expr, JoinType, LogicalPlan, SortExpr, WindowFrame, WindowFrameUnits, WindowFunctionDefinition},
+    logical_expr::{
+        AggregateUDF, Distinct, Expr, JoinType, LogicalPlan, SortExpr, WindowFrame,
+        WindowFrameUnits, WindowFunctionDefinition,
+    },
     prelude::Column,
 };
 use tallyfold_summary::Bound;
@@ -79,7 +82,11 @@ impl Promises {
 
 /// `outer` holds the columns of the queries around a subquery.
 #[recursive::recursive]
-pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)], doubt: Doubt) -> Result<Promises> {
+pub(crate) fn promises(
+    plan: &LogicalPlan,
+    outer: &[(Column, Accuracy)],
+    doubt: Doubt,
+) -> Result<Promises> {
     let mut inputs: Vec<Promises> = Vec::new();
     let mut below = Promises::default();
     for input in plan.inputs() {
@@ -90,8 +97,12 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)], doubt: 
         below.ordered_by_estimate |= input.ordered_by_estimate;
         inputs.push(input);
     }
-    let scope =
-        Scope { visible: [&below.columns, outer].concat(), picked: below.picked_by_estimate, ordered: below.ordered_by_estimate, doubt };
+    let scope = Scope {
+        visible: [&below.columns, outer].concat(),
+        picked: below.picked_by_estimate,
+        ordered: below.ordered_by_estimate,
+        doubt,
+    };
     let passed_on = below.columns.iter().map(|(_, accuracy)| *accuracy);
     let any_estimate = passed_on.clone().any(|accuracy| accuracy != Accuracy::Exact);
     let mut own = Vec::new();
@@ -155,7 +166,8 @@ pub(crate) fn promises(plan: &LogicalPlan, outer: &[(Column, Accuracy)], doubt: 
             let is_by_order = ordered && asked <= keys.len();
             picked |= is_by_order;
             let is_key = |value: &Expr| on.on_expr.contains(&value.clone().unalias());
-            let taken = |(value, accuracy): (&Expr, &Accuracy)| match is_by_order && !is_key(value) {
+            let taken = |(value, accuracy): (&Expr, &Accuracy)| match is_by_order && !is_key(value)
+            {
                 true => Accuracy::Derived,
                 false => *accuracy,
             };
@@ -215,7 +227,8 @@ impl Scope {
                 inexact = self.of_subquery(&among.subquery.subquery)? != Accuracy::Exact
             }
             Expr::Exists(exists) => {
-                inexact = promises(&exists.subquery.subquery, &self.visible, self.doubt)?.picked_by_estimate
+                inexact = promises(&exists.subquery.subquery, &self.visible, self.doubt)?
+                    .picked_by_estimate
             }
             Expr::AggregateFunction(call) => {
                 let follows_rows = makes_a_list(&call.func) && is_unasked(&call.params.order_by);
@@ -225,9 +238,11 @@ impl Scope {
             Expr::WindowFunction(window) => {
                 let mut heeds_order = true;
                 if let WindowFunctionDefinition::AggregateUDF(function) = &window.fun {
-                    let WindowFrame { units, start_bound, end_bound, .. } = &window.params.window_frame;
+                    let WindowFrame { units, start_bound, end_bound, .. } =
+                        &window.params.window_frame;
                     let is_whole = start_bound.is_unbounded() && end_bound.is_unbounded();
-                    heeds_order = makes_a_list(function) || *units == WindowFrameUnits::Rows && !is_whole;
+                    heeds_order =
+                        makes_a_list(function) || *units == WindowFrameUnits::Rows && !is_whole;
                     bound = statistic_of(function).and_then(|statistic| statistic.bound());
                 }
                 inexact = self.doubts_total(heeds_order && is_unasked(&window.params.order_by));

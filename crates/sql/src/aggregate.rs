@@ -230,7 +230,11 @@ fn counted(mut arguments: Vec<Expr>, typer: &Typer) -> Result<Expr> {
 
 fn input_type(statistic: &Statistic, given: &DataType) -> DataType {
     match statistic {
-        Statistic::PercentileCont(_) | Statistic::PercentileContDesc(_) if given.is_numeric() || given.is_null() => DataType::Float64,
+        Statistic::PercentileCont(_) | Statistic::PercentileContDesc(_)
+            if given.is_numeric() || given.is_null() =>
+        {
+            DataType::Float64
+        }
         _ if given.is_null() => DataType::Int32,
         _ => canonical(given),
     }

@@ -91,7 +91,8 @@ pub use planner::{Planner, Statement};
 pub use program::Program;
 pub use query::{OutputColumn, Query};
 pub use sandboxed::{
-    Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline, SqlService,
+    Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline,
+    SqlService,
 };
 pub use scalar::{as_text, client_text, date_bin};
 pub use sieve::Sieve;

@@ -1,6 +1,11 @@
 //! A planned question.
 
-use std::{collections::{BTreeSet, VecDeque}, fmt, hash::Hash, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fmt,
+    hash::Hash,
+    sync::Arc,
+};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},

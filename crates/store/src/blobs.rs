@@ -77,6 +77,13 @@ impl Blobs {
         }
     }
 
+    /// Removes for good the files whose names fail a test.
+    pub fn retain(&self, is_kept: impl Fn(&str) -> bool) -> Result<()> {
+        let unused = Vec::from_iter(self.list()?.into_iter().filter(|name| !is_kept(name)));
+        unused.iter().try_for_each(|name| self.remove(name))?;
+        if unused.is_empty() { Ok(()) } else { Ok(self.host.sync_folder(&self.folder)?) }
+    }
+
     fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.folder)
     }

@@ -122,9 +122,10 @@ impl Statistic {
             Self::Min => Kind::Min,
             Self::Max => Kind::Max,
             Self::CountDistinct => Kind::DistinctValues,
-            Self::PercentileDisc(_) | Self::PercentileDiscDesc(_) | Self::PercentileCont(_) | Self::PercentileContDesc(_) => {
-                Kind::Histogram
-            }
+            Self::PercentileDisc(_)
+            | Self::PercentileDiscDesc(_)
+            | Self::PercentileCont(_)
+            | Self::PercentileContDesc(_) => Kind::Histogram,
             Self::ApproxCountDistinct => Kind::DistinctSketch,
             Self::ApproxQuantile(_) => Kind::Quantiles,
             Self::ApproxTopK(_) => Kind::Frequent,
@@ -168,7 +169,9 @@ impl Statistic {
             Self::Avg | Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => {
                 DataType::Float64
             }
-            Self::PercentileCont(_) | Self::PercentileContDesc(_) if *input != DataType::Float64 => {
+            Self::PercentileCont(_) | Self::PercentileContDesc(_)
+                if *input != DataType::Float64 =>
+            {
                 return Err(Error::new(Code::BadSql, "only doubles can be interpolated"));
             }
             Self::Min

@@ -186,7 +186,8 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
 async fn survey_workers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<NodeId, Snapshot> {
     let (of_rows, of_keys) = (ProbeErasure(table), ProbeKeyErasure(table));
     let workers = survey(net, layout, |roles| roles.worker, &of_rows);
-    let (mut erased, gateways) = join(workers, survey(net, layout, |it| it.gateway, &of_keys)).await;
+    let (mut erased, gateways) =
+        join(workers, survey(net, layout, |it| it.gateway, &of_keys)).await;
     for (node, through) in gateways {
         erased.entry(node).and_modify(|rows| *rows = through.min(*rows)).or_insert(through);
     }

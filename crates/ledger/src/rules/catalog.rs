@@ -107,7 +107,11 @@ impl State {
         catalog.names = names.unwrap_or_default().into();
     }
 
-    pub(super) fn require_same_names(&self, names: &BTreeSet<String>, since: Snapshot) -> Result<()> {
+    pub(super) fn require_same_names(
+        &self,
+        names: &BTreeSet<String>,
+        since: Snapshot,
+    ) -> Result<()> {
         let has_changed = |name: &&String| {
             self.catalog.names.was_released_since(name, since)
                 || self.catalog.table(name).is_ok_and(|it| it.history.has_renamed_since(since))

@@ -11,7 +11,11 @@
 //! A transaction's rows are [`Staged`] on the workers, and count after all its steps, in the same
 //! snapshot. Another kind of write joins a transaction as another variant of [`Step`].
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -14,7 +14,10 @@ mod commit;
 mod insert;
 mod own_rows;
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::Transaction;

@@ -80,7 +80,8 @@ async fn renamed_during_a_recall() -> Result<()> {
     // Which replica answers first differs from one attempt to the next.
     for attempt in 0..9 {
         let (table, gateway) = (format!("t{attempt}"), attempt % 3);
-        let producers = homes.table(&format!("{table} (kwh INT, wh INT)"), "kwh,wh\n1,1000").await?;
+        let producers =
+            homes.table(&format!("{table} (kwh INT, wh INT)"), "kwh,wh\n1,1000").await?;
         let sql = format!("SELECT count(*), sum(kwh) FROM {table}");
         cluster.put_at(gateway, Question::new(&sql)).await?;
         cluster.save(&table, &producers.far, 1, "kwh,wh\n1,1000").await?;
@@ -119,7 +120,8 @@ async fn pinned() -> Result<()> {
     let swap = ["ALTER TABLE prices RENAME TO old", "ALTER TABLE next RENAME TO prices"];
 
     // A transaction knows what its own renames mean.
-    let columns = ["ALTER TABLE prices RENAME price TO x", "ALTER TABLE prices RENAME net TO price"];
+    let columns =
+        ["ALTER TABLE prices RENAME price TO x", "ALTER TABLE prices RENAME net TO price"];
     for (renames, sum) in [(swap, 99), (columns, 1)] {
         let transaction = Some(begin(&cluster, 0, &renames).await?.steps().clone());
         let reply = cluster.put_at(0, Question { transaction, ..question.clone() }).await?;

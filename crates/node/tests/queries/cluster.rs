@@ -18,7 +18,9 @@ use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Caller, Config, Front, Node, Writes, json};
-use tallyfold_query::{Answer, Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig};
+use tallyfold_query::{
+    Answer, Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -246,7 +248,12 @@ impl Cluster {
     }
 
     /// The same within an open transaction.
-    pub async fn put_in(&self, gateway: usize, writes: &mut Writes, question: Question) -> Result<Reply> {
+    pub async fn put_in(
+        &self,
+        gateway: usize,
+        writes: &mut Writes,
+        question: Question,
+    ) -> Result<Reply> {
         let front = self.nth_front(gateway);
         Reply::of(front.ask_in(writes, question, Caller::plain("test")).await?.0).await
     }

@@ -309,7 +309,8 @@ impl Gathering {
         let Fanout { gateway, stats, ref cutoff, .. } = *fanout;
         let Shared { tree, ledger, .. } = gateway;
         let is_due = |directory: &Directory, partition| {
-            registers_all || directory.lacks(partition)
+            registers_all
+                || directory.lacks(partition)
                 || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
         };
         let census = cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));

@@ -8,8 +8,8 @@ use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_sql::{
-    Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape, Weight, is_several_matches,
-    may_match_several,
+    Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape,
+    Weight, is_several_matches, may_match_several,
 };
 use tokio::time::{Instant, timeout_at};
 

@@ -37,7 +37,9 @@ impl Gateway {
                 match statement.await?.answer().await {
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
-                        if question.transaction.is_none() && question.pinned.is_none() && Instant::now() < deadline => {}
+                        if question.transaction.is_none()
+                            && question.pinned.is_none()
+                            && Instant::now() < deadline => {}
                     Err(error) if error == plan_again() && Instant::now() < deadline => {}
                     outcome => return outcome,
                 }

@@ -142,7 +142,12 @@ pub fn rows_for(plan: &Plan, reader: &ShardReader, span: Span, part: Option<Time
 }
 
 /// The rows that would pass it if these times took the place of its window.
-pub fn rows_during(plan: &Plan, reader: &ShardReader, span: Span, times: Option<TimeSpan>) -> Morsels {
+pub fn rows_during(
+    plan: &Plan,
+    reader: &ShardReader,
+    span: Span,
+    times: Option<TimeSpan>,
+) -> Morsels {
     let (keys, spec) = (plan.region.keys.clone(), &plan.table.spec);
     let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
     let window = spec.time_column.zip(times).map(|(column, times)| within(spec, column, times));

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Error, Result, TableId};
 
 use crate::{
-    Absence, Accuracy, Caveat, JoinStatistics, SideVersion, Statement, Subject, System, pipeline::Pipeline,
+    Absence, Accuracy, Caveat, JoinStatistics, SideVersion, Statement, Subject, System,
+    pipeline::Pipeline,
 };
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.

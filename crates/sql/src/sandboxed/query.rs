@@ -22,8 +22,8 @@ use tallyfold_sandbox::{Sandbox, Slot};
 use super::{
     NumberedCatalog, Sandboxed, call, call_with,
     messages::{
-        Explanation, NamesRead, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request, SideOutline,
-        Source, Supplied, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request,
+        SideOutline, Source, Supplied, read_rows, write_batch, write_rows,
     },
 };
 use crate::{

@@ -23,8 +23,8 @@ use super::{
     MOST_CATALOGS,
     cursor::Cursor,
     messages::{
-        Explanation, NamesRead, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source, Supplied,
-        read_batch, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source,
+        Supplied, read_batch, read_rows, write_batch, write_rows,
     },
 };
 use crate::{

@@ -95,7 +95,9 @@ pub fn footer(answer: &Answer) -> String {
     }
     let mut lines = vec![format!("{} · {cost}", count(answer.rows.len() as u64, "row", "rows"))];
     lines.extend(answer.columns.iter().filter(|column| !column.exact).map(promise));
-    lines.extend(answer.caveats.iter().map(|it| format!("the rows are {}", printable(it).replace('_', " "))));
+    lines.extend(
+        answer.caveats.iter().map(|it| format!("the rows are {}", printable(it).replace('_', " "))),
+    );
     lines.extend((!answer.complete).then(|| shortfall(answer)));
     if let rows @ 1.. = answer.given_up.iter().filter_map(|loss| loss["rows"].as_u64()).sum() {
         lines.push(format!("without {} that were lost and given up", count(rows, "row", "rows")));

@@ -91,7 +91,8 @@ pub async fn small_side(
         Some(steps) => {
             let encoded = query.fragments.iter().map(|it| it.encode(table_of(it)));
             let encoded = encoded.collect::<Result<Vec<Bytes>>>()?;
-            let fragments = postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
+            let fragments =
+                postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
             gateway.sides.entry((steps, xxh3_128(&fragments), left_out.clone()))
         }
         // No other query finds this one.

@@ -49,7 +49,10 @@ pub fn reuse_partial(context: &Context) -> Result<Option<Step>> {
     let is_candidate = |cached: &&CachedPartial| {
         // The refreshes of a wider partial cost more, so it serves only while it is needed anyway.
         let is_wanted = cached.is_popular || is_own(&cached.definition.key);
-        cached.takes_deltas && is_wanted && context.holds_sides_of(cached) && context.can_wait_for(cached)
+        cached.takes_deltas
+            && is_wanted
+            && context.holds_sides_of(cached)
+            && context.can_wait_for(cached)
     };
     let mut candidates = Vec::from_iter(context.statistics.cached.iter().filter(is_candidate));
     candidates.sort_by_key(|cached| Reverse(cached.sheet.as_ref().map_or(0, |it| it.values())));
@@ -125,7 +128,8 @@ impl Context<'_> {
 
     /// Workers fetch small sides from the gateway, which is sure to have only those of this query.
     fn holds_sides_of(&self, cached: &CachedPartial) -> bool {
-        let is_held = |version| sides_of(&self.plan.fragment).iter().any(|it| it.version == version);
+        let is_held =
+            |version| sides_of(&self.plan.fragment).iter().any(|it| it.version == version);
         sides_of(&cached.definition.plan.fragment).iter().all(|side| is_held(side.version))
     }
 

@@ -1,6 +1,12 @@
 //! Folds the batches that a rollup's pages lack into them, one bounded step at a time.
 
-use std::{collections::BTreeMap, mem, panic::{AssertUnwindSafe, catch_unwind}, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
 
 use arrow::{array::AsArray, datatypes::TimestampMicrosecondType};
 use tallyfold_codec::Tile;
@@ -150,14 +156,14 @@ impl Rollup {
         };
         let by_time = began.elapsed().div_duration_f64(LONGEST_STEP / 4);
         let (delta, rows) = match folded {
-                Err(Error { code: Code::TooLarge, .. })
-                    if step.span.through.0 > step.span.after.0 + 1 =>
-                {
-                    self.progress.lock().stride.adapt(step, f64::INFINITY);
-                    return Ok(());
-                }
-                folded => folded?,
-            };
+            Err(Error { code: Code::TooLarge, .. })
+                if step.span.through.0 > step.span.after.0 + 1 =>
+            {
+                self.progress.lock().stride.adapt(step, f64::INFINITY);
+                return Ok(());
+            }
+            folded => folded?,
+        };
         let by_rows = rows as f64 / self.context.config.step_rows as f64;
         let by_memory = delta.cells.heap_bytes() as f64 * STEPS_IN_BUDGET / budget_bytes as f64;
         {

@@ -8,7 +8,10 @@ use tallyfold_codec::Tile;
 use tallyfold_model::{Result, Shard, Span, Table, TimeSpan};
 
 use super::Context;
-use crate::{error::contained, worker::scan::{Appetite, Fold}};
+use crate::{
+    error::contained,
+    worker::scan::{Appetite, Fold},
+};
 
 /// A deletion that cannot be located now counts as touching all that its predicate allows.
 pub async fn locate_deletions(context: &Context, shard: Shard, table: &Table) {

@@ -176,7 +176,11 @@ impl<'a> Maintenance<'a> {
         backfills.sort_by_key(|(.., task)| task.remaining);
         for (Target { table, reader, summaries, .. }, rollup, task) in backfills {
             if self.make_room(targets).await
-                && summaries.advance(table, &rollup, task, reader).await.err().is_none_or(is_overrun)
+                && summaries
+                    .advance(table, &rollup, task, reader)
+                    .await
+                    .err()
+                    .is_none_or(is_overrun)
             {
                 return true;
             }

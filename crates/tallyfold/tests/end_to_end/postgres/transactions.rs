@@ -126,7 +126,8 @@ async fn of_two_rival_transactions_the_second_changes_nothing() {
 async fn a_serializable_transaction_fails_if_a_name_that_it_has_read_changes_its_meaning() {
     let cluster = with_one_row(1).await;
     let (mut client, mut rival) = (Client::ready(&cluster), Client::ready(&cluster));
-    let tables = "CREATE TABLE bills (n INT); CREATE TABLE next (n INT); CREATE VIEW v AS SELECT n FROM t";
+    let tables =
+        "CREATE TABLE bills (n INT); CREATE TABLE next (n INT); CREATE VIEW v AS SELECT n FROM t";
     assert_eq!(rival.ask(tables), "C C C Z");
     for (change, outcome) in [
         ("CREATE VIEW unrelated AS SELECT 1", "C Z"),

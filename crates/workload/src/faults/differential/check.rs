@@ -99,7 +99,9 @@ impl World {
         };
         let batches: Vec<Batch> = listing.values().cloned().collect();
         check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer)?;
-        check_gaps(answer, &batches, true, |it| as_of.is_some() && asked.table.has_expired(&it.rows))?;
+        check_gaps(answer, &batches, true, |it| {
+            as_of.is_some() && asked.table.has_expired(&it.rows)
+        })?;
         let Some(batches) = self.undeleted(&asked.table, batches, answer.snapshot).await else {
             self.count("not judged: a DELETE had an unknown outcome");
             return Ok(());
