@@ -17,7 +17,7 @@ use crate::{
     error::{bad_sql, unsupported},
     names::in_memory,
     scalar,
-    types::{INTERVAL, TIMESTAMP, digits, wall_clock, with_timestamps},
+    types::{INTERVAL, TIMESTAMP, common, digits, wall_clock, with_timestamps},
     typing::{Typer, are_wall_clock},
 };
 
@@ -39,6 +39,9 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
         }
         _ => (DataType::Int64, DataType::Int64),
     };
+    // Numbers are counted as BIGINT, and shown in the type that the arguments share.
+    let numbers = types.iter().filter(|given| given.is_numeric() && of.is_numeric()).cloned();
+    let shown = numbers.reduce(|one, next| common(&one, &next).unwrap_or(one)).unwrap_or(of.clone());
     let mut constants = Vec::new();
     for (at, argument) in arguments.into_iter().enumerate() {
         let converted = typer.convert(argument, if at < 2 { &of } else { &by })?;
@@ -69,7 +72,7 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     let values: ArrayRef = Arc::new(Int64Array::from(values?));
     let values = cast(&values, &with_timestamps(&of, &TIMESTAMP))?;
     let rows = in_memory(RecordBatch::try_from_iter([("value", values)])?)?;
-    let column = scalar::cast(ident("value"), &of)?.alias("generate_series");
+    let column = scalar::cast(ident("value"), &shown)?.alias("generate_series");
     LogicalPlanBuilder::scan("series", rows, None)?.project([column])?.build()
 }
 

@@ -180,29 +180,42 @@ pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usi
 pub fn elements(array: &str) -> Result<Vec<Option<String>>> {
     let malformed =
         || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
-    let inner = array.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let mut rest = inner.ok_or_else(malformed)?.trim().chars().peekable();
+    let is_space = |it: char| matches!(it, ' ' | '\t'..='\r');
+    let inner = array.trim_matches(is_space).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let mut rest = inner.ok_or_else(malformed)?.trim_start_matches(is_space).chars();
     let mut elements = Vec::new();
-    while rest.peek().is_some() {
-        let (mut text, mut in_quotes, mut was_quoted) = (String::new(), false, false);
-        while let Some(next) = rest.next() {
+    let mut has_more = !rest.as_str().is_empty();
+    while has_more {
+        rest = rest.as_str().trim_start_matches(is_space).chars();
+        let is_quoted = rest.as_str().starts_with('"');
+        if is_quoted {
+            rest.next();
+        }
+        // `kept` is the length without the bare spaces at the end.
+        let (mut text, mut kept, mut in_quotes, mut is_bare) = (String::new(), 0, is_quoted, !is_quoted);
+        has_more = loop {
+            let Some(next) = rest.next() else { break false };
             match next {
-                '\\' => text.extend(rest.next()),
-                '"' => (in_quotes, was_quoted) = (!in_quotes, true),
-                _ if in_quotes => text.push(next),
-                ',' => break,
-                '{' | '}' => return Err(malformed()),
-                ' ' if was_quoted || text.is_empty() => {}
+                '"' if in_quotes => in_quotes = false,
+                ',' if !in_quotes => break true,
+                _ if !in_quotes && is_space(next) => {
+                    text.push(next);
+                    continue;
+                }
+                _ if !in_quotes && (is_quoted || "\"{}".contains(next)) => return Err(malformed()),
+                '\\' => {
+                    text.push(rest.next().ok_or_else(malformed)?);
+                    is_bare = false;
+                }
                 _ => text.push(next),
             }
+            kept = text.len();
+        };
+        text.truncate(kept);
+        if in_quotes || is_bare && text.is_empty() {
+            return Err(malformed());
         }
-        elements.push(match text.trim_end() {
-            _ if in_quotes => return Err(malformed()),
-            _ if was_quoted => Some(text),
-            "" => return Err(malformed()),
-            bare if bare.eq_ignore_ascii_case("null") => None,
-            bare => Some(bare.into()),
-        });
+        elements.push(Some(text).filter(|text| !is_bare || !text.eq_ignore_ascii_case("null")));
     }
     Ok(elements)
 }

@@ -39,7 +39,7 @@ const METERS: &str = "SELECT m * m * 7919 AS meter, (m / 30)::int AS feeder, \
     h % 1000 * 3000000 AS pulses, (h % 997)::double precision / 8 AS volts, 's' || h % 3 AS state, \
     m / 200 AS producer, t AS seq \
     FROM (SELECT n % 400 AS m, n / 400 AS t, n * n % 1000003 AS h \
-          FROM generate_series(0, 39999) n) numbers WHERE h % 47 > 0";
+          FROM generate_series(0::bigint, 39999) n) numbers WHERE h % 47 > 0";
 
 /// The same columns with no series: each row has its own time, and the rest is drawn afresh. A few
 /// feeders lie far apart, as status codes do, and the volts use all the bits of a double.
@@ -49,7 +49,7 @@ const LOG: &str = "SELECT h * 7919 AS meter, (h % 7 * (h % 7) * 9)::int AS feede
     CASE WHEN h % 53 > 0 THEN (h % 900 - 20)::decimal(9,0) * 0.001 END::decimal(12,3) AS kwh, \
     h % 1000 * 3000000 AS pulses, CASE WHEN h % 59 > 0 THEN (h % 9973 - 500)::double precision / 7 END AS volts, \
     's' || h % 3 AS state, n % 2 AS producer, n / 400 AS seq \
-    FROM (SELECT n, n * n % 1000003 AS h FROM generate_series(0, 39999) n) numbers";
+    FROM (SELECT n, n * n % 1000003 AS h FROM generate_series(0::bigint, 39999) n) numbers";
 
 const FILTERS: &[&str] = &[
     "true",

@@ -154,6 +154,8 @@ impl<'a> Constant<'a> {
     fn is_read_from_text(&self, column_type: &DataType) -> bool {
         let first_type = self.casts.first().unwrap_or(column_type);
         let is_whole = || !self.text.as_ref().is_some_and(|text| text.contains(['.', 'e', 'E']));
-        !self.is_number || first_type.is_numeric() && (!first_type.is_integer() || is_whole())
+        // Only the planner writes an instant with its offset.
+        let is_instant_as_text = *column_type == DataType::Utf8 && self.casts.last() == Some(&types::TIMESTAMP);
+        !is_instant_as_text && (!self.is_number || first_type.is_numeric() && (!first_type.is_integer() || is_whole()))
     }
 }

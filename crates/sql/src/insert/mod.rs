@@ -20,7 +20,7 @@ use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, TableId};
 pub use self::uncommitted::encode_rows;
 pub(crate) use self::uncommitted::with_uncommitted;
 use crate::{
-    Planner, Statement,
+    OutputColumn, Planner, Statement,
     ddl::{column_position, relation_name},
     error::{bad_sql, carry, unsupported},
     error_of,
@@ -28,6 +28,7 @@ use crate::{
     scalar,
     syntax::{self, parts_of},
     type_name,
+    types::holds,
 };
 
 /// A planned `INSERT`.
@@ -112,8 +113,26 @@ pub(crate) fn plan(
     for (given, column) in given.iter().zip(&columns.list) {
         check_assignable(&given.data_type, column)?;
     }
-    let source = Source::Query(select);
+    let source = Source::Query(with_typed_conversions(select, &given, &columns.list));
     Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }))
+}
+
+/// Has the query make the conversions that depend on what only typing knows: which way a double's half is
+/// rounded, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
+fn with_typed_conversions(select: String, given: &[OutputColumn], columns: &[Column]) -> String {
+    let names = Vec::from_iter((0..given.len()).map(|at| format!("c{at}")));
+    let value = |((name, given), column): ((&String, &OutputColumn), &Column)| {
+        match (&given.data_type, column.column_type.arrow()) {
+            (DataType::Float64, to) if to.is_integer() => format!("round({name})"),
+            (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
+            _ => name.clone(),
+        }
+    };
+    let values = Vec::from_iter(names.iter().zip(given).zip(columns).map(value));
+    if values == names {
+        return select;
+    }
+    format!("SELECT {} FROM ({select}) AS given ({})", values.join(", "), names.join(", "))
 }
 
 /// The query of an `INSERT`, in which each parameter that is a whole value is cast to its column's type.

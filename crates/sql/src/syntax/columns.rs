@@ -10,11 +10,11 @@ use datafusion::{
 };
 
 use super::{
+    ambiguity::ambiguous,
     dialect::number,
     name_of, parts_of,
     scope::{Column, Scope},
 };
-use crate::error::bad_sql;
 
 /// DataFusion wants the columns of a result to have different names. A repeated name gets this
 /// mark and a number, which [`shown_name`] takes off.
@@ -35,6 +35,7 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
     let may_be_starred = |name: &String| has_star && starred.is_none_or(|all| all.contains(name));
     let mut taken = BTreeSet::new();
     for (at, item) in items.iter_mut().enumerate() {
+        let is_named = matches!(item, SelectItem::ExprWithAlias { .. });
         let (expr, mut name, is_bare) = match item {
             SelectItem::ExprWithAlias { expr, alias } => (&*expr, name_of(alias), false),
             SelectItem::UnnamedExpr(expr) => {
@@ -43,7 +44,8 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
             }
             _ => continue,
         };
-        if !taken.insert(name.clone()) || (is_bare && may_be_starred(&name)) {
+        let is_starred = !is_named && may_be_starred(&name) && (is_bare || starred.is_some());
+        if !taken.insert(name.clone()) || is_starred {
             name = format!("{name}{REPEAT_MARK}{at}");
         } else if is_bare {
             continue;
@@ -53,6 +55,7 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
     }
 }
 
+/// The name that PostgreSQL gives a column: one that is found in the expression, or else that of its form.
 fn default_name(expr: &Expr) -> Option<String> {
     let of_type = |data_type: &ast::DataType| {
         let name = data_type.to_string().to_lowercase();
@@ -61,30 +64,49 @@ fn default_name(expr: &Expr) -> Option<String> {
         let mut internal = internal.chain([("double", "float8"), ("decimal", "numeric")]);
         internal.find(|(written, _)| *written == name).map_or(name, |(_, name)| name).to_owned()
     };
+    own_name(expr).or_else(|| match expr {
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => default_name(inner),
+        Expr::Cast { data_type, .. } => Some(of_type(data_type)),
+        Expr::TypedString(typed) => Some(of_type(&typed.data_type)),
+        Expr::Case { .. } => Some("case".into()),
+        Expr::Interval(_) => Some("interval".into()),
+        _ => None,
+    })
+}
+
+/// The name of a column or a function, which shows through a cast and from the `ELSE` of a `CASE`.
+fn own_name(expr: &Expr) -> Option<String> {
     Some(match expr {
         Expr::Identifier(name) => name_of(name),
         Expr::CompoundIdentifier(parts) => name_of(parts.last()?),
         Expr::Function(function) => parts_of(&function.name).pop()?,
-        Expr::Nested(inner) => default_name(inner)?,
-        Expr::Cast { expr, data_type, .. } => {
-            default_name(expr).unwrap_or_else(|| of_type(data_type))
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => own_name(inner)?,
+        Expr::Case { else_result, .. } => own_name(else_result.as_ref()?)?,
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let mut fields = access_chain.iter().rev().filter_map(|step| match step {
+                ast::AccessExpr::Dot(field) => Some(field),
+                ast::AccessExpr::Subscript(_) => None,
+            });
+            own_name(fields.next().unwrap_or(root))?
         }
-        Expr::TypedString(typed) => of_type(&typed.data_type),
         Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
             SelectItem::UnnamedExpr(expr) => default_name(expr)?,
             SelectItem::ExprWithAlias { alias, .. } => name_of(alias),
             _ => return None,
         },
-        Expr::Case { .. } => "case".into(),
         Expr::Extract { .. } => "extract".into(),
         Expr::Floor { .. } => "floor".into(),
         Expr::Ceil { .. } => "ceil".into(),
+        Expr::Substring { shorthand: true, .. } => "substr".into(),
         Expr::Substring { .. } => "substring".into(),
+        Expr::Overlay { .. } => "overlay".into(),
         Expr::Position { .. } => "position".into(),
+        Expr::Trim { trim_where: Some(ast::TrimWhereField::Leading), .. } => "ltrim".into(),
+        Expr::Trim { trim_where: Some(ast::TrimWhereField::Trailing), .. } => "rtrim".into(),
         Expr::Trim { .. } => "btrim".into(),
-        Expr::Interval(_) => "interval".into(),
-        Expr::Exists { .. } => "exists".into(),
+        Expr::Exists { negated: false, .. } => "exists".into(),
         Expr::Array(_) => "array".into(),
+        Expr::Tuple(_) => "row".into(),
         Expr::AtTimeZone { .. } => "timezone".into(),
         _ => return None,
     })
@@ -165,10 +187,7 @@ impl<F: FnOnce() -> Vec<Column>> VisitorMut for Qualifier<F> {
             match self.inputs.iter().filter(|input| input.name == name).collect::<Vec<_>>()[..] {
                 [] => {}
                 [input] if input.table.is_some() => *expr = input.reference(),
-                _ => {
-                    let message = format!("the column \"{name}\" could mean more than one thing");
-                    return ControlFlow::Break(bad_sql(message));
-                }
+                _ => return ControlFlow::Break(ambiguous(&name)),
             }
         }
         ControlFlow::Continue(())

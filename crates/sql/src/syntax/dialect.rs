@@ -8,7 +8,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, ExactNumberInfo, Expr,
-        FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause, ObjectName, Query,
+        FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
         Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut,
         VisitorMut,
     },
@@ -22,7 +22,7 @@ use super::{
 use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
     names::FUNCTIONS,
-    types::MOST_DIGITS,
+    types::{self, MOST_DIGITS},
 };
 
 const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value first last";
@@ -40,15 +40,18 @@ impl VisitorMut for Dialect<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        flow(super::brackets::merge(query))?;
         self.scope.enter(query);
-        flow(check_query(query).and_then(|()| fetch_as_limit(query)))
+        flow(check_query(query))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        flow(write_out_windows(&mut query.body, &mut query.order_by))?;
+        flow(super::ambiguity::check_order(query, &self.scope))?;
         number_sort_keys(query);
         flow(qualify_sort_keys(query, &self.scope))?;
         self.scope.leave(query);
-        flow(write_out_windows(&mut query.body, &mut query.order_by))
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
@@ -62,7 +65,8 @@ impl VisitorMut for Dialect<'_> {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
-        flow(super::joins::mend(select, &self.scope))
+        flow(super::joins::mend(select, &self.scope))?;
+        flow(super::ambiguity::check_select(select, &self.scope))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
@@ -84,24 +88,10 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        // In `= ANY('{1,2}'::int[])`, the elements take the type that they meet.
-        if let Expr::AnyOp { right: array, .. } | Expr::AllOp { right: array, .. } = expr {
-            while let Expr::Nested(inner) = &**array {
-                *array = inner.clone();
-            }
-            flow(cast_by_items(array))?;
-            if let Expr::Cast {
-                expr: text,
-                data_type: ast::DataType::Array(SquareBracket(item, _)),
-                ..
-            } = &**array
-                && matches!(**text, Expr::Value(_))
-                && !is_time(item)
-            {
-                *array = text.clone();
-            }
+        match expr {
+            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => flow(list_elements(right)),
+            _ => ControlFlow::Continue(()),
         }
-        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
@@ -143,18 +133,27 @@ fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Re
     }
 }
 
-fn fetch_as_limit(query: &mut Query) -> Result<()> {
-    let Some(fetch) = query.fetch.take() else { return Ok(()) };
-    let offset = match query.limit_clause.take() {
-        _ if fetch.with_ties || fetch.percent => {
-            return Err(unsupported("\"FETCH\" takes a number of rows ONLY"));
-        }
-        Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
-        Some(_) => return Err(bad_sql("\"FETCH\" and LIMIT cannot both be given")),
-        None => None,
+/// Writes the `'{1,2}'::int[]` of an `ANY` or `ALL` as an array of casts.
+fn list_elements(array: &mut Expr) -> Result<()> {
+    while let Expr::Nested(inner) = array {
+        *array = (**inner).clone();
+    }
+    cast_by_items(array)?;
+    let Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } = &*array
+    else {
+        return Ok(());
     };
-    let limit = Some(fetch.quantity.unwrap_or_else(|| number("1")));
-    query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
+    let Expr::Value(constant) = &**expr else { return Ok(()) };
+    let is_known = is_any_numeric(item) || types::named(item).is_ok();
+    *array = match constant.clone().into_string().filter(|_| is_known) {
+        Some(text) => {
+            let elements = crate::text::elements(&text).map_err(carry)?.into_iter();
+            let elem = elements.map(|it| written_cast(element(it), (**item).clone())).collect();
+            Expr::Array(ast::Array { elem, named: true })
+        }
+        // Tools cast to types such as `name[]`, whose elements take the type that they meet.
+        None => (**expr).clone(),
+    };
     Ok(())
 }
 
@@ -233,7 +232,11 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
-        Expr::Function(function) => Expr::Function(checked(function)?),
+        Expr::Function(function) => match checked(function)? {
+            // DataFusion gives it 64 bits.
+            tile if parts_of(&tile.name) == ["ntile"] => cast(Expr::Function(tile), ast::DataType::Int(None)),
+            other => Expr::Function(other),
+        },
         other => other,
     })
 }
@@ -251,10 +254,7 @@ fn cast_by_items(array: &mut Expr) -> Result<()> {
         *list = inner.clone();
     }
     cast_by_items(list)?;
-    let cast = |item: Expr, to: &ast::DataType| {
-        let (expr, data_type) = (item.into(), to.clone());
-        Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None }
-    };
+    let cast = |item: Expr, to: &ast::DataType| written_cast(item, to.clone());
     let items = match &**list {
         Expr::Array(items) => items.elem.clone(),
         Expr::Cast {
@@ -309,8 +309,13 @@ fn is_time(data_type: &ast::DataType) -> bool {
 }
 
 fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
-    let in_list = |expr, list: Vec<Expr>| match list.is_empty() {
-        true => Expr::value(Value::Boolean(negated)),
+    let in_list = |expr: Box<Expr>, list: Vec<Expr>| match list.is_empty() {
+        // The value stays, since it may be the aggregate that makes its query give one row.
+        true => Expr::BinaryOp {
+            left: Expr::value(Value::Boolean(negated)).into(),
+            op: if negated { BinaryOperator::Or } else { BinaryOperator::And },
+            right: Expr::IsNull(expr).into(),
+        },
         false => Expr::InList { expr, list, negated },
     };
     match values {
@@ -388,11 +393,18 @@ fn narrowing(data_type: &ast::DataType) -> Option<(&'static str, Option<Expr>)> 
     }
 }
 
-fn cast(value: Expr, data_type: ast::DataType) -> Expr {
+/// Whether it is `NUMERIC` with no digits given.
+fn is_any_numeric(data_type: &ast::DataType) -> bool {
     use ast::DataType::{Dec, Decimal, Numeric};
-    if let Numeric(digits) | Decimal(digits) | Dec(digits) = data_type
-        && digits == ExactNumberInfo::None
-    {
+    matches!(data_type, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
+}
+
+fn written_cast(value: Expr, data_type: ast::DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type, array: false, format: None }
+}
+
+fn cast(value: Expr, data_type: ast::DataType) -> Expr {
+    if is_any_numeric(&data_type) {
         return call("numeric", vec![value]);
     }
     if let ast::DataType::Timestamp(Some(places @ ..6), zone) = data_type {
@@ -400,9 +412,7 @@ fn cast(value: Expr, data_type: ast::DataType) -> Expr {
         let time = cast(value, ast::DataType::Timestamp(None, zone));
         return call("round_timestamp", vec![time, step_micros]);
     }
-    let expr = Box::new(Expr::value(Value::Null));
-    let of_type = Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None };
-    call("cast", vec![value, of_type])
+    call("cast", vec![value, written_cast(Expr::value(Value::Null), data_type)])
 }
 
 /// A number without an exponent, or as a double if it has more digits than a decimal holds. One

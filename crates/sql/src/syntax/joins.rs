@@ -3,10 +3,12 @@
 //! DataFusion keeps both sides' columns. A bare name means the left one, and `*` shows that of the
 //! table whose name comes first in the alphabet, in that table's place.
 
+use std::ops::ControlFlow;
+
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins,
+        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit, Visitor,
     },
 };
 
@@ -18,7 +20,7 @@ use crate::error::unsupported;
 pub(super) fn mend(select: &mut Select, scope: &Scope) -> Result<()> {
     let shares = shares_columns(&select.from)?;
     let star = select.projection.iter().position(|item| matches!(item, SelectItem::Wildcard(_)));
-    let Some(star) = star.filter(|_| shares) else { return Ok(()) };
+    let Some(star) = star.filter(|_| shares || has_sharing_subquery(select)) else { return Ok(()) };
     let columns = scope.of_from(&select.from).ok_or_else(|| {
         unsupported(
             "the columns of * are not known here: check the tables' names, or list the columns",
@@ -27,6 +29,27 @@ pub(super) fn mend(select: &mut Select, scope: &Scope) -> Result<()> {
     let columns = columns.iter().map(|column| SelectItem::UnnamedExpr(column.reference()));
     select.projection.splice(star..=star, columns);
     Ok(())
+}
+
+/// DataFusion's `*` also leaves out the columns of joined tables that are called like those which a
+/// subquery of its `WHERE` or `ON` shares.
+fn has_sharing_subquery(select: &Select) -> bool {
+    struct Search;
+    impl Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+            match shares_columns(&select.from) {
+                Ok(false) => ControlFlow::Continue(()),
+                _ => ControlFlow::Break(()),
+            }
+        }
+    }
+    let joins = || select.from.iter().flat_map(|item| &item.joins);
+    let is_joined = select.from.len() + joins().count() > 1;
+    is_joined
+        && (select.selection.visit(&mut Search).is_break()
+            || joins().any(|join| join.join_operator.visit(&mut Search).is_break()))
 }
 
 /// How an inner or a left join matches rows.

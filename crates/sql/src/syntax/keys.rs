@@ -3,7 +3,7 @@
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{Distinct, Expr, GroupByExpr, Select, SelectItem, Value, ValueWithSpan},
+    sql::sqlparser::ast::{Distinct, Expr, GroupByExpr, Ident, Select, SelectItem, Value, ValueWithSpan},
 };
 
 use super::columns::is_star;
@@ -12,7 +12,14 @@ use crate::error::{bad_sql, unsupported};
 pub(super) fn spell_out(select: &mut Select) -> Result<()> {
     let items = &select.projection;
     if let Some(Distinct::On(keys)) = &mut select.distinct {
-        keys.iter_mut().try_for_each(|key| by_position(key, items))?;
+        for key in keys {
+            // Here a bare name means an output column before it means an input.
+            match output_at(key, items)? {
+                Some((_, Some(name))) => *key = Expr::Identifier(name.clone()),
+                Some((value, None)) => *key = value.clone(),
+                None => {}
+            }
+        }
     }
     let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
     let listed = std::mem::take(keys).into_iter().flat_map(|key| match key {
@@ -23,24 +30,29 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
     *keys = listed.collect();
     for key in keys {
         if let Expr::GroupingSets(sets) = key {
-            sets.iter_mut().flatten().try_for_each(|key| by_position(key, items))?;
+            for key in sets.iter_mut().flatten() {
+                if let Some((value, _)) = output_at(key, items)? {
+                    *key = value.clone();
+                }
+            }
         }
     }
     Ok(())
 }
 
-/// Replaces a number by the output column's expression.
-fn by_position(key: &mut Expr, items: &[SelectItem]) -> Result<()> {
+/// If a key is a position: the expression of that output column, and the name that it was given.
+fn output_at<'a>(mut key: &Expr, items: &'a [SelectItem]) -> Result<Option<(&'a Expr, Option<&'a Ident>)>> {
+    while let Expr::Nested(inner) = key {
+        key = inner;
+    }
     let Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) = key else {
-        return Ok(());
+        return Ok(None);
     };
     let upto = digits.parse().ok().filter(|&at| at > 0).and_then(|at: usize| items.get(..at));
     let upto = upto.ok_or_else(|| bad_sql(format!("there is no output column \"{digits}\"")))?;
     match upto.last().filter(|_| !upto.iter().any(is_star)) {
-        Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) => {
-            *key = expr.clone();
-            Ok(())
-        }
+        Some(SelectItem::UnnamedExpr(expr)) => Ok(Some((expr, None))),
+        Some(SelectItem::ExprWithAlias { expr, alias }) => Ok(Some((expr, Some(alias)))),
         _ => Err(unsupported("after a *, a key must be given by name, not by position")),
     }
 }

@@ -1,5 +1,7 @@
 //! From text to a syntax tree, and from an error back to a place in the text.
 
+mod ambiguity;
+mod brackets;
 mod columns;
 mod dialect;
 mod grouping_sets;
@@ -46,7 +48,7 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
 ) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
-    let tokens = grouping_sets::write_out(tokens)?;
+    let tokens = grouping_sets::write_out(with_null_tests(tokens))?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
@@ -74,6 +76,27 @@ fn check_constants(tokens: &[TokenWithSpan]) -> Result<()> {
         };
     }
     Ok(())
+}
+
+/// Writes `ISNULL` as `IS NULL` where it follows a value. The parser would take it for that value's name.
+fn with_null_tests(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut written = Vec::with_capacity(tokens.len());
+    let mut expects_name = true;
+    for token in tokens {
+        let is_test = !expects_name
+            && matches!(&token.token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("isnull"));
+        expects_name = match &token.token {
+            Token::Whitespace(_) => expects_name,
+            Token::Word(word) => word.keyword == Keyword::AS,
+            other => matches!(other, Token::Period | Token::Comma | Token::LParen),
+        };
+        if is_test {
+            written.extend(["IS", "NULL"].map(|it| TokenWithSpan::new(Token::make_keyword(it), token.span)));
+        } else {
+            written.push(token);
+        }
+    }
+    written
 }
 
 pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {

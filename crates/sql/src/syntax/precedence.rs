@@ -39,9 +39,31 @@ fn precedence(op: &BinaryOperator) -> Precedence {
 
 pub(super) fn mend(tree: &mut impl VisitMut) {
     let _ = ast::visit_expressions_mut(tree, |expr| {
+        lift_not(expr);
         rotate(expr);
         ControlFlow::<()>::Continue(())
     });
+}
+
+/// The parser reads `NOT EXISTS (…)` as one operand, though `NOT` binds more loosely than what follows.
+fn lift_not(expr: &mut Expr) {
+    use Expr::*;
+    let first = match expr {
+        BinaryOp { left, op, .. } if precedence(op) > Precedence::Not => left,
+        IsNull(first) | IsNotNull(first) | IsTrue(first) | IsNotTrue(first) | IsFalse(first)
+        | IsNotFalse(first) | IsUnknown(first) | IsNotUnknown(first) | IsDistinctFrom(first, _)
+        | IsNotDistinctFrom(first, _) | InList { expr: first, .. } | InSubquery { expr: first, .. }
+        | Between { expr: first, .. } | AnyOp { left: first, .. } | AllOp { left: first, .. } => first,
+        _ => return,
+    };
+    match &mut **first {
+        Exists { negated: negated @ true, .. } => *negated = false,
+        // It has been lifted out of that operand already.
+        UnaryOp { op: UnaryOperator::Not, expr: operand } => **first = take(operand),
+        _ => return,
+    }
+    rotate(expr);
+    *expr = UnaryOp { op: UnaryOperator::Not, expr: Box::new(take(expr)) };
 }
 
 /// Lifts what `expr` should not hold. Its operands must have been mended already.

@@ -3,7 +3,7 @@
 //! DataFusion resolves names itself. It differs from PostgreSQL in the columns of `*` and in the
 //! names inside sort keys, and those are spelled out for it from what is found here.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, JoinConstraint, ObjectName, Query, Select, SelectItem,
@@ -15,7 +15,7 @@ use super::{
     columns::is_star,
     joins::{constraint, shares_columns},
     limits::MOST_COLUMNS,
-    name_of, parts_of,
+    name_of, parts_of, shown_name,
 };
 
 /// The names of the columns of a table or a view, if there is one of that name.
@@ -75,6 +75,27 @@ impl<'a> Scope<'a> {
     /// The columns of `SELECT *`, in their order.
     pub(super) fn of_from(&self, from: &[TableWithJoins]) -> Option<Vec<Column>> {
         Some(from.iter().map(|item| self.of_joins(item)).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// The columns of a `FROM` whose names other columns of the same subquery have too.
+    pub(super) fn twins(&self, from: &[TableWithJoins]) -> Vec<Column> {
+        let joined = from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
+        let mut twins = Vec::new();
+        for table in from.iter().map(|item| &item.relation).chain(joined) {
+            let columns = match table {
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    twins.extend(self.twins(std::slice::from_ref(table_with_joins)));
+                    continue;
+                }
+                // A table or a view has none.
+                TableFactor::Table { name, .. } if self.cte(name).is_none() => continue,
+                _ => self.of_table(table).unwrap_or_default(),
+            };
+            let mut seen = BTreeSet::new();
+            let shown = columns.into_iter().map(|it| Column { name: shown_name(&it.name).into(), ..it });
+            twins.extend(shown.filter(|it| !seen.insert(it.name.clone())));
+        }
+        twins
     }
 
     /// The names of the columns that the `*` and `t.*` of a `SELECT` stand for.
@@ -140,11 +161,13 @@ impl<'a> Scope<'a> {
     }
 
     fn of_name(&self, name: &ObjectName) -> Option<Vec<String>> {
+        self.cte(name).map_or_else(|| (self.tables)(name), Clone::clone)
+    }
+
+    /// The columns of the query of a `WITH` that has this name, if there is one.
+    fn cte(&self, name: &ObjectName) -> Option<&Option<Vec<String>>> {
         let parts = parts_of(name);
-        match self.ctes.iter().rev().find(|(cte, _)| parts == [cte.as_str()]) {
-            Some((_, columns)) => columns.clone(),
-            None => (self.tables)(name),
-        }
+        self.ctes.iter().rev().find(|(cte, _)| parts == [cte.as_str()]).map(|(_, columns)| columns)
     }
 
     fn of_query(&self, query: &Query) -> Option<Vec<String>> {

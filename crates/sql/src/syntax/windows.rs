@@ -1,48 +1,54 @@
-//! Windows that build on a named one, as in `OVER (w ORDER BY day)`. DataFusion ignores the name.
+//! Named windows. DataFusion ignores the name in `OVER (w ORDER BY day)`, and takes the `w` of a subquery
+//! for that of the query around it. So it is given every window written out.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use datafusion::{
-    error::{DataFusionError, Result},
+    error::Result,
     sql::sqlparser::ast::{
-        Expr, Function, NamedWindowDefinition, NamedWindowExpr, OrderBy, Select, WindowSpec,
+        Expr, Function, Ident, NamedWindowDefinition, NamedWindowExpr, OrderBy, Select, WindowSpec,
         WindowType, visit_expressions_mut,
     },
 };
 
-use super::name_of;
+use super::{flow, name_of};
 use crate::error::bad_sql;
 
-/// Copies into each such window what it takes from the named one. Subqueries must have had their turn.
+/// Copies into each call what it takes from a named window. Subqueries must have had their turn.
 pub(super) fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Result<()> {
-    let mut named = std::mem::take(&mut select.named_window);
-    for at in 0..named.len() {
-        if let (earlier, [NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(window)), ..]) =
-            named.split_at_mut(at)
-        {
-            inherit(window, earlier)?;
+    let mut named = BTreeMap::new();
+    for NamedWindowDefinition(name, window) in std::mem::take(&mut select.named_window) {
+        let mut window = match window {
+            NamedWindowExpr::WindowSpec(window) => window,
+            NamedWindowExpr::NamedWindow(other) => find(&other, &named)?.clone(),
+        };
+        inherit(&mut window, &named)?;
+        if named.insert(name_of(&name), window).is_some() {
+            return Err(bad_sql(format!("the window \"{}\" is defined twice", name_of(&name))));
         }
     }
-    let mut visit = |expr: &mut Expr| -> ControlFlow<DataFusionError> {
-        match expr {
-            Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => {
-                inherit(window, &named).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    let mut visit = |expr: &mut Expr| match expr {
+        Expr::Function(Function { over: Some(over), .. }) => flow(match over {
+            WindowType::WindowSpec(window) => inherit(window, &named),
+            WindowType::NamedWindow(name) => {
+                find(name, &named).map(|window| *over = WindowType::WindowSpec(window.clone()))
             }
-            _ => ControlFlow::Continue(()),
-        }
+        }),
+        _ => ControlFlow::Continue(()),
     };
     let failure = visit_expressions_mut(select, &mut visit).break_value();
     let failure = failure.or_else(|| visit_expressions_mut(order, &mut visit).break_value());
-    select.named_window = named;
     failure.map_or(Ok(()), Err)
 }
 
-fn inherit(window: &mut WindowSpec, named: &[NamedWindowDefinition]) -> Result<()> {
-    let Some(name) = window.window_name.take().as_ref().map(name_of) else { return Ok(()) };
-    let base = named.iter().find(|it| name_of(&it.0) == name).map(|it| &it.1);
-    let Some(NamedWindowExpr::WindowSpec(base)) = base else {
-        return Err(bad_sql(format!("there is no window \"{name}\"")));
-    };
+fn find<'a>(name: &Ident, named: &'a BTreeMap<String, WindowSpec>) -> Result<&'a WindowSpec> {
+    let name = name_of(name);
+    named.get(&name).ok_or_else(|| bad_sql(format!("there is no window \"{name}\"")))
+}
+
+fn inherit(window: &mut WindowSpec, named: &BTreeMap<String, WindowSpec>) -> Result<()> {
+    let Some(name) = window.window_name.take() else { return Ok(()) };
+    let (base, name) = (find(&name, named)?, name_of(&name));
     let orders_twice = !window.order_by.is_empty() && !base.order_by.is_empty();
     if orders_twice || !window.partition_by.is_empty() || base.window_frame.is_some() {
         let rule = "may add an ORDER BY that it lacks, and a frame if it has none";

@@ -17,7 +17,7 @@ use datafusion::{
 };
 use tallyfold_model::TimeSpan;
 
-use super::{Typer, fold};
+use super::{Typer, expr::is_quoted, fold, guarded_logic};
 use crate::{
     error::unsupported,
     scalar,
@@ -55,6 +55,29 @@ fn at_or_below(constant: &Expr, to: &DataType) -> Option<(Expr, bool)> {
         _ => ScalarValue::Int64(Some(below.try_into().ok()?)),
     };
     Some((lit(below), is_equal))
+}
+
+/// The same test, with `=` for each item that is no literal. DataFusion tries a list on no rows, and
+/// takes an item for a constant if it then gives one value, as a `CASE` does.
+pub(super) fn with_only_literals(among: InList) -> Expr {
+    if among.list.iter().all(|item| item.as_literal().is_some()) {
+        return Expr::InList(among);
+    }
+    let InList { expr: value, list, negated } = among;
+    let (literals, computed): (Vec<_>, _) = list.into_iter().partition(|it| it.as_literal().is_some());
+    let listed = (!literals.is_empty()).then(|| fold(value.clone().in_list(literals, false)));
+    let compared = computed.into_iter().map(|item| (*value).clone().eq(item));
+    let any = any_of(listed.into_iter().chain(compared).collect());
+    if negated { !any } else { any }
+}
+
+/// The `OR` of at least one test. It is a balanced tree, since a long list would make too deep a chain.
+fn any_of(mut tests: Vec<Expr>) -> Expr {
+    if tests.len() == 1 {
+        return tests.remove(0);
+    }
+    let later = tests.split_off(tests.len() / 2);
+    guarded_logic(any_of(tests), Operator::Or, any_of(later))
 }
 
 impl Typer<'_> {
@@ -121,17 +144,38 @@ impl Typer<'_> {
         Ok(if negated { !within } else { within })
     }
 
+    /// As in PostgreSQL, the items that read no column share one type with the value, and each other
+    /// item is compared with it by itself.
     pub(super) fn in_list(&self, InList { expr, list, negated }: InList) -> Result<Expr> {
-        let mut values: Vec<_> = [*expr].into_iter().chain(list).collect();
+        let (varying, constants): (Vec<_>, _) = list.into_iter().partition(Expr::any_column_refs);
+        if varying.is_empty() {
+            return self.among_constants(*expr, constants, negated);
+        }
+        let mut tests = Vec::new();
+        if !constants.is_empty() {
+            tests.push(fold(self.among_constants(*expr.clone(), constants, false)?));
+        }
+        for item in varying {
+            tests.push(self.compare(*expr.clone(), Operator::Eq, item)?);
+        }
+        Ok(if negated { !any_of(tests) } else { any_of(tests) })
+    }
+
+    fn among_constants(&self, value: Expr, constants: Vec<Expr>, negated: bool) -> Result<Expr> {
+        let mut values: Vec<_> = [value].into_iter().chain(constants).collect();
         self.read_decimals(&mut values);
-        let own = self.type_of(&values[0])?;
-        let narrowed = |value: Expr| match at_or_below(&value, &own) {
-            Some((same, true)) => same,
-            _ => value,
+        let (own, shared) = (self.type_of(&values[0])?, self.shared_type(&values)?);
+        let narrowed = |value: Expr| {
+            let value = if is_quoted(&value) { self.convert(value, &shared)? } else { value };
+            Ok(match at_or_below(&value, &own) {
+                Some((same, true)) => same,
+                _ => value,
+            })
         };
-        let list = self.measured(values.into_iter().map(narrowed).collect())?.into_iter();
-        let mut list = list.map(|value| self.comparable(value)).collect::<Result<Vec<_>>>()?;
-        Ok(list.remove(0).in_list(list, negated))
+        let list = self.measured(values.into_iter().map(narrowed).collect::<Result<_>>()?)?;
+        let list = list.into_iter().map(|value| self.comparable(value));
+        let mut list = list.collect::<Result<Vec<_>>>()?;
+        Ok(with_only_literals(InList::new(list.remove(0).into(), list, negated)))
     }
 
     pub(super) fn in_subquery(&self, mut among: InSubquery) -> Result<Expr> {

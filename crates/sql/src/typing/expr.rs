@@ -13,7 +13,7 @@ use datafusion::{
             Transformed, TransformedResult, TreeNode, TreeNodeRecursion, TreeNodeRewriter,
         },
     },
-    error::Result,
+    error::{DataFusionError, Result},
     execution::context::ExecutionProps,
     logical_expr::{
         BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, binary_expr,
@@ -55,7 +55,12 @@ pub(crate) static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
 });
 
 pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
-    create_physical_expr(expr, schema, &PROPERTIES, &Default::default())
+    // A waiting `DELETE` is stored as an expression, which an older version may have typed.
+    let expr = expr.clone().transform_up(|node| match node {
+        Expr::InList(among) => Ok(Transformed::yes(super::compare::with_only_literals(among))),
+        other => Ok(Transformed::no(other)),
+    });
+    create_physical_expr(&expr.data()?, schema, &PROPERTIES, &Default::default())
 }
 
 pub(super) fn evaluate(constant: &Expr) -> Result<Expr> {
@@ -138,6 +143,16 @@ fn compared_as(own: &DataType, other: &DataType) -> DataType {
         (Some(_), DataType::Float64) => DataType::Float64,
         (Some((before, after)), DataType::Decimal128(..)) => decimal(before, after),
         _ => own.clone(),
+    }
+}
+
+/// DataFusion calls it a bug of its own when some functions are given the wrong types.
+fn as_mismatch(error: DataFusionError) -> DataFusionError {
+    match error.find_root() {
+        DataFusionError::Internal(why) => {
+            bad_sql(why.split([',', '\n']).next().unwrap_or_default().replace('\'', "\""))
+        }
+        _ => error,
     }
 }
 
@@ -292,6 +307,10 @@ impl<'a> Typer<'a> {
             Expr::InSubquery(among) => self.in_subquery(among),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(_) => self.call(expr),
+            Expr::AggregateFunction(_) if expr.contains_outer() && !expr.any_column_refs() => {
+                let rule = "an aggregate of another query's columns alone belongs to that query";
+                Err(unsupported(format!("{rule}; compute it there")))
+            }
             Expr::AggregateFunction(call) if aggregate::statistic_of(&call.func).is_some() => {
                 Ok(Expr::AggregateFunction(aggregate::resolve(call, self)?))
             }
@@ -328,7 +347,7 @@ impl<'a> Typer<'a> {
 
     /// Lets DataFusion say which conversions one node needs, and makes them ours.
     pub(super) fn by_datafusion(&self, expr: Expr) -> Result<Expr> {
-        let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
+        let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr).map_err(as_mismatch)?.data;
         let ours = coerced.map_children(|child| match child {
             Expr::Cast(cast) => {
                 self.check_coercion(&cast.expr, cast.field.data_type())?;
