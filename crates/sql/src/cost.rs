@@ -25,6 +25,11 @@ const GROWTH: usize = 3;
 /// The longest that a number or a time is as text.
 const FORMATTED_BYTES: usize = 64;
 const LONGEST_PATTERN_BYTES: usize = 64;
+/// Patterns are compiled anew for each slice of rows, which cannot be abandoned meanwhile. All of them
+/// may take so many steps of about 30 microseconds.
+const MOST_COMPILING_STEPS: usize = 2_000;
+/// A class such as `\w` stands for thousands of characters.
+const STEPS_A_CLASS: usize = 30;
 const FIXED: Bytes = Bytes { per_row: size_of::<i64>(), per_text_byte: 0 };
 
 /// A number of bytes that is linear in the size of a batch.
@@ -52,15 +57,16 @@ struct Value {
 impl Cost {
     /// `None` if any of the expressions has no evident bound.
     pub(crate) fn of(exprs: &[Expr], schema: &Schema) -> Option<Self> {
-        let mut walk = Walk { schema, work: Bytes::default() };
+        let mut walk = Walk { schema, work: Bytes::default(), compiling_steps: 0 };
         let output = total_size(&walk.values(exprs)?);
-        Some(Self { work: walk.work, output })
+        (walk.compiling_steps <= MOST_COMPILING_STEPS).then_some(Self { work: walk.work, output })
     }
 }
 
 struct Walk<'a> {
     schema: &'a Schema,
     work: Bytes,
+    compiling_steps: usize,
 }
 
 impl Walk<'_> {
@@ -126,7 +132,13 @@ impl Walk<'_> {
     /// `LIKE`, which at worst tries all of its pattern at each place in the text.
     fn search(&mut self, text: &Expr, pattern: &Expr) -> Option<(DataType, Bytes)> {
         let searched = self.value(text)?.size + FIXED;
-        self.work = self.work + searched.times(constant_bytes(pattern.as_literal()?));
+        let pattern = pattern.as_literal()?;
+        self.work = self.work + searched.times(constant_bytes(pattern));
+        // A pattern whose only wildcards are at its ends needs no automaton.
+        let text = pattern.try_as_str().flatten().unwrap_or_default().trim_matches('%');
+        if text.contains(['%', '_']) {
+            self.compiling_steps += text.len();
+        }
         Some((DataType::Boolean, FIXED))
     }
 
@@ -150,6 +162,7 @@ impl Walk<'_> {
             let pattern = constants.next()?.filter(|pattern| is_plain_pattern(pattern))?;
             constants.all(|flags| flags.is_some()).then_some(())?;
             self.work = self.work + (arguments[0].size + FIXED).times(pattern.len());
+            self.compiling_steps += pattern.len() + STEPS_A_CLASS * pattern.matches(['\\', '[']).count();
             return Some((data_type, FIXED));
         }
         if JOINING_FUNCTIONS.contains(&call.name()) {
@@ -252,6 +265,15 @@ mod tests {
         ] {
             assert!(is_bounded(value), "{value}");
         }
+    }
+
+    #[test]
+    fn many_patterns_take_too_long_to_compile() {
+        let any_of = |test: &str, count| vec![test; count].join(" OR ");
+        let word = format!("s ~* '{}'", r"\w".repeat(29));
+        assert!(is_bounded(&word) && is_bounded(&any_of("s LIKE '%word%'", 150)));
+        assert!(!is_bounded(&any_of(&word, 3)));
+        assert!(!is_bounded(&any_of("s LIKE '%a_b_c_d_e_f_g_h%'", 150)));
     }
 
     #[test]
