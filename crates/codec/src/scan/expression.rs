@@ -1,10 +1,11 @@
 //! A scalar expression, and its values in dictionary form.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, UInt32Array},
+    array::{Array, ArrayRef, AsArray, UInt32Array},
     compute::take,
+    datatypes::DataType,
 };
 use tallyfold_model::{Code, Error, Result};
 
@@ -14,6 +15,11 @@ use crate::{
     lazy::Rows,
     unpacked::{Dictionary, Unpacked},
 };
+
+/// A long value that many rows share takes little room until it is written out for each. One array of such
+/// repeats may take so much, and a piece so much.
+const MOST_REPEATED_BYTES: usize = 128 << 20;
+const PIECE_BYTES: usize = 4 << 20;
 
 /// Given columns and their length, computes so many values.
 pub(super) type Function = dyn Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync;
@@ -254,13 +260,59 @@ impl Evaluated {
         })
     }
 
-    /// One value for each entry.
+    /// How many entries' values may be written out at once, if that is not all of them.
+    fn entries_within(&self, most_bytes: usize) -> Option<usize> {
+        if matches!(self.codes, Codes::Own) || self.values.data_type().is_primitive() {
+            return None;
+        }
+        let widest = (0..self.values.len()).map(|at| bytes_of(&self.values, at..at + 1)).max()?;
+        Some((most_bytes / widest.max(1)).max(1)).filter(|&entries| entries < self.count)
+    }
+
+    /// Whether it had better be taken in [pieces](Self::pieces).
+    pub fn is_bulky(&self) -> bool {
+        self.entries_within(PIECE_BYTES).is_some()
+    }
+
+    /// One value for each entry, a few MiB at a time, with the positions of those entries.
+    pub fn pieces(&self) -> impl Iterator<Item = (Range<usize>, Result<ArrayRef>)> {
+        let length = self.entries_within(PIECE_BYTES).unwrap_or(self.count.max(1));
+        (0..self.count).step_by(length).map(move |start| {
+            let entries = start..self.count.min(start + length);
+            (entries.clone(), taken(&self.values, entries.map(|entry| self.code(entry)).collect()))
+        })
+    }
+
+    /// One value for each entry, unless that would repeat too much.
     pub fn into_array(self) -> Result<ArrayRef> {
+        let codes = (0..self.count).map(|entry| self.code(entry) as usize);
+        if self.entries_within(MOST_REPEATED_BYTES).is_some()
+            && codes.map(|at| bytes_of(&self.values, at..at + 1)).sum::<usize>() > MOST_REPEATED_BYTES
+        {
+            return Err(Error::new(Code::TooLarge, "a value that many rows share is too long to repeat"));
+        }
         match self.codes {
             Codes::Same => taken(&self.values, vec![0; self.count]),
             Codes::Own => Ok(self.values),
             Codes::Each(codes) => taken(&self.values, codes),
         }
+    }
+}
+
+/// About what some of the values take.
+fn bytes_of(values: &dyn Array, rows: Range<usize>) -> usize {
+    let span = |offsets: &[i32]| offsets[rows.start] as usize..offsets[rows.end] as usize;
+    match values.data_type() {
+        DataType::Utf8 => span(values.as_string::<i32>().offsets()).len(),
+        DataType::Binary => span(values.as_binary::<i32>().offsets()).len(),
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            bytes_of(lists.values(), span(lists.offsets()))
+        }
+        DataType::Struct(_) => {
+            values.as_struct().columns().iter().map(|field| bytes_of(field, rows.clone())).sum()
+        }
+        other => rows.len() * other.primitive_width().unwrap_or(1),
     }
 }
 

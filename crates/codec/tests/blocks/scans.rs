@@ -9,8 +9,8 @@ use arrow::{
     row::{RowConverter, SortField},
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
-use tallyfold_codec::{BlockReader, Condition, Expression, Slice, Tile, Total, Totals};
-use tallyfold_model::{Error, Result};
+use tallyfold_codec::{BlockReader, Codes, Condition, Evaluated, Expression, Slice, Tile, Total, Totals};
+use tallyfold_model::{Code, Error, Result};
 
 use crate::readings::*;
 
@@ -211,4 +211,24 @@ fn a_condition_fails_only_on_rows_that_meet_those_before_it() {
         );
         assert_eq!(scan(&[fails_if_long]), Err(Error::corrupt("too long")));
     }
+}
+
+#[test]
+fn a_long_value_that_many_rows_share_is_written_out_in_pieces_or_not_at_all() {
+    let values: ArrayRef = Arc::new(StringArray::from(vec!["short".into(), "x".repeat(30_000)]));
+    let count = 10_000;
+    let shared = |long_rows| {
+        let codes = (0..count).map(|row| u32::from(row < long_rows)).collect();
+        Evaluated { values: values.clone(), codes: Codes::Each(codes), count }
+    };
+    assert_eq!(shared(count).into_array().map(drop).unwrap_err().code, Code::TooLarge);
+    assert_eq!(shared(100).into_array().unwrap().len(), count);
+
+    let mut rows = 0;
+    for (entries, piece) in shared(count).pieces() {
+        let piece = piece.unwrap();
+        assert!(entries == (rows..rows + piece.len()) && piece.get_buffer_memory_size() < 8 << 20);
+        rows = entries.end;
+    }
+    assert_eq!(rows, count);
 }

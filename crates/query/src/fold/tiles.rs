@@ -14,7 +14,8 @@ use std::{cell::LazyCell, sync::Arc};
 
 use arrow::array::{Array, ArrayRef};
 use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
-use tallyfold_model::Result;
+use tallyfold_host::job;
+use tallyfold_model::{Code, Error, Result};
 use tallyfold_summary::Kind;
 
 use super::{Cells, StateColumn, local_groups::LocalGroups};
@@ -55,7 +56,7 @@ enum Digest {
     EveryRow,
     Totals(Arc<Totals>),
     /// One value for each entry, for a state that ignores repeats.
-    Values(ArrayRef),
+    Values(Evaluated),
 }
 
 impl TileFold<'_> {
@@ -136,7 +137,7 @@ impl TileFold<'_> {
             {
                 continue;
             } else {
-                state.add(&group_of_row, &argument.values(slice)?)?;
+                add_values(state, &group_of_row, argument.values(slice)?)?;
             }
         }
         if cells.count_in_tail(&local.groups, &rows.counts) {
@@ -165,10 +166,11 @@ impl TileFold<'_> {
             }
             let values = argument.values(slice)?;
             match state {
-                StateColumn::Summaries(states) if has_long_groups => {
+                StateColumn::Summaries(states) if has_long_groups && !values.is_bulky() => {
+                    let values = values.into_array()?;
                     states.add_by_code(&local.of_code(), (&local.codes, &local.sizes), &values)?;
                 }
-                _ => state.add(&group_of_row, &values)?,
+                _ => add_values(state, &group_of_row, values)?,
             }
         }
         if cells.count_in_tail(&local.groups, &rows.counts) {
@@ -241,7 +243,7 @@ impl Argument<'_> {
         }
         let values = entries.evaluate(self.value)?;
         if self.kind != Kind::Count {
-            return self.array(values).map(|values| Some(Digest::Values(values)));
+            return self.numbered(values).map(|values| Some(Digest::Values(values)));
         }
         let Some(nulls) = values.values.logical_nulls() else { return Ok(Some(Digest::EveryRow)) };
         let mut counts = entries.counts().to_vec();
@@ -265,19 +267,20 @@ impl Argument<'_> {
     }
 
     /// Each row's value as the state takes it.
-    fn values(&self, slice: &Slice) -> Result<ArrayRef> {
-        match self.numbering {
-            Some(_) => self.array(slice.evaluate(self.value)?),
-            None => slice.values(self.value),
+    fn values(&self, slice: &Slice) -> Result<Evaluated> {
+        if self.numbering.is_none() && self.value.as_column().is_some() {
+            let values = slice.values(self.value)?;
+            return Ok(Evaluated { values, codes: Codes::Own, count: slice.rows() });
         }
+        self.numbered(slice.evaluate(self.value)?)
     }
 
     /// Some values as the state takes them.
-    fn array(&self, values: Evaluated) -> Result<ArrayRef> {
-        let Some(numbering) = self.numbering else { return values.into_array() };
+    fn numbered(&self, values: Evaluated) -> Result<Evaluated> {
+        let Some(numbering) = self.numbering else { return Ok(values) };
         // Only a value that some row has is sure to have a number.
         let values = values.without_unused()?;
-        Evaluated { values: numbering(&values.values)?, ..values }.into_array()
+        Ok(Evaluated { values: numbering(&values.values)?, ..values })
     }
 }
 
@@ -287,10 +290,22 @@ impl Digest {
         match self {
             Self::EveryRow => add_totals(state, &local.groups, rows),
             Self::Totals(totals) => add_totals(state, &local.groups, &local.merge(totals)),
-            Self::Values(values) => state.add(&local.of_each(), &values)?,
+            Self::Values(values) => add_values(state, &local.of_each(), values)?,
         }
         Ok(())
     }
+}
+
+/// A long value that many rows share is written out for a few of them at a time.
+fn add_values(state: &mut StateColumn, groups: &[usize], values: Evaluated) -> Result<()> {
+    // A list keeps every repeat, so it would grow as much either way.
+    if !values.is_bulky() || matches!(state, StateColumn::Summaries(it) if it.kind() == Kind::List) {
+        return state.add(groups, &values.into_array()?);
+    }
+    values.pieces().try_for_each(|(entries, piece)| match job::is_abandoned() {
+        true => Err(Error::new(Code::Timeout, "nobody waits for this query any more")),
+        false => state.add(&groups[entries], &piece?),
+    })
 }
 
 fn counted(counts: Vec<u32>) -> Arc<Totals> {
