@@ -162,7 +162,8 @@ impl Walk<'_> {
             let pattern = constants.next()?.filter(|pattern| is_plain_pattern(pattern))?;
             constants.all(|flags| flags.is_some()).then_some(())?;
             self.work = self.work + (arguments[0].size + FIXED).times(pattern.len());
-            self.compiling_steps += pattern.len() + STEPS_A_CLASS * pattern.matches(['\\', '[']).count();
+            self.compiling_steps +=
+                pattern.len() + STEPS_A_CLASS * pattern.matches(['\\', '[']).count();
             return Some((data_type, FIXED));
         }
         if JOINING_FUNCTIONS.contains(&call.name()) {

@@ -40,7 +40,7 @@ use crate::{
         cut::{can_rank_at_gateway, stream_of},
         windows::{Ranked, Windows},
     },
-    table_of,
+    table_of, ties,
     typing::{Typer, fold, renamed},
     weight::Weight,
 };
@@ -234,8 +234,9 @@ impl Cutter {
             use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
             matches!(step, Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_))
         });
-        let step = step.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
-        Ok(Part::Results(self.at_gateway(step)?, groups))
+        let cut = step.clone().map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
+        let is_ordered = || step.inputs().into_iter().all(ties::is_ordered);
+        Ok(Part::Results(ties::at_gateway(self.at_gateway(cut)?, is_ordered)?, groups))
     }
 
     /// A step whose inputs are cut, with its subqueries cut too.

@@ -4,16 +4,17 @@
 //! A query passes through these modules in order:
 //!
 //! 1. `syntax` parses it and spells PostgreSQL's habits out.
-//! 2. DataFusion makes a logical plan, finding tables and functions through `names`.
+//! 2. DataFusion makes a logical plan, finding tables and functions through `names`. `relations` keeps
+//!    it from deducing anything about their rows.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
-//! 4. `ties` makes each order under a `LIMIT` total. `lists` and `expand` turn `string_agg`, grouping
+//! 4. `ties` makes each order total that picks or numbers rows. `lists` and `expand` turn `string_agg`, grouping
 //!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises, and `joins` decides which side of each
 //!    join moves. The columns of a side that is broadcast become `lookup`s.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
 //!    of its groups are needed. `shared_scans` makes one fragment of all grouping sets. `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
-//!    with a `seal` between each step and the next.
+//!    with a `seal` between each step and the next. `decorrelation` readies its subqueries to become joins.
 //!
 //! Any of these steps can be made to take unbounded time and memory, so a node runs them all
 //! `sandboxed`. Only fragments leave the sandbox, and `weight` bounds those. A worker runs their
@@ -37,6 +38,7 @@ mod copy;
 mod cost;
 mod cut;
 mod ddl;
+mod decorrelation;
 mod delete;
 mod error;
 mod expand;
@@ -52,6 +54,7 @@ mod plain_view;
 mod planner;
 mod program;
 mod query;
+mod relations;
 mod sandboxed;
 mod scalar;
 mod seal;

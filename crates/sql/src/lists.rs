@@ -24,6 +24,7 @@ use crate::{
     aggregate,
     expand::call_of,
     scalar, statistic_of, table_of,
+    ties::is_ordered,
     types::canonical,
     typing::{Typer, renamed},
 };
@@ -46,7 +47,8 @@ pub(crate) fn with_total_orders(mut aggregate: Aggregate, typer: &Typer) -> Resu
     if calls.is_empty() {
         return Ok(aggregate);
     }
-    let is_sorted = aggregate.input.exists(|step| Ok(matches!(step, LogicalPlan::Sort(_))))?;
+    let is_sorted = is_ordered(&aggregate.input)
+        || aggregate.input.exists(|step| Ok(matches!(step, LogicalPlan::Sort(_))))?;
     let reads_table = aggregate.input.exists(|step| {
         Ok(matches!(step, LogicalPlan::TableScan(scan) if table_of(scan).is_some()))
     })?;

@@ -21,9 +21,12 @@ use datafusion::{
     execution::SessionStateDefaults,
     functions_aggregate::{array_agg, grouping, string_agg},
     logical_expr::{
-        AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableScan, TableSource,
-        WindowUDF,
-        planner::{ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner},
+        AggregateUDF, Expr, GetFieldAccess, HigherOrderUDF, LogicalPlan, ScalarUDF, TableScan,
+        TableSource, WindowUDF,
+        planner::{
+            ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
+            RelationPlanner, TypePlanner,
+        },
     },
     sql::{
         planner::{ParserOptions, SqlToRel, object_name_to_table_reference},
@@ -36,6 +39,7 @@ use crate::{
     InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     insert::with_uncommitted,
+    relations::OpaqueRelations,
     scalar,
     seal::in_batches,
     series::series,
@@ -139,6 +143,7 @@ pub(crate) struct Names<'a> {
     pub(crate) relations: RefCell<BTreeSet<String>>,
     /// The plain views that have been named. One that is still being planned has no source yet.
     plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
+    relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
 impl<'a> Names<'a> {
@@ -154,6 +159,7 @@ impl<'a> Names<'a> {
             evaluated: RefCell::default(),
             relations: RefCell::default(),
             plain_views: RefCell::default(),
+            relation_planners: [Arc::new(OpaqueRelations::default())],
         }
     }
 
@@ -261,6 +267,10 @@ impl ContextProvider for Names<'_> {
         &FUNCTIONS.planners
     }
 
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.relation_planners
+    }
+
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
         Some(Arc::new(Postgres))
     }
@@ -348,6 +358,20 @@ impl ExprPlanner for Postgres {
             Plus | Minus | Multiply | Divide | Modulo | StringConcat => {
                 PlannerResult::Planned(scalar::call(&raw.op.to_string(), vec![raw.left, raw.right]))
             }
+            _ => PlannerResult::Original(raw),
+        })
+    }
+
+    /// DataFusion would make another aggregate of a subscript of `array_agg`, with another meaning.
+    fn plan_field_access(
+        &self,
+        raw: RawFieldAccessExpr,
+        _: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        Ok(match raw.field_access {
+            GetFieldAccess::ListIndex { key } => PlannerResult::Planned(
+                FUNCTIONS.scalars["array_element"].call(vec![raw.expr, *key]),
+            ),
             _ => PlannerResult::Original(raw),
         })
     }

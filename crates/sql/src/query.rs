@@ -33,16 +33,17 @@ use crate::{
     error::bad_value,
     error_of,
     expand::expand,
-    joins::{JoinPlan, place_joins},
+    joins::{JoinPlan, guard_subqueries, place_joins},
     lists,
     lookup::stages::{self, SideFacts},
     pipeline::Pipeline,
     planner::guarded,
+    relations::without_dependencies,
     scalar,
     session::{self, Session},
     syntax::shown_name,
     template::condition_name,
-    ties::break_ties,
+    ties::{break_ties, make_copies_agree},
     type_name,
     types::canonical,
     typing::fold,
@@ -117,10 +118,15 @@ impl Query {
         readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let whole = expand(lists::as_statistics(break_ties(typed)?)?)?;
-        let plan = without_unread_columns(whole.clone())?;
+        let whole = guard_subqueries(expand(lists::as_statistics(break_ties(typed)?)?)?)?;
+        let mut plan = without_unread_columns(whole.clone())?;
+        // An estimate that only breaks ties takes nothing from what a column promises.
         let promised = promises(&plan, &[], Doubt::Estimates)?;
         let absence = Absence::of(&plan)?;
+        let Transformed { data: whole, transformed, .. } = make_copies_agree(whole)?;
+        if transformed {
+            plan = without_unread_columns(whole.clone())?;
+        }
         let mut query = match place_joins(&whole, None)? {
             Some((plan, joins)) => {
                 Self { joins, unplaced: Some(Arc::new(whole)), ..Self::cut(plan, session)? }
@@ -231,8 +237,9 @@ impl Query {
     }
 
     /// Puts the filter of another query's only fragment wherever a template has this placeholder.
-    pub(crate) fn fill_condition(&mut self, placeholder: &str, source: Self) {
-        let conjuncts = &source.fragments[0].filter;
+    /// `None` if it has no such fragment.
+    pub(crate) fn fill_condition(&mut self, placeholder: &str, source: Self) -> Option<()> {
+        let [Fragment { filter: conjuncts, .. }] = &source.fragments[..] else { return None };
         let earlier = self.prerequisites.iter_mut().flat_map(|stage| &mut stage.fragments);
         for Fragment { filter, .. } in earlier.chain(&mut self.fragments) {
             if let Some(at) = filter.iter().position(|it| condition_name(it) == Some(placeholder)) {
@@ -240,6 +247,7 @@ impl Query {
             }
         }
         self.readings.include(source.readings);
+        Some(())
     }
 
     /// What follows its fragment, if it has only one and the steps are simple.
@@ -335,7 +343,7 @@ pub(crate) fn pruned(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan
     if is_lateral || widens {
         return Ok(plan);
     }
-    OptimizeProjections::new().rewrite(plan, &OptimizerContext::new()).data()
+    OptimizeProjections::new().rewrite(without_dependencies(plan)?, &OptimizerContext::new()).data()
 }
 
 fn filled(expr: Expr, name: &str, values: &[ScalarValue]) -> datafusion::error::Result<Expr> {

@@ -41,7 +41,8 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     };
     // Numbers are counted as BIGINT, and shown in the type that the arguments share.
     let numbers = types.iter().filter(|given| given.is_numeric() && of.is_numeric()).cloned();
-    let shown = numbers.reduce(|one, next| common(&one, &next).unwrap_or(one)).unwrap_or(of.clone());
+    let shown =
+        numbers.reduce(|one, next| common(&one, &next).unwrap_or(one)).unwrap_or(of.clone());
     let mut constants = Vec::new();
     for (at, argument) in arguments.into_iter().enumerate() {
         let converted = typer.convert(argument, if at < 2 { &of } else { &by })?;

@@ -22,7 +22,7 @@ use datafusion::{
         runtime_env::RuntimeEnvBuilder,
     },
     functions_aggregate::first_last::first_value_udaf,
-    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource},
+    logical_expr::{LogicalPlan, LogicalPlanBuilder, Projection, TableSource},
     optimizer::{self as logical, OptimizerConfig, OptimizerRule},
     physical_plan::{stream::RecordBatchStreamAdapter, streaming::PartitionStream},
     prelude::SessionConfig,
@@ -110,11 +110,26 @@ impl OptimizerRule for KeyedJoins {
                 false => TreeNodeRecursion::Continue,
             })
         })? == TreeNodeRecursion::Stop;
-        match is_mixed {
-            true => Ok(Transformed::no(plan)),
-            false => logical::eliminate_cross_join::EliminateCrossJoin::new().rewrite(plan, config),
+        if is_mixed {
+            return Ok(Transformed::no(plan));
+        }
+        let plan = plan.transform_up_with_subqueries(with_keys_in_one_input).data()?;
+        logical::eliminate_cross_join::EliminateCrossJoin::new().rewrite(plan, config)
+    }
+}
+
+/// In its new order of joins, that rule loses a key whose columns are no longer on one side. So a side
+/// of which a key reads several columns is put under a projection, which the rule does not take apart.
+fn with_keys_in_one_input(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join) = &mut step else { return Ok(Transformed::no(step)) };
+    let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on.iter().cloned().unzip();
+    for (side, keys) in [(&mut join.left, left_keys), (&mut join.right, right_keys)] {
+        if keys.iter().any(|key| key.column_refs().len() > 1) {
+            let whole = Projection::new_from_schema(side.clone(), side.schema().clone());
+            *side = Arc::new(LogicalPlan::Projection(whole));
         }
     }
+    Ok(Transformed::yes(step))
 }
 
 /// A leaf of a plan that stands for the result of the fragment at this position.

@@ -3,12 +3,13 @@
 //! No step knows what order its rows come in, and one that needs an order is given a sort. Left to
 //! itself, DataFusion drops, moves and reverses sorts by what it has deduced, and not always rightly.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use datafusion::{
+    common::tree_node::{Transformed, TransformedResult},
     error::Result,
     execution::{SendableRecordBatchStream, SessionState},
-    logical_expr::LogicalPlan,
+    logical_expr::{Aggregate, Distinct, LogicalPlan},
     physical_optimizer::{
         PhysicalOptimizerRule, combine_partial_final_agg::CombinePartialFinalAggregate,
         join_selection::JoinSelection,
@@ -19,7 +20,10 @@ use datafusion::{
     },
 };
 
-use crate::{error::unsupported, seal::Seal, subquery};
+use crate::{
+    decorrelation, error::unsupported, joins::columns_of, relations::without_dependencies,
+    seal::Seal, subquery, ties,
+};
 
 type Step = Arc<dyn ExecutionPlan>;
 
@@ -28,7 +32,7 @@ pub async fn run_whole(
     session: &SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    execute(session, &session.optimize(plan)?).await
+    execute(session, &optimized(session, plan)?).await
 }
 
 /// Runs what follows the fragments.
@@ -36,8 +40,32 @@ pub(crate) async fn run(
     session: &SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    let plan = session.optimize(plan).map_err(subquery::explain)?;
+    let plan = optimized(session, plan).map_err(subquery::explain)?;
     execute(session, &plan).await.map_err(subquery::explain)
+}
+
+fn optimized(session: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let plan = plan.clone().transform_up_with_subqueries(|step| {
+        decorrelation::prepared(with_plain_keys(step)?).map(Transformed::yes)
+    });
+    decorrelation::finished(session.optimize(&without_dependencies(plan.data()?)?)?)
+}
+
+/// DataFusion's rule for `DISTINCT` drops one whose rows it takes to be unique, and miscounts repeated keys.
+fn with_plain_keys(step: LogicalPlan) -> Result<LogicalPlan> {
+    match step {
+        LogicalPlan::Distinct(Distinct::All(rows)) if !rows.schema().fields().is_empty() => {
+            let keys = columns_of(rows.schema());
+            Aggregate::try_new(rows, keys, Vec::new()).map(LogicalPlan::Aggregate)
+        }
+        LogicalPlan::Distinct(Distinct::On(mut on)) => {
+            let (mut keys, mut sorted) = (HashSet::new(), HashSet::new());
+            on.on_expr.retain(|key| keys.insert(key.clone()));
+            on.sort_expr.iter_mut().for_each(|all| all.retain(|it| sorted.insert(it.expr.clone())));
+            Ok(LogicalPlan::Distinct(Distinct::On(on)))
+        }
+        other => Ok(other),
+    }
 }
 
 async fn execute(session: &SessionState, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
@@ -63,7 +91,10 @@ fn sealed(step: Step) -> Result<Seal> {
     check_directions(&step)?;
     let orders = step.required_input_ordering();
     let inputs = inputs.into_iter().zip(orders).map(|(rows, order)| match order {
-        Some(order) => Seal::sorted(SortExec::new(order.into_single().into(), Arc::new(rows))),
+        Some(order) => {
+            let order = ties::completed(order.into_single().into(), &rows.schema());
+            Seal::sorted(SortExec::new(order, Arc::new(rows)))
+        }
         None => rows,
     });
     let inputs = inputs.collect();

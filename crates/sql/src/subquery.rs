@@ -6,6 +6,7 @@ use datafusion::{
     logical_expr::{
         BinaryExpr, Case, Expr, JoinType, Limit, LogicalPlan, Operator, Subquery,
         expr::{Exists, InSubquery},
+        lit,
         utils::split_conjunction,
     },
 };
@@ -55,7 +56,7 @@ pub(crate) fn check(step: &LogicalPlan) -> Result<()> {
     }
 }
 
-fn lateral(side: &LogicalPlan) -> Option<&LogicalPlan> {
+pub(crate) fn lateral(side: &LogicalPlan) -> Option<&LogicalPlan> {
     match side {
         LogicalPlan::SubqueryAlias(named) => lateral(&named.input),
         LogicalPlan::Subquery(lateral) => Some(&lateral.subquery),
@@ -99,7 +100,8 @@ pub(crate) fn explain(error: DataFusionError) -> DataFusionError {
 }
 
 fn check_condition(condition: &Expr) -> Result<()> {
-    if split_conjunction(condition).into_iter().any(|it| !is_anti_join(it) && needs_null(it)) {
+    let parts = split_conjunction(condition);
+    if parts.iter().any(|it| !is_anti_join(it) && needs_null(it, &parts)) {
         let rule = "over results, NOT IN (SELECT ...) must be a condition by itself, of a column, \
                     with a subquery that does not read the row";
         return Err(unsupported(format!("{rule}; use NOT EXISTS")));
@@ -127,26 +129,47 @@ fn is_anti_join(condition: &Expr) -> bool {
     }
 }
 
-/// In any other form, `IN` gives false where SQL gives NULL. Whether that could show.
-fn needs_null(condition: &Expr) -> bool {
+/// In any other form, `IN` gives false where SQL gives NULL. Whether that could show, in a condition
+/// that counts only if those `beside` it are true as well.
+fn needs_null(condition: &Expr, beside: &[&Expr]) -> bool {
+    let has_in =
+        |expr: &Expr| expr.exists(|it| Ok(matches!(it, Expr::InSubquery(_)))).unwrap_or(true);
     match condition {
         Expr::InSubquery(among) => among.negated,
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
-            needs_null(left) || needs_null(right)
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => {
+            let parts = split_conjunction(condition);
+            parts.iter().any(|part| needs_null(part, &[beside, &parts].concat()))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            needs_null(left, beside) || needs_null(right, beside)
         }
         _ => match guarded(condition) {
-            Some(inner) => needs_null(inner),
-            None => condition.exists(|it| Ok(matches!(it, Expr::InSubquery(_)))).unwrap_or(true),
+            Some((other, decisive, inner)) if *decisive == lit(true) => {
+                needs_null(other, &[]) || needs_null(inner, beside)
+            }
+            // This guard tells false from unknown, which is harmless only if the row is dropped for both.
+            Some((other, decisive, inner)) if *decisive == lit(false) => {
+                split_conjunction(other).iter().any(|it| has_in(it) && !beside.contains(it))
+                    || needs_null(inner, beside)
+            }
+            _ => has_in(condition),
         },
     }
 }
 
-/// The side of an `AND` or `OR` that typing has put behind a copy of the other.
-fn guarded(condition: &Expr) -> Option<&Expr> {
-    let Expr::Case(Case { when_then_expr, else_expr: None, .. }) = condition else { return None };
+/// The parts of `CASE WHEN other IS DISTINCT FROM decisive THEN inner END`. That is how typing puts one
+/// side of an `AND` or `OR` behind a copy of the other, but a query may write it too.
+pub(crate) fn guarded(condition: &Expr) -> Option<(&Expr, &Expr, &Expr)> {
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = condition else {
+        return None;
+    };
     let [(guard, inner)] = &when_then_expr[..] else { return None };
-    matches!(**guard, Expr::BinaryExpr(BinaryExpr { op: Operator::IsDistinctFrom, .. }))
-        .then_some(inner)
+    match &**guard {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom, right }) => {
+            Some((left, right, inner))
+        }
+        _ => None,
+    }
 }
 
 /// Such a subquery has a row even if nothing matches, and as a join it would have none.
@@ -154,6 +177,6 @@ fn aggregates_its_matches(subquery: &Subquery) -> bool {
     has_correlated(&subquery.subquery, is_total)
 }
 
-fn is_total(step: &LogicalPlan) -> bool {
+pub(crate) fn is_total(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
 }

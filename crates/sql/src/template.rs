@@ -10,14 +10,18 @@
 //! That cannot reach the template, which knows of a condition only that it is a boolean. Constants
 //! anywhere else may decide the columns' types, so they are part of the template.
 
-use std::{collections::VecDeque, ops::ControlFlow, sync::LazyLock};
+use std::{
+    collections::VecDeque,
+    ops::ControlFlow,
+    sync::{Arc, LazyLock},
+};
 
 use datafusion::{
     error::Result,
     logical_expr::Expr,
     sql::sqlparser::ast::{self, Visit, VisitMut, Visitor, VisitorMut},
 };
-use tallyfold_model::Catalog;
+use tallyfold_model::{Catalog, Table};
 
 use crate::{Planner, Query, clock::Validity, error::carry, planner::guarded, syntax};
 
@@ -59,7 +63,9 @@ impl Templates {
             }
             for (at, condition) in conditions.into_iter().enumerate() {
                 let planned = planner.select(Box::new(condition), catalog, now_micros)?;
-                query.fill_condition(&placeholder(at), planned);
+                if query.fill_condition(&placeholder(at), planned).is_none() {
+                    return Ok(None);
+                }
             }
             Ok(Some(query))
         };
@@ -118,8 +124,11 @@ impl Taker<'_> {
     fn is_one_table(&self, from: &[ast::TableWithJoins]) -> bool {
         let [ast::TableWithJoins { relation, joins }] = from else { return false };
         let ast::TableFactor::Table { name, args: None, .. } = relation else { return false };
-        let is_table =
-            |name: &String| self.catalog.table(name).is_ok() && !self.with_queries.contains(name);
+        // The rows that a transaction has added are at the gateway, where no condition is filled in.
+        let is_stored = |table: &Arc<Table>| !self.catalog.uncommitted.contains_key(&table.id);
+        let is_table = |name: &String| {
+            self.catalog.table(name).is_ok_and(is_stored) && !self.with_queries.contains(name)
+        };
         joins.is_empty() && syntax::parts_of(name).last().is_some_and(is_table)
     }
 }

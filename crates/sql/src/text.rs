@@ -181,7 +181,8 @@ pub fn elements(array: &str) -> Result<Vec<Option<String>>> {
     let malformed =
         || Error::new(Code::BadValue, format!("\"{array}\" is not a list like {{a,b}}"));
     let is_space = |it: char| matches!(it, ' ' | '\t'..='\r');
-    let inner = array.trim_matches(is_space).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let inner =
+        array.trim_matches(is_space).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
     let mut rest = inner.ok_or_else(malformed)?.trim_start_matches(is_space).chars();
     let mut elements = Vec::new();
     let mut has_more = !rest.as_str().is_empty();
@@ -192,7 +193,8 @@ pub fn elements(array: &str) -> Result<Vec<Option<String>>> {
             rest.next();
         }
         // `kept` is the length without the bare spaces at the end.
-        let (mut text, mut kept, mut in_quotes, mut is_bare) = (String::new(), 0, is_quoted, !is_quoted);
+        let (mut text, mut kept, mut in_quotes, mut is_bare) =
+            (String::new(), 0, is_quoted, !is_quoted);
         has_more = loop {
             let Some(next) = rest.next() else { break false };
             match next {

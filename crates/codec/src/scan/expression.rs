@@ -287,9 +287,13 @@ impl Evaluated {
     pub fn into_array(self) -> Result<ArrayRef> {
         let codes = (0..self.count).map(|entry| self.code(entry) as usize);
         if self.entries_within(MOST_REPEATED_BYTES).is_some()
-            && codes.map(|at| bytes_of(&self.values, at..at + 1)).sum::<usize>() > MOST_REPEATED_BYTES
+            && codes.map(|at| bytes_of(&self.values, at..at + 1)).sum::<usize>()
+                > MOST_REPEATED_BYTES
         {
-            return Err(Error::new(Code::TooLarge, "a value that many rows share is too long to repeat"));
+            return Err(Error::new(
+                Code::TooLarge,
+                "a value that many rows share is too long to repeat",
+            ));
         }
         match self.codes {
             Codes::Same => taken(&self.values, vec![0; self.count]),

@@ -9,7 +9,9 @@ use arrow::{
     row::{RowConverter, SortField},
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
-use tallyfold_codec::{BlockReader, Codes, Condition, Evaluated, Expression, Slice, Tile, Total, Totals};
+use tallyfold_codec::{
+    BlockReader, Codes, Condition, Evaluated, Expression, Slice, Tile, Total, Totals,
+};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::readings::*;

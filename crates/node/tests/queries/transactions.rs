@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
+use arrow::{array::AsArray, datatypes::Int64Type};
+use futures::{FutureExt, TryStreamExt};
 use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_model::{Code, NodeId};
@@ -21,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("staged_rows_are_copied_again_or_the_commit_fails", || wiped().boxed_local()),
     ("a_dropped_table_is_kept_for_its_grace_period", || purged().boxed_local()),
     ("a_lone_change_that_may_yet_commit_is_not_called_retryable", || hurried().boxed_local()),
+    ("a_refilled_table_is_read_with_a_condition", || refilled().boxed_local()),
 ];
 
 /// So many nodes that the replicas of some partitions are no gateways.
@@ -138,5 +140,22 @@ async fn hurried() -> Result<()> {
         were_in_doubt += u32::from(exists);
     }
     ensure!(were_in_doubt > 0, "no timeout fell within a commit");
+    Ok(())
+}
+
+/// A truncated table is only rows in memory, so its query has no fragment to take a condition.
+async fn refilled() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE prices (price INT)", None).await?;
+    cluster.ask("INSERT INTO prices VALUES (-99)", None).await?;
+    let mut writes = Writes::default();
+    let mut ask = async |sql: &str| {
+        cluster.nth_front(0).ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await
+    };
+    ask("TRUNCATE prices").await?;
+    ask("INSERT INTO prices VALUES (-1), (5)").await?;
+    let (answer, _) = ask("SELECT sum(price) FROM prices WHERE price < 0").await?;
+    let rows: Vec<_> = answer.rows.try_collect().await?;
+    ensure!(rows[0].column(0).as_primitive::<Int64Type>().values() == &[-1], "{rows:?}");
     Ok(())
 }

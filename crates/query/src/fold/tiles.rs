@@ -299,7 +299,8 @@ impl Digest {
 /// A long value that many rows share is written out for a few of them at a time.
 fn add_values(state: &mut StateColumn, groups: &[usize], values: Evaluated) -> Result<()> {
     // A list keeps every repeat, so it would grow as much either way.
-    if !values.is_bulky() || matches!(state, StateColumn::Summaries(it) if it.kind() == Kind::List) {
+    if !values.is_bulky() || matches!(state, StateColumn::Summaries(it) if it.kind() == Kind::List)
+    {
         return state.add(groups, &values.into_array()?);
     }
     values.pieces().try_for_each(|(entries, piece)| match job::is_abandoned() {

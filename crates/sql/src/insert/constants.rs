@@ -155,7 +155,10 @@ impl<'a> Constant<'a> {
         let first_type = self.casts.first().unwrap_or(column_type);
         let is_whole = || !self.text.as_ref().is_some_and(|text| text.contains(['.', 'e', 'E']));
         // Only the planner writes an instant with its offset.
-        let is_instant_as_text = *column_type == DataType::Utf8 && self.casts.last() == Some(&types::TIMESTAMP);
-        !is_instant_as_text && (!self.is_number || first_type.is_numeric() && (!first_type.is_integer() || is_whole()))
+        let is_instant_as_text =
+            *column_type == DataType::Utf8 && self.casts.last() == Some(&types::TIMESTAMP);
+        !is_instant_as_text
+            && (!self.is_number
+                || first_type.is_numeric() && (!first_type.is_integer() || is_whole()))
     }
 }

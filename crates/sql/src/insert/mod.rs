@@ -121,12 +121,13 @@ pub(crate) fn plan(
 /// rounded, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
 fn with_typed_conversions(select: String, given: &[OutputColumn], columns: &[Column]) -> String {
     let names = Vec::from_iter((0..given.len()).map(|at| format!("c{at}")));
-    let value = |((name, given), column): ((&String, &OutputColumn), &Column)| {
-        match (&given.data_type, column.column_type.arrow()) {
-            (DataType::Float64, to) if to.is_integer() => format!("round({name})"),
-            (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
-            _ => name.clone(),
-        }
+    let value = |((name, given), column): ((&String, &OutputColumn), &Column)| match (
+        &given.data_type,
+        column.column_type.arrow(),
+    ) {
+        (DataType::Float64, to) if to.is_integer() => format!("round({name})"),
+        (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
+        _ => name.clone(),
     };
     let values = Vec::from_iter(names.iter().zip(given).zip(columns).map(value));
     if values == names {

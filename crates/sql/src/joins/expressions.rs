@@ -10,12 +10,15 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Case, Expr, ExprSchemable, Filter, LogicalPlan, Operator, Subquery, lit,
+        Expr, ExprSchemable, Filter, LogicalPlan, Operator, Subquery, lit,
         utils::{merge_schema, split_conjunction_owned},
     },
 };
 
-use crate::typing::{self, fold, guarded_logic};
+use crate::{
+    subquery::guarded,
+    typing::{self, fold, guarded_logic},
+};
 
 pub(super) fn any_node(expr: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
     expr.exists(|node| Ok(is_sought(node))).unwrap_or(true)
@@ -36,7 +39,7 @@ pub(super) fn has_subquery(expr: &Expr) -> bool {
 
 /// The columns of other queries that a plan reads, also in its subqueries.
 #[recursive::recursive]
-pub(super) fn outer_columns(plan: &LogicalPlan) -> Vec<Column> {
+pub(crate) fn outer_columns(plan: &LogicalPlan) -> Vec<Column> {
     if let LogicalPlan::Subquery(lateral) = plan {
         return outer_columns(&lateral.subquery);
     }
@@ -61,7 +64,7 @@ pub(super) fn outer_columns(plan: &LogicalPlan) -> Vec<Column> {
     columns
 }
 
-pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_correlated(plan: &LogicalPlan) -> bool {
     !outer_columns(plan).is_empty()
 }
 
@@ -90,27 +93,16 @@ pub(super) fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
 pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
     let mut parts: Vec<Expr> = Vec::new();
     for part in split_conjunction_owned(condition.unalias()) {
-        let unguarded = guard_and_value(&part)
-            .filter(|(guard, _)| conjuncts((*guard).clone()).iter().all(|it| parts.contains(it)));
+        let unguarded = guarded(&part).filter(|&(guard, decisive, _)| {
+            *decisive == lit(false) && conjuncts(guard.clone()).iter().all(|it| parts.contains(it))
+        });
         match unguarded {
-            Some((_, value)) => parts.extend(conjuncts(value.clone())),
+            Some((.., value)) => parts.extend(conjuncts(value.clone())),
             None if part == lit(true) => {}
             None => parts.push(part),
         }
     }
     parts
-}
-
-/// The `a` and the `b` of `CASE WHEN a IS DISTINCT FROM false THEN b END`.
-fn guard_and_value(expr: &Expr) -> Option<(&Expr, &Expr)> {
-    let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = expr else {
-        return None;
-    };
-    let [(when, value)] = &when_then_expr[..] else { return None };
-    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsDistinctFrom, right }) = &**when else {
-        return None;
-    };
-    (**right == lit(false)).then_some((left, value))
 }
 
 /// The `AND` of some conditions, each of which is kept from the rows that the earlier ones rule out.
@@ -125,7 +117,7 @@ pub(super) fn filtered(input: LogicalPlan, conditions: Vec<Expr>) -> Result<Logi
     }
 }
 
-pub(super) fn columns_of(schema: &DFSchema) -> Vec<Expr> {
+pub(crate) fn columns_of(schema: &DFSchema) -> Vec<Expr> {
     schema.columns().into_iter().map(Expr::Column).collect()
 }
 

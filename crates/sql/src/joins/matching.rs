@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::{
     common::{
         DFSchema, DFSchemaRef, ScalarValue,
@@ -17,7 +18,10 @@ use datafusion::{
 };
 use tallyfold_model::ColumnType;
 
-use super::expressions::{as_own, conjoin, hoist, may_fail};
+use super::{
+    expressions::{as_own, conjoin, hoist, may_fail},
+    guards::only_if,
+};
 use crate::{
     aggregate,
     cut::position,
@@ -48,15 +52,17 @@ impl Matching {
     pub(super) fn new(conditions: Vec<Expr>, schema: DFSchemaRef) -> Result<Self> {
         let typer = Typer::of(&schema);
         let mut keys = Vec::new();
-        let mut others = Vec::new();
+        let mut others: Vec<Expr> = Vec::new();
         for condition in conditions {
             let condition = with_our_casts(condition)?;
             match key_of(&condition, &schema) {
                 Some((argument, column)) => {
-                    keys.push((
-                        typer.comparable(argument.clone())?,
-                        typer.comparable(column.clone())?,
-                    ));
+                    // Keys are worked out first, so each takes along the earlier conditions on its row.
+                    let key = |value: &Expr| {
+                        let guards = others.iter().filter(|it| reads(it) == reads(value)).cloned();
+                        typer.comparable(only_if(&Vec::from_iter(guards), value.clone(), &schema)?)
+                    };
+                    keys.push((key(argument)?, key(column)?));
                 }
                 None => others.push(condition),
             }
@@ -85,8 +91,10 @@ impl Matching {
             (false, true) => &mut self.arguments,
             _ => return Ok(None),
         };
-        if part.get_type(&*self.schema)?.is_null() {
-            return Ok(Some(lit(ScalarValue::Null)));
+        match part.get_type(&*self.schema)? {
+            DataType::Null => return Ok(Some(lit(ScalarValue::Null))),
+            own if is_for_comparing(&own) => return Ok(None),
+            _ => {}
         }
         let at = position(list, part.clone());
         Ok(Some(ident(if part.contains_outer() { argument_name(at) } else { column_name(at) })))
@@ -185,7 +193,10 @@ fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a E
         return None;
     };
     let data_type = left.get_type(schema).ok()?;
-    if data_type != right.get_type(schema).ok()? || data_type.is_null() {
+    if data_type != right.get_type(schema).ok()?
+        || data_type.is_null()
+        || is_for_comparing(&data_type)
+    {
         return None;
     }
     match (reads(left), reads(right)) {
@@ -193,6 +204,11 @@ fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a E
         ((true, false), (false, true)) => Some((right, left)),
         _ => None,
     }
+}
+
+/// Decimals of two scales may be compared in a type that is wider than any that a side can hold.
+fn is_for_comparing(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal256(..))
 }
 
 /// Typing leaves DataFusion's own cast in a correlated comparison, and that has no wire form.

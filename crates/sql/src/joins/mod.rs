@@ -16,6 +16,7 @@
 
 mod combine;
 mod expressions;
+mod guards;
 mod matching;
 mod placement;
 mod preaggregation;
@@ -23,7 +24,11 @@ mod pushdown;
 mod size;
 mod subqueries;
 
-pub(crate) use self::combine::combine;
+pub(crate) use self::{
+    combine::combine,
+    expressions::{columns_of, is_correlated, outer_columns},
+    guards::guard_subqueries,
+};
 use std::sync::Arc;
 
 use datafusion::{
@@ -87,7 +92,7 @@ fn is_table(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::TableScan(scan) if table_of(scan).is_some())
 }
 
-fn reads_table(plan: &LogicalPlan) -> Result<bool> {
+pub(crate) fn reads_table(plan: &LogicalPlan) -> Result<bool> {
     let step = |it: &LogicalPlan| {
         Ok(if is_table(it) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
@@ -106,7 +111,7 @@ fn is_rows(plan: &LogicalPlan) -> bool {
 
 /// The same, but they may have gained the results of window functions, which no lookup can read.
 #[recursive::recursive]
-fn is_in_place(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_in_place(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias, Window};
     match plan {
         Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Window(_) => {

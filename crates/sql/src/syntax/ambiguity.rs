@@ -46,7 +46,9 @@ pub(super) fn check_order(query: &Query, scope: &Scope) -> Result<()> {
 
 fn outputs_called<'a>(name: &str, select: &'a Select) -> Vec<&'a Expr> {
     let called = |item: &'a SelectItem| match item {
-        SelectItem::ExprWithAlias { expr, alias } => (shown_name(&name_of(alias)) == name).then_some(expr),
+        SelectItem::ExprWithAlias { expr, alias } => {
+            (shown_name(&name_of(alias)) == name).then_some(expr)
+        }
         SelectItem::UnnamedExpr(expr) => (reference(expr)?.1 == name).then_some(expr),
         _ => None,
     };
@@ -55,7 +57,9 @@ fn outputs_called<'a>(name: &str, select: &'a Select) -> Vec<&'a Expr> {
 
 fn may_be_same(one: &Expr, other: &Expr) -> bool {
     match (reference(one), reference(other)) {
-        (Some(one), Some(other)) => one.1 == other.1 && one.0.zip(other.0).is_none_or(|(a, b)| a == b),
+        (Some(one), Some(other)) => {
+            one.1 == other.1 && one.0.zip(other.0).is_none_or(|(a, b)| a == b)
+        }
         _ => one == other,
     }
 }
@@ -128,7 +132,8 @@ impl Visitor for Search<'_> {
             columns.iter().any(|it| it.name == name && is_meant(it))
         };
         let hides = |level: &Level| matches!(level, Level::Select(own) if own.as_deref().is_none_or(is_among));
-        let is_hidden = matches!(self.levels.last(), Some(Level::Query)) || self.levels.iter().any(hides);
+        let is_hidden =
+            matches!(self.levels.last(), Some(Level::Query)) || self.levels.iter().any(hides);
         match is_among(&self.twins) && !is_hidden {
             true => ControlFlow::Break(ambiguous(&name)),
             false => ControlFlow::Continue(()),

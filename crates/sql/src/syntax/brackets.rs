@@ -30,7 +30,9 @@ pub(super) fn merge(query: &mut Query) -> Result<()> {
 
 fn only_one<T>(outer: Option<T>, inner: Option<T>, clause: &str) -> Result<Option<T>> {
     if outer.is_some() && inner.is_some() {
-        return Err(bad_sql(format!("{clause} is given twice for one query; write SELECT * FROM (...) AS name")));
+        return Err(bad_sql(format!(
+            "{clause} is given twice for one query; write SELECT * FROM (...) AS name"
+        )));
     }
     Ok(outer.or(inner))
 }
@@ -38,7 +40,9 @@ fn only_one<T>(outer: Option<T>, inner: Option<T>, clause: &str) -> Result<Optio
 fn take_limit(query: &mut Query) -> Result<(Option<Expr>, Option<Offset>)> {
     let (limit, offset) = match query.limit_clause.take() {
         None => (None, None),
-        Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => (limit, offset),
+        Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+            (limit, offset)
+        }
         Some(_) => return Err(unsupported("\"LIMIT\" takes one number")),
     };
     match query.fetch.take() {

@@ -80,7 +80,9 @@ fn own_name(expr: &Expr) -> Option<String> {
         Expr::Identifier(name) => name_of(name),
         Expr::CompoundIdentifier(parts) => name_of(parts.last()?),
         Expr::Function(function) => parts_of(&function.name).pop()?,
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => own_name(inner)?,
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, .. }
+        | Expr::Collate { expr: inner, .. } => own_name(inner)?,
         Expr::Case { else_result, .. } => own_name(else_result.as_ref()?)?,
         Expr::CompoundFieldAccess { root, access_chain } => {
             let mut fields = access_chain.iter().rev().filter_map(|step| match step {

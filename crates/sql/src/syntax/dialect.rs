@@ -8,9 +8,8 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, ExactNumberInfo, Expr,
-        FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
-        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut,
-        VisitorMut,
+        FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query, Select, SetExpr,
+        SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
     },
 };
 
@@ -234,7 +233,9 @@ fn respell(expr: Expr) -> Result<Expr> {
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
         Expr::Function(function) => match checked(function)? {
             // DataFusion gives it 64 bits.
-            tile if parts_of(&tile.name) == ["ntile"] => cast(Expr::Function(tile), ast::DataType::Int(None)),
+            tile if parts_of(&tile.name) == ["ntile"] => {
+                cast(Expr::Function(tile), ast::DataType::Int(None))
+            }
             other => Expr::Function(other),
         },
         other => other,

@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit, Visitor,
+        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit,
+        Visitor,
     },
 };
 

@@ -3,7 +3,9 @@
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{Distinct, Expr, GroupByExpr, Ident, Select, SelectItem, Value, ValueWithSpan},
+    sql::sqlparser::ast::{
+        Distinct, Expr, GroupByExpr, Ident, Select, SelectItem, Value, ValueWithSpan,
+    },
 };
 
 use super::columns::is_star;
@@ -41,7 +43,10 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
 }
 
 /// If a key is a position: the expression of that output column, and the name that it was given.
-fn output_at<'a>(mut key: &Expr, items: &'a [SelectItem]) -> Result<Option<(&'a Expr, Option<&'a Ident>)>> {
+fn output_at<'a>(
+    mut key: &Expr,
+    items: &'a [SelectItem],
+) -> Result<Option<(&'a Expr, Option<&'a Ident>)>> {
     while let Expr::Nested(inner) = key {
         key = inner;
     }

@@ -91,7 +91,9 @@ fn with_null_tests(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             other => matches!(other, Token::Period | Token::Comma | Token::LParen),
         };
         if is_test {
-            written.extend(["IS", "NULL"].map(|it| TokenWithSpan::new(Token::make_keyword(it), token.span)));
+            written.extend(
+                ["IS", "NULL"].map(|it| TokenWithSpan::new(Token::make_keyword(it), token.span)),
+            );
         } else {
             written.push(token);
         }

@@ -50,10 +50,21 @@ fn lift_not(expr: &mut Expr) {
     use Expr::*;
     let first = match expr {
         BinaryOp { left, op, .. } if precedence(op) > Precedence::Not => left,
-        IsNull(first) | IsNotNull(first) | IsTrue(first) | IsNotTrue(first) | IsFalse(first)
-        | IsNotFalse(first) | IsUnknown(first) | IsNotUnknown(first) | IsDistinctFrom(first, _)
-        | IsNotDistinctFrom(first, _) | InList { expr: first, .. } | InSubquery { expr: first, .. }
-        | Between { expr: first, .. } | AnyOp { left: first, .. } | AllOp { left: first, .. } => first,
+        IsNull(first)
+        | IsNotNull(first)
+        | IsTrue(first)
+        | IsNotTrue(first)
+        | IsFalse(first)
+        | IsNotFalse(first)
+        | IsUnknown(first)
+        | IsNotUnknown(first)
+        | IsDistinctFrom(first, _)
+        | IsNotDistinctFrom(first, _)
+        | InList { expr: first, .. }
+        | InSubquery { expr: first, .. }
+        | Between { expr: first, .. }
+        | AnyOp { left: first, .. }
+        | AllOp { left: first, .. } => first,
         _ => return,
     };
     match &mut **first {

@@ -92,7 +92,8 @@ impl<'a> Scope<'a> {
                 _ => self.of_table(table).unwrap_or_default(),
             };
             let mut seen = BTreeSet::new();
-            let shown = columns.into_iter().map(|it| Column { name: shown_name(&it.name).into(), ..it });
+            let shown =
+                columns.into_iter().map(|it| Column { name: shown_name(&it.name).into(), ..it });
             twins.extend(shown.filter(|it| !seen.insert(it.name.clone())));
         }
         twins

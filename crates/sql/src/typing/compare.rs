@@ -64,7 +64,8 @@ pub(super) fn with_only_literals(among: InList) -> Expr {
         return Expr::InList(among);
     }
     let InList { expr: value, list, negated } = among;
-    let (literals, computed): (Vec<_>, _) = list.into_iter().partition(|it| it.as_literal().is_some());
+    let (literals, computed): (Vec<_>, _) =
+        list.into_iter().partition(|it| it.as_literal().is_some());
     let listed = (!literals.is_empty()).then(|| fold(value.clone().in_list(literals, false)));
     let compared = computed.into_iter().map(|item| (*value).clone().eq(item));
     let any = any_of(listed.into_iter().chain(compared).collect());

@@ -10,9 +10,10 @@ mod functions;
 mod intervals;
 mod rounding;
 mod time;
+mod using;
 mod window;
 
-use std::{mem::discriminant, sync::Arc};
+use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::{
@@ -31,10 +32,12 @@ use datafusion::{
 };
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use time::{are_wall_clock, reads_clock};
+pub(crate) use window::by_order as windows_by_order;
 
 use crate::{
     error::{bad_sql, unsupported},
     lists,
+    types::{TIMESTAMP, wall_clock},
 };
 
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
@@ -47,20 +50,32 @@ pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
     now_micros: Option<i64>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
-    let plan = typed_within(rounding::as_numerics_round(plan)?, &DFSchema::empty(), now_micros)?;
-    let types =
-        plan.schema().fields().iter().map(|field| crate::types::canonical(field.data_type()));
-    let types = types.collect();
-    Ok((time::erase(plan)?, types))
+    let plan = rounding::as_numerics_round(plan)?;
+    let run = |pass: &Pass| -> Result<_> {
+        let plan = typed_within(plan.clone(), &DFSchema::empty(), pass)?;
+        let fields = plan.schema().fields().iter();
+        let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
+        Ok((time::erase(plan)?, types))
+    };
+    let pass = Pass { now_micros, shared_time: TIMESTAMP, shares_times: Cell::new(false) };
+    let typed = run(&pass)?;
+    if pass.shares_times.get() {
+        using::check_alike(&typed.0, &run(&Pass { shared_time: wall_clock(), ..pass })?.0)?;
+    }
+    Ok(typed)
+}
+
+/// One way through a plan.
+struct Pass {
+    now_micros: Option<i64>,
+    /// The kind of a wall-clock time that `USING` shares with an instant, and whether one was met.
+    shared_time: DataType,
+    shares_times: Cell<bool>,
 }
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
 #[recursive::recursive]
-fn typed_within(
-    plan: LogicalPlan,
-    outer: &DFSchema,
-    now_micros: Option<i64>,
-) -> Result<LogicalPlan> {
+fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<LogicalPlan> {
     let within = |rows: &DFSchema| {
         let mut visible = rows.clone();
         visible.merge(outer);
@@ -69,7 +84,7 @@ fn typed_within(
     // The right side of a lateral join reads the left.
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
     let plan = plan.map_children(|input| {
-        let input = typed_within(input, left.as_ref().unwrap_or(outer), now_micros)?;
+        let input = typed_within(input, left.as_ref().unwrap_or(outer), pass)?;
         left = is_join.then(|| within(input.schema()));
         Ok(Transformed::yes(input))
     });
@@ -78,7 +93,7 @@ fn typed_within(
     let plan = plan.map_subqueries(|subquery| {
         let mut visible = DFSchema::empty();
         rows.iter().for_each(|rows| visible.merge(rows));
-        typed_within(subquery, &within(&visible), now_micros).map(Transformed::yes)
+        typed_within(subquery, &within(&visible), pass).map(Transformed::yes)
     });
     let mut plan = plan.data()?;
     if plan.contains_outer_reference() {
@@ -91,7 +106,13 @@ fn typed_within(
         };
         plan = plan.map_expressions(|expr| expr.transform_up(retyped)).data()?;
     }
-    typed_node(plan, now_micros)
+    if let LogicalPlan::Join(join) = &mut plan
+        && using::shares_columns(join)
+        && using::share_times_as(join, &pass.shared_time)?
+    {
+        pass.shares_times.set(true);
+    }
+    typed_node(plan, pass.now_micros)
 }
 
 fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
@@ -146,10 +167,13 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             }
             let schema = merge_schema(&[&join.left, &join.right]);
             let typer = Typer::of(&schema);
+            let shares_columns = using::shares_columns(&join);
+            // DataFusion demands that the keys of a `USING` are bare columns.
+            join.join_constraint = JoinConstraint::On;
             for (left, right) in &mut join.on {
                 let both = typer.unified(vec![left.clone(), right.clone()])?;
-                if join.join_constraint == JoinConstraint::Using {
-                    check_shared_column(left, &typer.type_of(&both[0])?, &typer)?;
+                if shares_columns {
+                    using::check_shared_column(left, &typer.type_of(&both[0])?, &typer)?;
                 }
                 *left = typer.hashable(both[0].clone())?;
                 *right = typer.hashable(both[1].clone())?;
@@ -197,18 +221,6 @@ fn typed_distinct(mut rows: Arc<LogicalPlan>) -> Result<LogicalPlan> {
         true => typer.grouped_by_length(Aggregate::try_new(rows, columns().collect(), Vec::new())?),
         false => Ok(LogicalPlan::Distinct(Distinct::All(rows))),
     }
-}
-
-/// The column that `USING` shares is the left side's. PostgreSQL gives it the type of both sides,
-/// in which it may divide or round otherwise.
-fn check_shared_column(left: &Expr, shared: &DataType, typer: &Typer) -> Result<()> {
-    let own = crate::types::canonical(&typer.type_of(left)?);
-    if own.is_null() || shared.is_integer() || discriminant(&own) == discriminant(shared) {
-        return Ok(());
-    }
-    let own = crate::type_name(&own);
-    let shared = crate::type_name(shared);
-    Err(unsupported(format!("\"USING\" cannot make one column of {own} and {shared}; write ON")))
 }
 
 /// `INTERSECT` and `EXCEPT` are joins that give their first side's rows, in the types of both sides.

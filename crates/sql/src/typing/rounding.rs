@@ -6,10 +6,12 @@
 //! would give each value that is rounded. It runs before typing, which folds constants and so
 //! forgets where they came from.
 
+use std::cell::LazyCell;
+
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
     common::{
-        DFSchema, TableReference,
+        Column, DFSchema, NullEquality, TableReference,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
@@ -19,9 +21,9 @@ use datafusion::{
     },
 };
 
-use crate::{scalar, types};
+use crate::{error::unsupported, scalar, subquery::lateral, types};
 
-/// The kind of number that a value is. An operator gives the greatest kind among its operands.
+/// The kind of number that a value is, or that an array holds. An operator gives the greatest kind among its operands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     /// An integer, or no number at all.
@@ -37,6 +39,7 @@ impl Kind {
         match types::canonical(data_type) {
             DataType::Float64 => Self::Double,
             DataType::Decimal128(..) => Self::Decimal,
+            DataType::List(item) => Self::of(item.data_type()),
             _ => Self::Other,
         }
     }
@@ -44,73 +47,113 @@ impl Kind {
 
 /// The plan with `round(x, 0)`, which takes halves away from zero, wherever PostgreSQL does so.
 pub(super) fn as_numerics_round(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let rewritten = plan.transform_up_with_subqueries(|step| {
-        let mut rounds = false;
-        step.apply_expressions(|expr| {
-            rounds |= expr.exists(|node| Ok(is_rounding(node)))?;
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        if !rounds {
-            return Ok(Transformed::no(step));
-        }
-        let inputs = Inputs::of(&step);
-        let names = NamePreserver::new(&step);
-        let keeps_names = !matches!(step, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
-        let rewrite = |expr: Expr| {
-            let name = keeps_names.then(|| names.save(&expr));
-            let rewritten = expr.transform_up(|node| Ok(inputs.rounded(node))).data()?;
-            Ok(Transformed::yes(if let Some(name) = name {
-                name.restore(rewritten)
-            } else {
-                rewritten
-            }))
-        };
-        step.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
-        })
+    let search = plan.apply_with_subqueries(|step| {
+        Ok(if rounds(step)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
-    rewritten.data()
+    if search? == TreeNodeRecursion::Stop { rounded_within(plan, &[]) } else { Ok(plan) }
 }
 
-/// Whether the node makes a whole number of its first argument.
+/// The columns of the queries around a subquery, the nearest first.
+type Outer = [(Column, Kind)];
+
+#[recursive::recursive]
+fn rounded_within(step: LogicalPlan, outer: &Outer) -> Result<LogicalPlan> {
+    let inputs = LazyCell::new({
+        let step = step.clone();
+        move || Inputs::of(&step, outer)
+    });
+    let is_lateral = matches!(&step, LogicalPlan::Join(join) if lateral(&join.right).is_some());
+    let mut is_first = true;
+    let step = step.map_children(|input| match std::mem::take(&mut is_first) || !is_lateral {
+        true => rounded_within(input, outer).map(Transformed::yes),
+        false => rounded_within(input, &inputs.visible()).map(Transformed::yes),
+    });
+    let step = step.data()?;
+    let names = NamePreserver::new(&step);
+    let keeps_names = !matches!(step, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
+    let rewrite = |expr: Expr| {
+        let name = keeps_names.then(|| names.save(&expr));
+        let rewritten = expr.transform_up(|node| inputs.rounded(node)).data()?;
+        Ok(Transformed::yes(if let Some(name) = name {
+            name.restore(rewritten)
+        } else {
+            rewritten
+        }))
+    };
+    let step = match rounds(&step)? {
+        false => step,
+        true => step
+            .map_expressions(|expr| match expr {
+                Expr::GroupingSet(_) => expr.map_children(rewrite),
+                _ => rewrite(expr),
+            })
+            .data()?,
+    };
+    step.map_subqueries(|it| rounded_within(it, &inputs.visible()).map(Transformed::yes)).data()
+}
+
+fn rounds(step: &LogicalPlan) -> Result<bool> {
+    let search = step.apply_expressions(|expr| {
+        let is_found = expr.exists(|node| Ok(is_rounding(node)))?;
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    Ok(search? == TreeNodeRecursion::Stop)
+}
+
+/// Whether the node makes whole numbers of its first argument.
 fn is_rounding(node: &Expr) -> bool {
     let Expr::ScalarFunction(call) = node else { return false };
     match (call.name(), &call.args[..]) {
         ("round", [_]) => true,
-        ("cast", [_, Expr::Cast(to)]) => to.field.data_type().is_integer(),
+        ("cast", [_, Expr::Cast(to)]) => types::holds(to.field.data_type(), DataType::is_integer),
         _ => false,
     }
 }
 
 /// The columns that a step reads.
-struct Inputs {
+struct Inputs<'a> {
     schema: DFSchema,
     kinds: Vec<Kind>,
+    outer: &'a Outer,
 }
 
-impl Inputs {
-    fn of(step: &LogicalPlan) -> Self {
-        let inputs = step.inputs();
-        let mut schema = DFSchema::empty();
-        inputs.iter().for_each(|input| schema.merge(input.schema()));
-        Self { schema, kinds: inputs.into_iter().flat_map(kinds_of_columns).collect() }
+impl<'a> Inputs<'a> {
+    fn of(step: &LogicalPlan, outer: &'a Outer) -> Self {
+        let mut all = Self { schema: DFSchema::empty(), kinds: Vec::new(), outer };
+        for input in step.inputs() {
+            // The right side of a lateral join reads the left.
+            let visible = if lateral(input).is_some() { all.visible() } else { outer.to_vec() };
+            all.kinds.extend(kinds_of_columns(input, &visible));
+            all.schema.merge(input.schema());
+        }
+        all
     }
 
-    fn rounded(&self, node: Expr) -> Transformed<Expr> {
+    /// The columns that a subquery of the step can read.
+    fn visible(&self) -> Vec<(Column, Kind)> {
+        let own = self.schema.columns().into_iter().zip(self.kinds.iter().copied());
+        own.chain(self.outer.iter().cloned()).collect()
+    }
+
+    fn rounded(&self, node: Expr) -> Result<Transformed<Expr>> {
         let rounds = is_rounding(&node);
         match node {
             Expr::ScalarFunction(ScalarFunction { func, mut args })
                 if rounds && self.kind(&args[0]) == Kind::NumericAsDouble =>
             {
+                if args[0].get_type(&self.schema).is_ok_and(|own| own.is_nested()) {
+                    return Err(unsupported(
+                        "these numbers must be rounded before they are put in an array",
+                    ));
+                }
                 args[0] = scalar::call("round", vec![args[0].clone(), lit(0)]);
-                Transformed::yes(func.call(args))
+                Ok(Transformed::yes(func.call(args)))
             }
-            _ => Transformed::no(node),
+            _ => Ok(Transformed::no(node)),
         }
     }
 
-    fn greatest<'a>(&self, values: impl IntoIterator<Item = &'a Expr>) -> Kind {
+    fn greatest<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Kind {
         values.into_iter().map(|value| self.kind(value)).max().unwrap_or(Kind::Other)
     }
 
@@ -125,11 +168,18 @@ impl Inputs {
             Expr::Column(column) => {
                 self.schema.maybe_index_of_column(column).map_or(Kind::Double, |at| self.kinds[at])
             }
+            Expr::OuterReferenceColumn(_, column) => self
+                .outer
+                .iter()
+                .find(|(it, _)| it == column)
+                .map_or_else(by_type, |(_, kind)| *kind),
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| &**then);
                 self.greatest(results.chain(case.else_expr.as_deref()))
             }
-            Expr::ScalarSubquery(subquery) => kinds_of_columns(&subquery.subquery)[0],
+            Expr::ScalarSubquery(subquery) => {
+                kinds_of_columns(&subquery.subquery, &self.visible())[0]
+            }
             Expr::ScalarFunction(call) => of_call(call.name(), &call.args),
             Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args),
             Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args),
@@ -152,30 +202,39 @@ impl Inputs {
             ("round" | "trunc" | "floor" | "ceil", 1) => unless_integers(first()),
             ("round" | "trunc", 2) => first().max(Kind::Decimal),
             ("+" | "-" | "*" | "/" | "%" | "abs", _)
-            | ("coalesce" | "nullif" | "greatest" | "least", _)
+            | ("coalesce" | "nullif" | "greatest" | "least" | "make_array", _)
             | ("sum" | "min" | "max" | "lag" | "lead", _)
             | ("first_value" | "last_value" | "nth_value", _) => self.greatest(arguments),
-            ("percentile_disc" | "mode", _) | ("arg_min" | "arg_max" | "min_by" | "max_by", _) => {
-                first()
-            }
+            ("percentile_disc" | "mode" | "approx_quantile" | "approx_median", _)
+            | ("arg_min" | "arg_max" | "min_by" | "max_by", _)
+            | ("array_agg" | "array_element" | "array_slice", _) => first(),
             _ => return None,
         })
     }
 }
 
 #[recursive::recursive]
-fn kinds_of_columns(step: &LogicalPlan) -> Vec<Kind> {
+fn kinds_of_columns(step: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
     let greatest = |one: Vec<Kind>, other: Vec<Kind>| {
         one.into_iter().zip(other).map(|(one, other)| one.max(other)).collect()
     };
     if let LogicalPlan::Union(union) = step {
-        let branches = union.inputs.iter().map(|branch| kinds_of_columns(branch));
+        let branches = union.inputs.iter().map(|branch| kinds_of_columns(branch, outer));
         return branches.reduce(greatest).unwrap_or_default();
     }
-    let inputs = Inputs::of(step);
+    let inputs = Inputs::of(step, outer);
     let each = |values: &[Expr]| Vec::from_iter(values.iter().map(|value| inputs.kind(value)));
     let computed = match step {
         LogicalPlan::SubqueryAlias(_) => return inputs.kinds,
+        LogicalPlan::Subquery(lateral) => return kinds_of_columns(&lateral.subquery, outer),
+        LogicalPlan::Unnest(unnest) => {
+            return unnest.dependency_indices.iter().map(|&at| inputs.kinds[at]).collect();
+        }
+        // `INTERSECT` and `EXCEPT` give the first side's rows, in the types of both sides.
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+            let (first, second) = inputs.kinds.split_at(join.left.schema().fields().len());
+            return greatest(first.to_vec(), second.to_vec());
+        }
         LogicalPlan::Projection(projection) => return each(&projection.expr),
         LogicalPlan::Distinct(Distinct::On(distinct)) => return each(&distinct.select_expr),
         LogicalPlan::Values(values) => {

@@ -18,11 +18,11 @@ use crate::{
     aggregate,
     error::{bad_sql, unsupported},
     scalar,
-    types::TIMESTAMP,
+    types::{TIMESTAMP, type_name},
 };
 
 /// The functions of one step must be in the same order, and typing may have changed the keys of some.
-pub(super) fn by_order(window: Window) -> Result<LogicalPlan> {
+pub(crate) fn by_order(window: Window) -> Result<LogicalPlan> {
     let order = |function: &Expr| match function.clone().unalias() {
         Expr::WindowFunction(function) => function.params.order_by,
         _ => Vec::new(),
@@ -54,6 +54,7 @@ impl Typer<'_> {
             *key = self.comparable(key.clone())?;
         }
         self.make_room_for_offsets(params)?;
+        self.count_peers(params)?;
         self.by_datafusion(Expr::WindowFunction(Box::new(window)))
     }
 
@@ -75,6 +76,27 @@ impl Typer<'_> {
         Ok(())
     }
 
+    /// DataFusion has no `RANGE` over some types. One without an offset is the same as that many `GROUPS`.
+    fn count_peers(&self, params: &mut WindowFunctionParams) -> Result<()> {
+        let frame = &mut params.window_frame;
+        let (WindowFrameUnits::Range, [key, ..]) = (frame.units, &params.order_by[..]) else {
+            return Ok(());
+        };
+        let own = self.type_of(&key.expr)?;
+        if own.is_nested() || matches!(own, DataType::Time64(_) | DataType::Binary) {
+            let has_offset =
+                |it: &WindowFrameBound| !it.is_unbounded() && *it != WindowFrameBound::CurrentRow;
+            if has_offset(&frame.start_bound) || has_offset(&frame.end_bound) {
+                let own = type_name(&own);
+                return Err(unsupported(format!(
+                    "a \"RANGE\" with an offset cannot go by a {own}"
+                )));
+            }
+            frame.units = WindowFrameUnits::Groups;
+        }
+        Ok(())
+    }
+
     /// A `RANGE` is reckoned in the type of its key, in which `0.25` or `'12 hours'` might be rounded.
     fn make_room_for_offsets(&self, params: &mut WindowFunctionParams) -> Result<()> {
         use WindowFrameBound::{Following, Preceding};
@@ -91,10 +113,6 @@ impl Typer<'_> {
             key.expr = match self.type_of(&key.expr)? {
                 own if own.is_temporal() && offset.parse::<f64>().is_ok() => {
                     return Err(bad_sql("a \"RANGE\" of times is given as an interval"));
-                }
-                // DataFusion has no such frame, and would call that a bug of its own.
-                DataType::Time64(_) => {
-                    return Err(unsupported("a \"RANGE\" with an offset cannot go by a TIME"));
                 }
                 DataType::Date32 | DataType::Timestamp(..) => {
                     *offset = scalar::plain_interval(offset)?;

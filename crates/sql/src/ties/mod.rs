@@ -4,6 +4,13 @@
 //! the order in which groups arrive. The keys are carried up to the sort as hidden columns, and
 //! become its last sort keys. Where rows have no such keys, as after a join or a union, the sort's
 //! own columns stand in. A [`crate::Sieve`] drops groups early by the same rule.
+//!
+//! Other steps depend on the `order` of their rows too. `gateway` breaks their ties where rows may
+//! arrive in any order, and `copies` where the plan has the same step twice.
+
+mod copies;
+mod gateway;
+mod order;
 
 use std::sync::Arc;
 
@@ -13,6 +20,11 @@ use datafusion::{
     logical_expr::{Distinct, Expr, LogicalPlan, Projection, Sort, SortExpr, ident},
 };
 
+pub(crate) use self::{
+    copies::make_copies_agree,
+    gateway::{at_gateway, completed},
+    order::is_ordered,
+};
 use crate::{table_of, typing::renamed};
 
 /// How the name of a hidden column begins. No name in a query can begin so.
