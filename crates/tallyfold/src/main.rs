@@ -83,7 +83,7 @@ fn main() -> ExitCode {
         Command::Backup(args) => on_all_cores(backup::save::run(args)),
         Command::Restore(args) => on_all_cores(backup::restore::run(args)),
         Command::Sandbox(args) => sandbox::run(args),
-        Command::Verify(args) => on_all_cores(tallyfold_verify::run(args)),
+        Command::Verify(args) => return exit_code(on_all_cores(tallyfold_verify::run(args))),
         Command::Bench(args) => on_all_cores(until_told_to_stop(bench::run(*args))),
     };
     exit_code(outcome.map(|()| ExitCode::SUCCESS))

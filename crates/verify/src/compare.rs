@@ -3,86 +3,28 @@
 //! A row is known by its exact columns. It must be among the recomputed rows that tie for its
 //! place, and each of those can be claimed once. An estimate must lie between the least and the
 //! greatest value that its bound allows, which two further runs give.
+//!
+//! Where ties or estimates leave a choice, an answer that differs is held against what no choice changes.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Result, ensure};
 use datafusion::logical_expr::LogicalPlan;
 use serde_json::Value;
-use tallyfold_workload::client::{Answer, Column};
+use tallyfold_workload::client::Answer;
 
 use crate::{
     cell::Cell,
     fetch::Rows,
+    leeway::{Leeway, Picked, Values},
     naive::Side,
     recompute::{opened, run},
-    ties,
+    ties::Ties,
+    verdict::{MOST_SHOWN, Verdict},
 };
 
-/// The chance that one estimate misses its bound.
-const MISS_CHANCE: f64 = 0.01;
 /// A top-k list's counts may be off by one in this many rows.
 const ROWS_PER_MISCOUNT: i128 = 1000;
-const MOST_SHOWN: usize = 10;
-
-/// What a check found.
-#[derive(Debug, Default)]
-pub struct Verdict {
-    /// What was recomputed from.
-    pub basis: String,
-    /// How many exact values have the right bits.
-    pub exact_values: usize,
-    /// How many estimates were held against their bounds.
-    pub estimates: usize,
-    /// Those that lie outside. One in a hundred may.
-    pub missed_bounds: Vec<String>,
-    /// What is wrong.
-    pub mismatches: Vec<String>,
-    /// What could not be checked, and why.
-    pub unchecked: Vec<String>,
-}
-
-impl Verdict {
-    /// Whether nothing is wrong, and no more estimates miss than chance explains 99 times in 100.
-    pub fn holds(&self) -> bool {
-        let n = self.estimates as f64;
-        // In logarithms, since the chance of no miss among many estimates is too small for a double.
-        let (mut log_chance, mut chance_of_fewer) = (n * (-MISS_CHANCE).ln_1p(), 0.0);
-        for misses in (0..self.missed_bounds.len()).map(|misses| misses as f64) {
-            chance_of_fewer += log_chance.exp();
-            log_chance += ((n - misses) / (misses + 1.0) * MISS_CHANCE / (1.0 - MISS_CHANCE)).ln();
-        }
-        self.mismatches.is_empty() && chance_of_fewer < 0.9899
-    }
-}
-
-impl fmt::Display for Verdict {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "recomputed from {}", self.basis)?;
-        let lists = [
-            ("wrong", &self.mismatches),
-            ("out of bound", &self.missed_bounds),
-            ("not checked", &self.unchecked),
-        ];
-        for (label, lines) in lists {
-            lines.iter().take(MOST_SHOWN).try_for_each(|line| writeln!(f, "{label}: {line}"))?;
-            if lines.len() > MOST_SHOWN {
-                writeln!(f, "{label}: {} more", lines.len() - MOST_SHOWN)?;
-            }
-        }
-        let word = match (self.holds(), self.unchecked.is_empty()) {
-            (false, _) => "MISMATCH",
-            (true, true) => "VERIFIED",
-            (true, false) => "VERIFIED IN PART",
-        };
-        let (exact, all) = (self.exact_values, self.estimates);
-        let kept = all - self.missed_bounds.len();
-        writeln!(
-            f,
-            "{word}: {exact} exact values match, and {kept} of {all} estimates keep their bounds"
-        )
-    }
-}
 
 type Row = Vec<Cell>;
 
@@ -107,43 +49,73 @@ pub async fn judge(
     let given: Vec<Row> = answer.rows.iter().map(cells).collect::<Result<_>>()?;
 
     let (plan, kept) = opened(plan)?;
-    let truth = run(&plan, rows, Side::Truth).await?;
-    let mut check = Check {
+    let is_estimated = picked_by_estimate
+        || answer.columns.iter().any(|column| !column.exact)
+        || plan.display_indent().to_string().contains("approx_");
+    let runs = Runs::of(&plan, rows, is_estimated).await?;
+    let is_order_sure = !picked_by_estimate && runs.agree_on_keys(width);
+    let new_check = |compared| Check {
         answer,
-        given,
+        given: &given,
+        compared,
         verdict: Verdict { basis: basis(answer, rows), ..Verdict::default() },
     };
-    let (mut least, mut greatest) = (Vec::new(), Vec::new());
-    let is_estimated = picked_by_estimate || answer.columns.iter().any(|column| !column.exact);
-    if is_estimated || plan.display_indent().to_string().contains("approx_") {
-        (least, greatest) =
-            (run(&plan, rows, Side::Least).await?, run(&plan, rows, Side::Greatest).await?);
-    }
-    let same_keys = |other: &[Row]| {
-        other.is_empty()
-            || other.iter().map(|row| &row[width..]).eq(truth.iter().map(|row| &row[width..]))
+    let mut strict = new_check(answer.columns.iter().map(|column| column.exact).collect());
+    strict.count(runs.truth.len(), &kept);
+    strict.exact_columns(&runs.truth, kept.start, is_order_sure);
+    strict.all_estimates(&runs, |_| true);
+    let Verdict { mismatches, missed_bounds, .. } = &strict.verdict;
+    let ties = match mismatches.is_empty() && missed_bounds.is_empty() && !picked_by_estimate {
+        true => Ties::default(),
+        false => Ties::of(&plan, rows).await?,
     };
-    let is_order_sure = !picked_by_estimate && same_keys(&least) && same_keys(&greatest);
-    if !is_order_sure && truth.first().is_some_and(|row| row.len() > width) {
-        check.verdict.unchecked.push("the order of the rows, which rests on an estimate".into());
-    }
-    check.exact_columns(&truth, kept, is_order_sure, picked_by_estimate);
-    if !check.verdict.mismatches.is_empty() && ties::decide_the_answer(&plan, rows).await? {
-        let why =
-            "but rows tie in the order of a window or of DISTINCT ON; add a key to that order";
-        let Verdict { mismatches, unchecked, .. } = &mut check.verdict;
-        unchecked.extend(mismatches.drain(..).map(|mismatch| format!("{mismatch}, {why}")));
-    }
-    for (at, column) in answer.columns.iter().enumerate().filter(|(_, column)| !column.exact) {
-        match &column.bound {
-            Some(bound) if bound.epsilon.is_some() => check.estimates(at, &least, &greatest),
-            _ => check
-                .verdict
-                .unchecked
-                .push(format!("{}, which is derived from estimates", column.name)),
+
+    let mut verdict = strict.verdict;
+    if picked_by_estimate || !ties.is_empty() {
+        let leeway = Leeway::of(&plan, &ties)?;
+        let is_fixed = |at: usize| answer.columns[at].exact && leeway.columns[at] == Values::Fixed;
+        let mut loose = new_check((0..width).map(is_fixed).collect());
+        let wider = Runs::of(&leeway.plan, rows, is_estimated).await?;
+        loose.within(&leeway, &runs, &wider, &kept, is_order_sure);
+        let why = match ties.is_empty() {
+            true => "but an estimate picks the rows",
+            false => "but rows tie in the order of a window, a LIMIT or DISTINCT ON; add a key to that order",
+        };
+        if loose.verdict.mismatches.is_empty() {
+            let excused = verdict.mismatches.iter().map(|mismatch| format!("{mismatch}, {why}"));
+            loose.verdict.unchecked.extend(excused);
         }
+        if verdict.mismatches.is_empty() {
+            loose.verdict.exact_values = verdict.exact_values;
+        }
+        verdict = loose.verdict;
     }
-    Ok(check.verdict)
+    if !is_order_sure && runs.truth.first().is_some_and(|row| row.len() > width) {
+        verdict.unchecked.push("the order of the rows, which rests on an estimate".into());
+    }
+    Ok(verdict)
+}
+
+/// A plan's rows with the true values, and with each end of the bounds if it has estimates.
+struct Runs {
+    truth: Vec<Row>,
+    least: Vec<Row>,
+    greatest: Vec<Row>,
+}
+
+impl Runs {
+    async fn of(plan: &LogicalPlan, rows: &Rows, is_estimated: bool) -> Result<Self> {
+        let end = async |side| if is_estimated { run(plan, rows, side).await } else { Ok(Vec::new()) };
+        let truth = run(plan, rows, Side::Truth).await?;
+        Ok(Self { truth, least: end(Side::Least).await?, greatest: end(Side::Greatest).await? })
+    }
+
+    /// The sort keys follow so many columns.
+    fn agree_on_keys(&self, width: usize) -> bool {
+        let keys = || self.truth.iter().map(|row| &row[width..]);
+        let agrees = |other: &[Row]| other.is_empty() || other.iter().map(|row| &row[width..]).eq(keys());
+        agrees(&self.least) && agrees(&self.greatest)
+    }
 }
 
 fn basis(answer: &Answer, rows: &Rows) -> String {
@@ -157,12 +129,19 @@ fn basis(answer: &Answer, rows: &Rows) -> String {
 
 struct Check<'a> {
     answer: &'a Answer,
-    given: Vec<Row>,
+    given: &'a [Row],
+    /// For each column, whether its values must be the recomputed ones.
+    compared: Vec<bool>,
     verdict: Verdict,
 }
 
-fn exact_part<'a>(columns: &[Column], row: &'a Row) -> Vec<&'a Cell> {
-    row.iter().zip(columns).filter(|(_, column)| column.exact).map(|(cell, _)| cell).collect()
+fn exact_part<'a>(compared: &[bool], row: &'a Row) -> Vec<&'a Cell> {
+    row.iter().zip(compared).filter(|(_, is_compared)| **is_compared).map(|(cell, _)| cell).collect()
+}
+
+/// How many of so many rows a `LIMIT` keeps.
+fn kept_of(rows: usize, kept: &Range<usize>) -> usize {
+    kept.end.min(rows).saturating_sub(kept.start)
 }
 
 fn shown(answer: &Answer, row: usize) -> String {
@@ -170,48 +149,106 @@ fn shown(answer: &Answer, row: usize) -> String {
 }
 
 impl Check<'_> {
-    fn exact_columns(
+    /// Checks all that no open choice changes. `runs` are of the plan as written, and `wider` of the leeway's.
+    fn within(
         &mut self,
-        truth: &[Row],
-        kept: Range<usize>,
+        leeway: &Leeway,
+        runs: &Runs,
+        wider: &Runs,
+        kept: &Range<usize>,
         is_order_sure: bool,
-        is_picked: bool,
     ) {
-        let columns = &self.answer.columns;
-        let expected = kept.end.min(truth.len()).saturating_sub(kept.start);
-        if self.given.len() != expected {
-            let list =
-                if is_picked { &mut self.verdict.unchecked } else { &mut self.verdict.mismatches };
-            list.push(format!(
-                "the answer has {} rows, and the true values give {expected}",
-                self.given.len()
-            ));
+        let width = self.compared.len();
+        if leeway.is_count_fixed {
+            self.count(runs.truth.len(), kept);
+        } else if self.given.len() > kept.len() {
+            self.verdict.mismatches.push("the answer has more rows than its LIMIT allows".into());
         }
+        if leeway.picked != Picked::Unknown {
+            let are_keys_fixed = leeway.columns[width..].iter().all(|&it| it == Values::Fixed);
+            let is_order_sure = is_order_sure && are_keys_fixed && leeway.picked == Picked::All;
+            self.exact_columns(&wider.truth, kept.start, is_order_sure);
+        }
+        if leeway.picked == Picked::ByThreshold {
+            self.threshold(runs, kept);
+        }
+        for at in (0..width).filter(|&at| leeway.columns[at] == Values::Shuffled) {
+            let mut left = BTreeMap::<_, isize>::new();
+            wider.truth.iter().for_each(|row| *left.entry(&row[at]).or_default() += 1);
+            self.given.iter().for_each(|row| *left.entry(&row[at]).or_default() -= 1);
+            if left.values().any(|&left| left < 0) {
+                let name = &self.answer.columns[at].name;
+                self.verdict.mismatches.push(format!("{name} has numbers that no order gives"));
+            }
+        }
+        self.all_estimates(wider, |at| {
+            leeway.picked != Picked::Unknown && leeway.columns[at] == Values::Estimated
+        });
+    }
+
+    /// A row that both ends of an estimate's bound pick must be there, and one that neither picks must not.
+    fn threshold(&mut self, runs: &Runs, kept: &Range<usize>) {
+        let mut counts = BTreeMap::<_, [usize; 3]>::new();
+        for (side, rows) in [self.given, &runs.least, &runs.greatest].into_iter().enumerate() {
+            rows.iter().for_each(|row| counts.entry(exact_part(&self.compared, row)).or_default()[side] += 1);
+        }
+        let total = |of: fn(&[usize; 3]) -> usize| counts.values().map(of).sum::<usize>();
+        let lacking = match *kept == (0..usize::MAX) {
+            true => total(|&[given, low, high]| low.min(high).saturating_sub(given)),
+            false => kept_of(total(|&[_, low, high]| low.min(high)), kept).saturating_sub(self.given.len()),
+        };
+        let surplus = total(|&[given, low, high]| given.saturating_sub(low.max(high)));
+        let missed = &mut self.verdict.missed_bounds;
+        missed.extend(vec!["a row is missing that any estimate within its bound picks".into(); lacking]);
+        missed.extend(vec!["a row is there that no estimate within its bound picks".into(); surplus]);
+        self.verdict.estimates += total(|&[given, low, high]| given.max(low).max(high));
+    }
+
+    fn all_estimates(&mut self, runs: &Runs, is_bounded: impl Fn(usize) -> bool) {
+        for (at, column) in self.answer.columns.iter().enumerate().filter(|(_, column)| !column.exact) {
+            match &column.bound {
+                Some(bound) if bound.epsilon.is_some() && is_bounded(at) => {
+                    self.estimates(at, &runs.least, &runs.greatest);
+                }
+                Some(bound) if bound.epsilon.is_some() => {
+                    self.verdict.unchecked.push(format!("{}, whose rows are left open", column.name));
+                }
+                _ => self.verdict.unchecked.push(format!("{}, which is derived from estimates", column.name)),
+            }
+        }
+    }
+
+    fn count(&mut self, true_rows: usize, kept: &Range<usize>) {
+        let given = self.given.len();
+        let expected = kept_of(true_rows, kept);
+        if given != expected {
+            let mismatch = format!("the answer has {given} rows, and the true values give {expected}");
+            self.verdict.mismatches.push(mismatch);
+        }
+    }
+
+    fn exact_columns(&mut self, truth: &[Row], skipped: usize, is_order_sure: bool) {
+        let columns = &self.answer.columns;
+        let compared = &self.compared;
         let ties =
             |row: usize| truth.get(row).filter(|_| is_order_sure).map(|row| &row[columns.len()..]);
         let mut unclaimed = BTreeMap::new();
         for (at, row) in truth.iter().enumerate() {
-            *unclaimed.entry((ties(at), exact_part(columns, row))).or_insert(0usize) += 1;
+            *unclaimed.entry((ties(at), exact_part(compared, row))).or_insert(0usize) += 1;
         }
         for (at, row) in self.given.iter().enumerate() {
-            let key = (ties(kept.start + at), exact_part(columns, row));
+            let key = (ties(skipped + at), exact_part(compared, row));
             match unclaimed.get_mut(&key) {
                 Some(left @ 1..) => {
                     *left -= 1;
                     self.verdict.exact_values += key.1.len();
                 }
-                _ if is_picked => {
-                    self.verdict.unchecked.push(format!(
-                        "{}, which the true values do not pick",
-                        shown(self.answer, at)
-                    ));
-                }
                 _ => {
                     let differing = |other: &Row| {
-                        let pairs = columns.iter().zip(row.iter().zip(other));
+                        let pairs = columns.iter().zip(compared).zip(row.iter().zip(other));
                         pairs
-                            .filter(|(column, (ours, theirs))| column.exact && ours != theirs)
-                            .map(|(column, _)| column.name.as_str())
+                            .filter(|((_, is_compared), (ours, theirs))| **is_compared && ours != theirs)
+                            .map(|((column, _), _)| column.name.as_str())
                             .collect::<Vec<_>>()
                     };
                     let nearest = (self.verdict.mismatches.len() < MOST_SHOWN)
@@ -233,10 +270,11 @@ impl Check<'_> {
     /// nth smallest of the least and of the greatest values.
     fn estimates(&mut self, column: usize, least: &[Row], greatest: &[Row]) {
         let columns = &self.answer.columns;
+        let compared = &self.compared;
         let mut alike: BTreeMap<_, [Vec<(&Cell, usize)>; 3]> = BTreeMap::new();
-        for (side, rows) in [&self.given[..], least, greatest].into_iter().enumerate() {
+        for (side, rows) in [self.given, least, greatest].into_iter().enumerate() {
             for (at, row) in rows.iter().enumerate() {
-                alike.entry(exact_part(columns, row)).or_default()[side].push((&row[column], at));
+                alike.entry(exact_part(compared, row)).or_default()[side].push((&row[column], at));
             }
         }
         for mut sides in alike.into_values() {
@@ -261,6 +299,10 @@ impl Check<'_> {
                         .any(|(all, true_top)| is_fair_top(top, all.0, true_top.0)),
                     _ => (low.0..=high.0).contains(&estimate),
                 };
+                // The bound of a top-k list is certain, so no chance excuses a miss.
+                if !keeps_bound && matches!(estimate, Cell::Many(_)) {
+                    self.verdict.mismatches.push(format!("{place} is beyond its bound"));
+                }
                 self.verdict.estimates += 1;
                 self.verdict.missed_bounds.extend((!keeps_bound).then_some(place));
             }

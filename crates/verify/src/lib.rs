@@ -11,6 +11,7 @@
 mod cell;
 mod compare;
 mod fetch;
+mod leeway;
 mod lists;
 mod naive;
 mod recompute;
@@ -18,12 +19,13 @@ mod regression;
 #[cfg(test)]
 mod tests;
 mod ties;
+mod verdict;
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
-pub use compare::Verdict;
+pub use verdict::Verdict;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use tallyfold_sql::{Planner, Statement};
 use tallyfold_workload::{
@@ -31,8 +33,13 @@ use tallyfold_workload::{
     credentials::Credentials,
 };
 
+/// Not 2, which is for a mistake on the command line.
+const EXIT_IN_PART: u8 = 3;
+
 /// What to check.
 #[derive(clap::Args)]
+#[command(after_help = "Exits with 0 if the answer is right, 1 if it is wrong or cannot be had, \
+    and 3 if nothing is wrong but some of it could not be checked.")]
 pub struct Args {
     /// The query
     #[arg(value_name = "SQL")]
@@ -52,11 +59,11 @@ pub struct Args {
 }
 
 /// Prints the verdict, and fails unless the answer holds.
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<ExitCode> {
     let verdict = verify(&args).await?;
     print!("{verdict}");
     ensure!(verdict.holds(), "the answer does not match its rows");
-    Ok(())
+    Ok(if verdict.unchecked.is_empty() { ExitCode::SUCCESS } else { EXIT_IN_PART.into() })
 }
 
 /// Asks, recomputes and compares.

@@ -122,6 +122,63 @@ async fn a_row_that_only_a_tie_picked_is_not_called_wrong() {
     assert!(verdicts[0].starts_with("VERIFIED") && verdicts[1] == "VERIFIED IN PART");
 }
 
+/// No right answer is called wrong, though some may be checked only in part.
+async fn excuses_only(sql: &str, right: &[Value], wrong: &[Value]) {
+    for rows in right {
+        assert!(verdict(sql, rows.clone()).await.starts_with("VERIFIED"), "{sql}: {rows}");
+    }
+    accepts_only(sql, &[], wrong).await;
+}
+
+#[tokio::test]
+async fn a_tie_excuses_only_what_it_decides() {
+    let numbered = "SELECT n, row_number() OVER (ORDER BY x), count(*) OVER () FROM t WHERE n < 3";
+    let right = [json!([[1, 1, 2], [2, 2, 2]]), json!([[1, 2, 2], [2, 1, 2]])];
+    let wrong = [json!([[1, 2, 9], [2, 1, 9]]), json!([[1, 1, 2], [2, 1, 2]]), json!([[1, 1, 2]])];
+    excuses_only(numbered, &right, &wrong).await;
+
+    for first in [
+        "SELECT k, n FROM (SELECT *, row_number() OVER (PARTITION BY k) AS r FROM t WHERE k < 2) s WHERE r = 1",
+        "SELECT DISTINCT ON (k) k, n FROM t WHERE k < 2 ORDER BY k, x",
+    ] {
+        let right = [json!([[0, 3], [1, 1]]), json!([[0, 300], [1, 301]])];
+        excuses_only(first, &right, &[json!([[0, 3], [1, 2]]), json!([[0, 3]]), json!([])]).await;
+    }
+}
+
+#[tokio::test]
+async fn an_estimate_excuses_only_the_rows_that_it_may_pick() {
+    let having = |least| format!("SELECT k, count(*) FROM t GROUP BY k HAVING approx_count_distinct(n) > {least}");
+    let all = json!([[0, 333], [1, 334], [2, 333]]);
+    let false_count = json!([[0, 333], [1, 1_000_000]]);
+    excuses_only(&having(333), &[json!([]), json!([[1, 334]]), all.clone()], &[false_count]).await;
+    excuses_only(&having(1), std::slice::from_ref(&all), &[json!([])]).await;
+    excuses_only(&having(900), &[json!([])], &[all]).await;
+    let top = "SELECT k, count(*) FROM t GROUP BY k ORDER BY approx_count_distinct(n) LIMIT 1";
+    excuses_only(top, &[json!([[1, 334]]), json!([[2, 333]])], &[json!([[1, 7]]), json!([])]).await;
+}
+
+#[tokio::test]
+async fn an_inner_limit_through_ties_may_keep_any_of_them() {
+    let over = |inner: &str| format!("SELECT max(n), count(*) FROM ({inner} LIMIT 2) s");
+    let right = [json!([[6, 2]]), json!([[999, 2]])];
+    for inner in ["SELECT * FROM t ORDER BY k", "SELECT n FROM t"] {
+        excuses_only(&over(inner), &right, &[json!([[6, 3]])]).await;
+    }
+    accepts_only(&over("SELECT * FROM t ORDER BY k, n"), &right[..1], &right[1..]).await;
+    let among = "SELECT n FROM t WHERE n IN (SELECT n FROM t ORDER BY k LIMIT 1)";
+    excuses_only(among, &[json!([[3]]), json!([[999]])], &[json!([[1001]])]).await;
+    let median = "SELECT approx_quantile(n, 0.5) FROM (SELECT n FROM t ORDER BY k LIMIT 1) s";
+    excuses_only(median, &[json!([[3]]), json!([[999]])], &[]).await;
+}
+
+#[tokio::test]
+async fn no_chance_excuses_a_count_of_a_top_list() {
+    let group = |k: i64, count: i64| json!([k, [{"value": k, "count": count}]]);
+    let answer = |first| json!([group(0, first), group(1, 334), group(2, 333)]);
+    accepts_only("SELECT k, approx_top_k(k, 1) FROM t GROUP BY k", &[answer(333)], &[answer(1_000_000)]).await;
+}
+
 #[tokio::test]
 async fn estimates_must_keep_their_bounds() {
     let one = |values: [i64; 2]| values.map(|value| json!([[value]]));
