@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{
-    Code, Entry, Error, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    Code, Entry, Error, Floor, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_net::Net;
 
@@ -131,6 +131,17 @@ impl Backups {
             plain_views: plain_views.iter().map(|(name, it)| view(name, &it.select)).collect(),
         };
         Ok(Outline { manifest, shards })
+    }
+
+    /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.
+    pub async fn restore_floor(&self, name: &str, floor: Floor) -> Result<()> {
+        self.ledger.newest().await?;
+        let table = self.ledger.catalog().table(name)?.clone();
+        if table.floor < floor {
+            let step = Step::InheritFloor { id: table.id, name: name.into(), floor };
+            self.ledger.transact(step.into()).await?;
+        }
+        Ok(())
     }
 
     /// Has the answers over a table that is being restored name its losses. It is safe to repeat.

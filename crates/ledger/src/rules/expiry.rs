@@ -8,11 +8,11 @@
 //! its retention has shrunk, a table has cohorts that are wider than the floor's new steps. The floor
 //! then waits in front of each until all of it is due, so no tally is ever cut in two.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Entry, Error, Extent, Floor, Snapshot, Span, Table, TableId, TimeSpan,
+    Alteration, Code, Entry, Error, Extent, Floor, Result, Snapshot, Span, Table, TableId, TimeSpan,
 };
 
 use super::{ShardStatus, State};
@@ -144,6 +144,32 @@ impl State {
         let newest = due.map(|(_, cohort)| cohort.newest_time).max().zip(table.spec.retention);
         let past = newest.map(|(time, retention)| Floor::over(time, retention).min(limit));
         table.floor.max(past.unwrap_or(Floor::NONE))
+    }
+
+    /// Raises a floor without any batch expiring, or fails.
+    pub(super) fn inherit_floor(&mut self, at: Snapshot, mut table: Table, floor: Floor) -> Result<()> {
+        if floor <= table.floor {
+            return Ok(());
+        }
+        let is_at_step = table.spec.retention.is_some_and(|kept| Floor::under(floor.0, kept) == floor);
+        let is_in_the_way = |status: &ShardStatus| match is_at_step {
+            true => status.ages.cohorts.range(..floor).next().is_some(),
+            false => status.batches > 0,
+        };
+        if self.statuses(table.id)?.any(is_in_the_way) {
+            let message = format!("{:?} has batches that this floor could cut", table.spec.name);
+            return Err(Error::new(Code::Conflict, message));
+        }
+        if !is_at_step {
+            // Only another retention leaves a floor between two steps, so it is recorded as left by one.
+            let unchanged = Alteration::between(&table.spec, &table.spec, at, floor);
+            let alteration = Alteration { former_retention: Some(Duration::ZERO), ..unchanged };
+            table.history.alterations.push(Arc::new(alteration));
+        }
+        table.floor = floor;
+        table.limit = table.limit.max(floor);
+        self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
+        Ok(())
     }
 
     /// The floor of a new table. In format 3 a table's floor was also its limit.

@@ -147,6 +147,15 @@ pub enum Step {
         /// The snapshot that was read.
         since: Snapshot,
     },
+    /// Gives a table that is being restored a floor, below which it must have no batch.
+    InheritFloor {
+        /// The table, which must still exist.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// The floor.
+        floor: Floor,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -409,6 +418,10 @@ impl State {
                 Step::Advance { advance, name, alterations } => {
                     self.require_unaltered(advance.table, alterations, &name)?;
                     self.advance_once(at, advance)?;
+                }
+                Step::InheritFloor { id, name, floor } => {
+                    let table = self.require_visible(id, &name)?.clone();
+                    self.inherit_floor(at, table, floor)?;
                 }
                 Step::DropPlainView(name) => {
                     if self.catalog_mut(at).plain_views.remove(&name).is_none() {

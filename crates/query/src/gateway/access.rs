@@ -37,6 +37,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::CreateView { .. }
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
+        | Step::InheritFloor { .. }
         | Step::DropPlainView(_) => Right::Admin,
         Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,
     })

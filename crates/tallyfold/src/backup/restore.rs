@@ -8,8 +8,8 @@
 //! later run takes a name for its own work only if it finds one of those ids under it.
 
 use std::{
-    cell::Cell,
-    collections::BTreeSet,
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -26,7 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
-use tallyfold_model::Code;
+use tallyfold_model::{Code, Extent, Floor, TableId};
 use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
 
@@ -78,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         manifest,
         jobs: args.jobs.into(),
         expired_rows: Cell::new(0),
+        expired_through: RefCell::default(),
     };
     let snapshot = restore.manifest.snapshot;
     if args.check {
@@ -108,6 +109,17 @@ struct Restore {
     id: String,
     jobs: usize,
     expired_rows: Cell<u64>,
+    /// For each table, the newest time in the batches that have passed its retention since the backup.
+    expired_through: RefCell<BTreeMap<TableId, i64>>,
+}
+
+/// One batch of a file, ready to be sent.
+struct Batch {
+    record: BatchRecord,
+    last_time: Option<i64>,
+    /// How many of the table's columns the body has.
+    columns: usize,
+    body: Bytes,
 }
 
 /// The names of all the tables and views of a cluster or a backup.
@@ -207,17 +219,32 @@ impl Restore {
             let saved = self.save_part(table, part, &progress).await;
             saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
         });
-        parts.buffer_unordered(self.jobs).try_collect().await
+        parts.buffer_unordered(self.jobs).try_collect::<()>().await?;
+        // The batches that were left out must stay out, also if the retention grows later.
+        for table in tables {
+            let last = self.expired_through.borrow().get(&table.id).copied();
+            if let Some((last, retention)) = last.zip(table.spec.retention) {
+                let state = RestoredTable {
+                    table: self.temporary_name(table),
+                    floor: Floor::over(last, retention),
+                    losses: Vec::new(),
+                    offsets: Vec::new(),
+                };
+                self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a table what neither its declaration nor its batches say.
     async fn restore_state(&self, table: &TableManifest) -> Result<()> {
-        let TableManifest { losses, offsets, .. } = table;
+        let TableManifest { floor, losses, offsets, .. } = table;
         let offsets = Vec::from_iter(offsets.clone());
         // Many offsets take several requests.
         let mut offsets = offsets.chunks(OFFSETS_AT_ONCE);
         let mut state = RestoredTable {
             table: self.temporary_name(table),
+            floor: *floor,
             losses: losses.clone(),
             offsets: offsets.next().unwrap_or_default().to_vec(),
         };
@@ -237,37 +264,35 @@ impl Restore {
         let contents = self.source.read_part(&table.spec.name, part.file, part.bytes).await?;
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
         let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
+        let spec = table.spec.clone();
         let decoding = spawn_blocking(move || -> Result<()> {
             for batch in PartReader::new(contents)? {
                 let (record, rows) = batch?;
+                let last_time = Extent::of(&spec, &rows).times.map(|times| times.last);
+                let last_time = last_time.max(record.original.and_then(|it| it.last_time));
                 let rows = as_saved(rows, first_width);
-                if sender.blocking_send((record, rows.num_columns(), body_of(&rows)?)).is_err() {
+                let batch = Batch { record, last_time, columns: rows.num_columns(), body: body_of(&rows)? };
+                if sender.blocking_send(batch).is_err() {
                     break;
                 }
             }
             Ok(())
         });
-        let name = &self.temporary_name(table);
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task));
-        let saves = batches.map(async |(record, columns, body): (BatchRecord, usize, Bytes)| {
-            let saved = self.save_batch(name, &record, columns, &body).await;
-            saved.with_context(|| format!("batch {}", record.batch))?;
-            progress.advance(record.rows as u64);
+        let saves = batches.map(async |batch: Batch| {
+            let saved = self.save_batch(table, &batch).await;
+            saved.with_context(|| format!("batch {}", batch.record.batch))?;
+            progress.advance(batch.record.rows as u64);
             anyhow::Ok(())
         });
         saves.buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
         decoding.await?
     }
 
-    async fn save_batch(
-        &self,
-        table: &str,
-        record: &BatchRecord,
-        columns: usize,
-        body: &Bytes,
-    ) -> Result<()> {
+    async fn save_batch(&self, table: &TableManifest, batch: &Batch) -> Result<()> {
+        let Batch { ref record, last_time, columns, ref body } = *batch;
         let BatchRecord { batch, original, .. } = record.clone();
-        let described = RestoredBatch { table: table.into(), batch, columns, original };
+        let described = RestoredBatch { table: self.temporary_name(table), batch, columns, original };
         let described = &serde_json::to_string(&described)?;
         let restore = |to: Client| async move {
             to.with_timeout(TIMEOUT).restore(described, body.clone()).await
@@ -275,6 +300,9 @@ impl Restore {
         match self.admin.request(restore).await {
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
                 self.expired_rows.update(|rows| rows + record.rows as u64);
+                let mut through = self.expired_through.borrow_mut();
+                let newest = through.get(&table.id).copied().max(last_time);
+                through.extend(newest.map(|time| (table.id, time)));
                 Ok(())
             }
             outcome => Ok(outcome.map(drop)?),

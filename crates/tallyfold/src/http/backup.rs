@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_backup::{LostRows, Outline, PartReply};
 use tallyfold_ingest::{Original, Receipt};
-use tallyfold_model::{BatchId, Code, Error};
+use tallyfold_model::{BatchId, Code, Error, Floor};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
@@ -54,14 +54,16 @@ pub struct Described {
 #[derive(Serialize, Deserialize)]
 pub struct RestoredTable {
     pub table: String,
+    pub floor: Floor,
     pub losses: Vec<LostRows>,
     pub offsets: Vec<(String, u64)>,
 }
 
 pub async fn restore_table(State(app): Shared, request: Request) -> Reply<Json<Value>> {
-    let RestoredTable { table, losses, offsets } = app.uploads.json(request).await?;
+    let RestoredTable { table, floor, losses, offsets } = app.uploads.json(request).await?;
     let front = app.node.front()?;
     let restoring = async {
+        front.backups.restore_floor(&table, floor).await?;
         front.backups.restore_losses(&table, losses).await?;
         let advance = |(producer, offset)| front.advance(&table, producer, 0..offset);
         try_join_all(offsets.into_iter().map(advance)).await

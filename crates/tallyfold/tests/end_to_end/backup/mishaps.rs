@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::{back_up, files, restore, run};
 use crate::{
-    harness::{Cluster, eventually, raw, signal, text},
+    harness::{Cluster, eventually, raw, refusal, signal, text},
     relay::relay,
 };
 
@@ -182,6 +182,45 @@ async fn a_restored_table_names_its_losses() {
         assert_eq!(answer.rows, [[json!(1)]]);
         assert_eq!(Vec::from_iter(answer.given_up.iter().map(|it| &it["rows"])), [&json!(3)]);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_had_expired_is_refused_after_a_restore_too() {
+    let cluster = Cluster::start(1);
+    let folder = TempDir::new().unwrap();
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 1, "day\n2020-01-01\n").await.unwrap();
+    cluster.put(0, 2, "day\n9999-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    eventually("the batch expired", || back_up(&cluster, folder.path()).contains("t: 1 row"));
+    cluster.ask("ALTER TABLE t SET (retention = '20000 days')").await;
+    cluster.put(0, 3, "day\n2020-01-03\n").await.unwrap();
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(refusal(cluster.put(0, 1, "day\n2020-01-01\n").await).status, 410);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[2]]));
+}
+
+#[tokio::test]
+async fn a_batch_that_has_expired_since_the_backup_stays_out() {
+    let cluster = Cluster::start(1);
+    let folder = TempDir::new().unwrap();
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')").await;
+    cluster.put(0, 0, "ts\n9999-01-01\n").await.unwrap();
+    // A slow machine may take so long that the batch is too old, and then sends a newer one.
+    let batch = loop {
+        let soon = chrono::Utc::now() + chrono::Duration::seconds(3);
+        let batch = format!("ts\n{}\n", soon.to_rfc3339());
+        if cluster.put(0, 1, &batch).await.is_ok() {
+            break batch;
+        }
+    };
+    back_up(&cluster, folder.path());
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("the batch expired", || text(&cluster.run(&count, b"").stdout) == "count\n1\n");
+    drop_and_restore(&cluster, folder.path()).await;
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    assert_eq!(refusal(cluster.put(0, 1, &batch).await).status, 410);
 }
 
 #[tokio::test]
