@@ -17,8 +17,8 @@ backpressure, retries and deltas. One process decodes all rows, which is the lim
 ## What has changed
 
 The first idea was to list the removals since the last backup. It fails, because the ledger forgets a `DELETE` once it is erased: its predicate may be the very value to forget.
-But batches never change and rows are only ever removed, so a list of batches and the *count* of the rows that are left of them identify their contents. A count is a scan of no columns.
-The hash of those is in each file's name. So there is no file of progress, and resuming is the same code as an incremental backup.
+But batches never change and rows are only ever removed, so the *count* of the rows that are left seemed enough. It is not, [once a cluster has gone back](bugs/tools/backup-after-rollback.md).
+A hash of the batches' digests, and of the rows that are left, is in each file's name. So there is no file of progress, and resuming is the same code as an incremental backup.
 
 Identities are in each file's footer. In files of their own they would be read by `**/*.parquet`, and as columns they would change `SELECT *`.
 
@@ -41,6 +41,16 @@ A round of erasure makes every earlier snapshot unreadable. The first version th
 Keeping the rows for the backup's sake and calling them erased would be a lie, and taking each part at its own snapshot would lose replaced batches. So one of the two must wait.
 The first try holds nothing, and keeps erasure on time in the usual case. Once it is overtaken, the command holds back the next round by a lease of five seconds, which lapses if it is killed.
 
+## What is deleted or overwritten
+
+| what | on which evidence |
+| --- | --- |
+| the manifest | It is of this cluster, of no later snapshot, and the very one that the backup began from. Every file of the new one is there, and was written or read whole by this run. |
+| a part that is not listed | It is named as a part, was there before the new manifest, and that manifest is in place. [No later backup adopts it](bugs/tools/backup-two-at-once.md). |
+| a half-written part, `NAME#1` | The same. It was never listed. |
+| a damaged part | Only a file with the checksum that its name promises takes its place. |
+| a table `restoring_…` | Its name has this manifest's checksum, and its declaration is unfinished, so it has no row. |
+
 ## Speed
 
 `crates/tallyfold/tests/backup/run target/release/tallyfold speed`: 20 million readings on six nodes, to a folder in memory, and restored into three nodes.
@@ -57,4 +67,4 @@ The machine's 24 cores had over 100 other busy threads, and workers encode at a 
 
 ## Left
 
-Small files from frequent backups are never merged. After any removal from a table, the next backup asks about each of its files, though it writes only those that have changed.
+Small files from frequent backups are never merged. Each backup reads every file that it keeps, which the times above do not include.

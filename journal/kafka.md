@@ -31,7 +31,7 @@ They need a second table, and one commit writes one table.
 - *Dead letters first, under an offset of their own,* was built. Both tables get each record once as long as all consumers agree on which records are bad.
 
 They disagree only across an `ALTER TABLE`. A record that has *become* bad, below the dead letters' offset, would be in neither table. So that offset's name has a hash of the columns,
-and the worst case is a dead letter too many.
+and the worst case was thought to be a dead letter too many. [It was not](bugs/tools/kafka-dead-letter-lost.md), and both tables are now written in one transaction.
 
 For the same reason a record must be bad or good by itself. Records are joined into one body for speed, and there an open quote in one CSV record closes in the next, giving one valid row.
 The decoder compares the number of rows with the number of records, and its test tries every length of batch.

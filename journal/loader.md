@@ -12,7 +12,7 @@ batch, and a mistake there is for good. The options were weighed against cases, 
 | **name and first row, and its position** | right | right | refused | right | asks |
 
 With a position for a `seq`, the table's list of batches is the loader's only state, and the cluster's 409 is its test for a changed file.
-A renamed file counts twice. Leaving out the name would mend that, but make one file of any two that begin with the same row.
+Leaving out the name would make one file of any two that begin with the same row. So a renamed file is noticed by its first batch, and [refused](bugs/tools/load-renamed-file.md).
 
 ## Wrong guesses, caught on paper or in the first draft
 
@@ -33,4 +33,4 @@ and the sum of the ids were exact.
 
 - A repeated load sends the saved batches again, to have them compared. Digests in the listing would save that.
 - Each run lists all the table's batches, also those of other producers.
-- A file that is being written may end in half a row. If that half fits the table it is saved, and the grown file is then refused.
+- A file that is being written may end in half a row. If that half fits the table it is saved, and counts until the next load [replaces it](bugs/tools/load-half-line.md).

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{
-    Code, Entry, Error, Floor, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    Code, Entry, Error, Floor, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
+    TableId,
 };
 use tallyfold_net::Net;
 

@@ -79,7 +79,9 @@ pub async fn judge(
         loose.within(&leeway, &runs, &wider, &kept, is_order_sure);
         let why = match ties.is_empty() {
             true => "but an estimate picks the rows",
-            false => "but rows tie in the order of a window, a LIMIT or DISTINCT ON; add a key to that order",
+            false => {
+                "but rows tie in the order of a window, a LIMIT or DISTINCT ON; add a key to that order"
+            }
         };
         if loose.verdict.mismatches.is_empty() {
             let excused = verdict.mismatches.iter().map(|mismatch| format!("{mismatch}, {why}"));
@@ -105,7 +107,8 @@ struct Runs {
 
 impl Runs {
     async fn of(plan: &LogicalPlan, rows: &Rows, is_estimated: bool) -> Result<Self> {
-        let end = async |side| if is_estimated { run(plan, rows, side).await } else { Ok(Vec::new()) };
+        let end =
+            async |side| if is_estimated { run(plan, rows, side).await } else { Ok(Vec::new()) };
         let truth = run(plan, rows, Side::Truth).await?;
         Ok(Self { truth, least: end(Side::Least).await?, greatest: end(Side::Greatest).await? })
     }
@@ -113,7 +116,8 @@ impl Runs {
     /// The sort keys follow so many columns.
     fn agree_on_keys(&self, width: usize) -> bool {
         let keys = || self.truth.iter().map(|row| &row[width..]);
-        let agrees = |other: &[Row]| other.is_empty() || other.iter().map(|row| &row[width..]).eq(keys());
+        let agrees =
+            |other: &[Row]| other.is_empty() || other.iter().map(|row| &row[width..]).eq(keys());
         agrees(&self.least) && agrees(&self.greatest)
     }
 }
@@ -136,7 +140,11 @@ struct Check<'a> {
 }
 
 fn exact_part<'a>(compared: &[bool], row: &'a Row) -> Vec<&'a Cell> {
-    row.iter().zip(compared).filter(|(_, is_compared)| **is_compared).map(|(cell, _)| cell).collect()
+    row.iter()
+        .zip(compared)
+        .filter(|(_, is_compared)| **is_compared)
+        .map(|(cell, _)| cell)
+        .collect()
 }
 
 /// How many of so many rows a `LIMIT` keeps.
@@ -190,30 +198,44 @@ impl Check<'_> {
     fn threshold(&mut self, runs: &Runs, kept: &Range<usize>) {
         let mut counts = BTreeMap::<_, [usize; 3]>::new();
         for (side, rows) in [self.given, &runs.least, &runs.greatest].into_iter().enumerate() {
-            rows.iter().for_each(|row| counts.entry(exact_part(&self.compared, row)).or_default()[side] += 1);
+            rows.iter().for_each(|row| {
+                counts.entry(exact_part(&self.compared, row)).or_default()[side] += 1
+            });
         }
         let total = |of: fn(&[usize; 3]) -> usize| counts.values().map(of).sum::<usize>();
         let lacking = match *kept == (0..usize::MAX) {
             true => total(|&[given, low, high]| low.min(high).saturating_sub(given)),
-            false => kept_of(total(|&[_, low, high]| low.min(high)), kept).saturating_sub(self.given.len()),
+            false => kept_of(total(|&[_, low, high]| low.min(high)), kept)
+                .saturating_sub(self.given.len()),
         };
         let surplus = total(|&[given, low, high]| given.saturating_sub(low.max(high)));
         let missed = &mut self.verdict.missed_bounds;
-        missed.extend(vec!["a row is missing that any estimate within its bound picks".into(); lacking]);
-        missed.extend(vec!["a row is there that no estimate within its bound picks".into(); surplus]);
+        missed.extend(vec![
+            "a row is missing that any estimate within its bound picks".into();
+            lacking
+        ]);
+        missed
+            .extend(vec!["a row is there that no estimate within its bound picks".into(); surplus]);
         self.verdict.estimates += total(|&[given, low, high]| given.max(low).max(high));
     }
 
     fn all_estimates(&mut self, runs: &Runs, is_bounded: impl Fn(usize) -> bool) {
-        for (at, column) in self.answer.columns.iter().enumerate().filter(|(_, column)| !column.exact) {
+        for (at, column) in
+            self.answer.columns.iter().enumerate().filter(|(_, column)| !column.exact)
+        {
             match &column.bound {
                 Some(bound) if bound.epsilon.is_some() && is_bounded(at) => {
                     self.estimates(at, &runs.least, &runs.greatest);
                 }
                 Some(bound) if bound.epsilon.is_some() => {
-                    self.verdict.unchecked.push(format!("{}, whose rows are left open", column.name));
+                    self.verdict
+                        .unchecked
+                        .push(format!("{}, whose rows are left open", column.name));
                 }
-                _ => self.verdict.unchecked.push(format!("{}, which is derived from estimates", column.name)),
+                _ => self
+                    .verdict
+                    .unchecked
+                    .push(format!("{}, which is derived from estimates", column.name)),
             }
         }
     }
@@ -222,7 +244,8 @@ impl Check<'_> {
         let given = self.given.len();
         let expected = kept_of(true_rows, kept);
         if given != expected {
-            let mismatch = format!("the answer has {given} rows, and the true values give {expected}");
+            let mismatch =
+                format!("the answer has {given} rows, and the true values give {expected}");
             self.verdict.mismatches.push(mismatch);
         }
     }
@@ -247,7 +270,9 @@ impl Check<'_> {
                     let differing = |other: &Row| {
                         let pairs = columns.iter().zip(compared).zip(row.iter().zip(other));
                         pairs
-                            .filter(|((_, is_compared), (ours, theirs))| **is_compared && ours != theirs)
+                            .filter(|((_, is_compared), (ours, theirs))| {
+                                **is_compared && ours != theirs
+                            })
                             .map(|((column, _), _)| column.name.as_str())
                             .collect::<Vec<_>>()
                     };

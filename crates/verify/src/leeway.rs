@@ -54,7 +54,8 @@ impl Leeway {
         let inputs = plan.inputs().into_iter().map(|input| Self::of(input, ties));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let mut plans = inputs.iter().map(|input| input.plan.clone());
-        let rebuilt = plan.clone().map_children(|old| Ok(Transformed::yes(plans.next().unwrap_or(old))))?;
+        let rebuilt =
+            plan.clone().map_children(|old| Ok(Transformed::yes(plans.next().unwrap_or(old))))?;
         let below = Self {
             plan: rebuilt.data,
             columns: inputs.iter().flat_map(|input| input.columns.clone()).collect(),
@@ -70,14 +71,18 @@ impl Leeway {
         let is_whole = below.picked == Picked::All;
         let is_tied = ties.steps.contains(plan);
         if is_whole && is_own_fixed && !is_tied && below.is_fixed() {
-            return Ok(Self { columns: vec![Values::Fixed; plan.schema().fields().len()], ..below });
+            return Ok(Self {
+                columns: vec![Values::Fixed; plan.schema().fields().len()],
+                ..below
+            });
         }
         let over_rows = |expr| if is_whole { scope.values(expr) } else { Values::Open };
         Ok(match plan {
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) => below,
-            LogicalPlan::Projection(projection) => {
-                Self { columns: projection.expr.iter().map(|it| scope.values(it)).collect(), ..below }
-            }
+            LogicalPlan::Projection(projection) => Self {
+                columns: projection.expr.iter().map(|it| scope.values(it)).collect(),
+                ..below
+            },
             LogicalPlan::Window(window) => {
                 let added = window.window_expr.iter().map(over_rows);
                 Self { columns: below.columns.iter().copied().chain(added).collect(), ..below }
@@ -90,7 +95,9 @@ impl Leeway {
                 let columns = aggregate.aggr_expr.iter().map(values).collect();
                 Self { plan: plan.clone(), columns, picked: Picked::All, is_count_fixed: true }
             }
-            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.iter().all(|it| scope.is_fixed(it)) => {
+            LogicalPlan::Aggregate(aggregate)
+                if aggregate.group_expr.iter().all(|it| scope.is_fixed(it)) =>
+            {
                 let keys = plan.schema().fields().len() - aggregate.aggr_expr.len();
                 let mut columns = vec![Values::Fixed; keys];
                 columns.extend(aggregate.aggr_expr.iter().map(over_rows));
@@ -103,12 +110,18 @@ impl Leeway {
             LogicalPlan::Distinct(Distinct::All(_)) if below.is_fixed() => {
                 Self { is_count_fixed: false, ..below }
             }
-            LogicalPlan::Distinct(Distinct::All(_)) => {
-                Self { plan: inputs[0].plan.clone(), is_count_fixed: false, ..below.narrowed(Picked::Some) }
-            }
+            LogicalPlan::Distinct(Distinct::All(_)) => Self {
+                plan: inputs[0].plan.clone(),
+                is_count_fixed: false,
+                ..below.narrowed(Picked::Some)
+            },
             LogicalPlan::Distinct(Distinct::On(on)) => {
                 let input = inputs[0].plan.clone().into();
-                let all = Projection::try_new_with_schema(on.select_expr.clone(), input, on.schema.clone())?;
+                let all = Projection::try_new_with_schema(
+                    on.select_expr.clone(),
+                    input,
+                    on.schema.clone(),
+                )?;
                 let leeway = Self {
                     plan: LogicalPlan::Projection(all),
                     columns: on.select_expr.iter().map(|it| scope.values(it)).collect(),
@@ -118,10 +131,11 @@ impl Leeway {
                 leeway.narrowed(Picked::Some)
             }
             LogicalPlan::Union(_) => {
-                let merged = |at: usize| match inputs.iter().all(|it| it.columns[at] == Values::Fixed) {
-                    true => Values::Fixed,
-                    false => Values::Open,
-                };
+                let merged =
+                    |at: usize| match inputs.iter().all(|it| it.columns[at] == Values::Fixed) {
+                        true => Values::Fixed,
+                        false => Values::Open,
+                    };
                 Self { columns: (0..plan.schema().fields().len()).map(merged).collect(), ..below }
             }
             LogicalPlan::Join(join) if is_own_fixed && only_loses_rows(join.join_type, &inputs) => {
@@ -142,7 +156,10 @@ impl Leeway {
 
     /// The same once some of its rows are gone, after which no column is fixed as a whole.
     fn narrowed(mut self, picked: Picked) -> Self {
-        self.columns.iter_mut().filter(|it| **it == Values::Shuffled).for_each(|it| *it = Values::Open);
+        self.columns
+            .iter_mut()
+            .filter(|it| **it == Values::Shuffled)
+            .for_each(|it| *it = Values::Open);
         Self { picked: self.picked.and(picked), ..self }
     }
 }
@@ -200,8 +217,12 @@ impl Scope<'_> {
 
     fn values(&self, expr: &Expr) -> Values {
         let subquery = match expr {
-            Expr::Alias(alias) if !self.ties.calls.contains(expr) => return self.values(&alias.expr),
-            Expr::Cast(cast) if cast.field.data_type().is_numeric() => return self.values(&cast.expr),
+            Expr::Alias(alias) if !self.ties.calls.contains(expr) => {
+                return self.values(&alias.expr);
+            }
+            Expr::Cast(cast) if cast.field.data_type().is_numeric() => {
+                return self.values(&cast.expr);
+            }
             Expr::ScalarFunction(call)
                 if let ("cast", [value, Expr::Literal(to, _)]) = (call.name(), &call.args[..])
                     && to.data_type().is_numeric() =>
@@ -210,7 +231,8 @@ impl Scope<'_> {
             }
             Expr::Column(column) => {
                 let within = |schema: &DFSchema| schema.maybe_index_of_column(column);
-                let found = self.inputs.iter().find_map(|it| Some(it.columns[within(it.plan.schema())?]));
+                let found =
+                    self.inputs.iter().find_map(|it| Some(it.columns[within(it.plan.schema())?]));
                 return found.unwrap_or(Values::Open);
             }
             Expr::ScalarSubquery(subquery) => Some(subquery),
@@ -222,7 +244,8 @@ impl Scope<'_> {
         let mut reads_fixed = subquery.is_none_or(|subquery| {
             let inner = Leeway::of(&subquery.subquery, self.ties);
             inner.is_ok_and(|it| it.picked == Picked::All && it.is_fixed())
-                && (subquery.outer_ref_columns.is_empty() || self.inputs.iter().all(Leeway::is_fixed))
+                && (subquery.outer_ref_columns.is_empty()
+                    || self.inputs.iter().all(Leeway::is_fixed))
         });
         let _ = expr.apply_children(|child| {
             reads_fixed &= self.is_fixed(child);
@@ -246,8 +269,8 @@ impl Scope<'_> {
             [only] if self.is_threshold(only) => Picked::ByThreshold,
             _ => Picked::Some,
         };
-        let is_count_fixed =
-            below.picked == Picked::All && (open.is_empty() || self.reads_one_shuffled_column(predicate));
+        let is_count_fixed = below.picked == Picked::All
+            && (open.is_empty() || self.reads_one_shuffled_column(predicate));
         let mut plan = self.inputs[0].plan.clone();
         if let Some(kept) = conjunction(fixed.into_iter().cloned()) {
             plan = LogicalPlan::Filter(Filter::try_new(kept, plan.into())?);
@@ -257,7 +280,8 @@ impl Scope<'_> {
 
     fn is_threshold(&self, condition: &Expr) -> bool {
         use Operator::{Gt, GtEq, Lt, LtEq};
-        let Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) = condition else {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) = condition
+        else {
             return false;
         };
         let sides = [self.values(left), self.values(right)];
@@ -268,7 +292,10 @@ impl Scope<'_> {
         let has_subquery = condition.exists(|it| {
             Ok(matches!(
                 it,
-                Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)
+                Expr::ScalarSubquery(_)
+                    | Expr::Exists(_)
+                    | Expr::InSubquery(_)
+                    | Expr::SetComparison(_)
             ))
         });
         matches!(has_subquery, Ok(false))

@@ -25,13 +25,13 @@ use std::{ops::ControlFlow, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
-pub use verdict::Verdict;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use tallyfold_sql::{Planner, Statement};
 use tallyfold_workload::{
     client::{OnUnreachable, Question},
     credentials::Credentials,
 };
+pub use verdict::Verdict;
 
 /// Not 2, which is for a mistake on the command line.
 const EXIT_IN_PART: u8 = 3;

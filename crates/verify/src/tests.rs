@@ -148,7 +148,9 @@ async fn a_tie_excuses_only_what_it_decides() {
 
 #[tokio::test]
 async fn an_estimate_excuses_only_the_rows_that_it_may_pick() {
-    let having = |least| format!("SELECT k, count(*) FROM t GROUP BY k HAVING approx_count_distinct(n) > {least}");
+    let having = |least| {
+        format!("SELECT k, count(*) FROM t GROUP BY k HAVING approx_count_distinct(n) > {least}")
+    };
     let all = json!([[0, 333], [1, 334], [2, 333]]);
     let false_count = json!([[0, 333], [1, 1_000_000]]);
     excuses_only(&having(333), &[json!([]), json!([[1, 334]]), all.clone()], &[false_count]).await;
@@ -176,7 +178,12 @@ async fn an_inner_limit_through_ties_may_keep_any_of_them() {
 async fn no_chance_excuses_a_count_of_a_top_list() {
     let group = |k: i64, count: i64| json!([k, [{"value": k, "count": count}]]);
     let answer = |first| json!([group(0, first), group(1, 334), group(2, 333)]);
-    accepts_only("SELECT k, approx_top_k(k, 1) FROM t GROUP BY k", &[answer(333)], &[answer(1_000_000)]).await;
+    accepts_only(
+        "SELECT k, approx_top_k(k, 1) FROM t GROUP BY k",
+        &[answer(333)],
+        &[answer(1_000_000)],
+    )
+    .await;
 }
 
 #[tokio::test]

@@ -15,7 +15,11 @@ use datafusion::{
 };
 use tallyfold_sql::statistic_of;
 
-use crate::{fetch::Rows, naive::Side, recompute::{opened, run}};
+use crate::{
+    fetch::Rows,
+    naive::Side,
+    recompute::{opened, run},
+};
 
 /// These give the same to all rows that tie, whatever their frame.
 const BY_VALUE: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
@@ -54,7 +58,8 @@ impl Ties {
                             && is_positional(&call)
                         {
                             let ordered = call.params.order_by.into_iter().map(|key| key.expr);
-                            let keys = call.params.partition_by.into_iter().chain(ordered).collect();
+                            let keys =
+                                call.params.partition_by.into_iter().chain(ordered).collect();
                             if has_ties(&window.input, keys, rows).await.unwrap_or(true) {
                                 ties.calls.push(expr.clone());
                             }

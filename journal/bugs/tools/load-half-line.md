@@ -4,8 +4,9 @@
 
 **Cause.** A last line without its line break was a row like any other.
 
-**Fix.** It is a batch of its own. If that batch's digest is later that of a beginning of the line, it is replaced. A line over 64 KiB that has grown
-is still refused as changed, and a first row that has grown as another first row; the batch can then be retracted.
+**Fix.** It is a batch of its own. If that batch's digest is later that of a beginning of the line, it is replaced. If it is the file's first row, the
+file gets an identity that says so, and keeps it when the row grows. A line over 64 KiB that has grown, and half a line that 516628f saved among other
+rows, are still refused as changed.
 
 **Test.** `load::again::half_a_line_is_replaced_once_it_has_grown`, end to end.
 

@@ -147,11 +147,17 @@ impl State {
     }
 
     /// Raises a floor without any batch expiring, or fails.
-    pub(super) fn inherit_floor(&mut self, at: Snapshot, mut table: Table, floor: Floor) -> Result<()> {
+    pub(super) fn inherit_floor(
+        &mut self,
+        at: Snapshot,
+        mut table: Table,
+        floor: Floor,
+    ) -> Result<()> {
         if floor <= table.floor {
             return Ok(());
         }
-        let is_at_step = table.spec.retention.is_some_and(|kept| Floor::under(floor.0, kept) == floor);
+        let is_at_step =
+            table.spec.retention.is_some_and(|kept| Floor::under(floor.0, kept) == floor);
         let is_in_the_way = |status: &ShardStatus| match is_at_step {
             true => status.ages.cohorts.range(..floor).next().is_some(),
             false => status.batches > 0,

@@ -271,7 +271,8 @@ impl Restore {
                 let last_time = Extent::of(&spec, &rows).times.map(|times| times.last);
                 let last_time = last_time.max(record.original.and_then(|it| it.last_time));
                 let rows = as_saved(rows, first_width);
-                let batch = Batch { record, last_time, columns: rows.num_columns(), body: body_of(&rows)? };
+                let batch =
+                    Batch { record, last_time, columns: rows.num_columns(), body: body_of(&rows)? };
                 if sender.blocking_send(batch).is_err() {
                     break;
                 }
@@ -292,7 +293,8 @@ impl Restore {
     async fn save_batch(&self, table: &TableManifest, batch: &Batch) -> Result<()> {
         let Batch { ref record, last_time, columns, ref body } = *batch;
         let BatchRecord { batch, original, .. } = record.clone();
-        let described = RestoredBatch { table: self.temporary_name(table), batch, columns, original };
+        let described =
+            RestoredBatch { table: self.temporary_name(table), batch, columns, original };
         let described = &serde_json::to_string(&described)?;
         let restore = |to: Client| async move {
             to.with_timeout(TIMEOUT).restore(described, body.clone()).await

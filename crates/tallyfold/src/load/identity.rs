@@ -18,6 +18,10 @@ use arrow::array::RecordBatch;
 use tallyfold_model::{BatchId, Digest};
 use tallyfold_workload::client::{Identity, Listed};
 
+use super::{
+    input::{FirstRow, STDIN},
+    piece::LONGEST_HALF_LINE,
+};
 use crate::connect::Connection;
 
 /// A producer may stick to one partition, so a large file is sent under several.
@@ -52,6 +56,11 @@ impl Source {
             }
         };
         Self::hashing(&label, first_row)
+    }
+
+    /// No whole row ends in a line break, since that is trimmed off.
+    fn of_open_line(name: &str, line: &[u8]) -> Self {
+        Self::new(name, &[line, b"\n"].concat())
     }
 
     /// Earlier versions hashed every name as it was, so a file may have been loaded under that.
@@ -164,9 +173,34 @@ impl Saved {
     }
 
     /// The identity of a file, which is the one that it was loaded under if it has been.
-    pub fn source(&self, name: &str, first_row: &[u8]) -> Source {
-        let earlier = Source::hashing(name, first_row);
-        if self.files.contains_key(&earlier) { earlier } else { Source::new(name, first_row) }
+    ///
+    /// A first row without its line break may be half of one. Such a file gets an identity that says so,
+    /// which it keeps once the row has grown, unless it is said to be `another` before then.
+    pub fn source(&self, name: &str, first_row: &FirstRow, is_another: bool) -> Source {
+        let FirstRow { text, is_open } = first_row;
+        let whole = Source::new(name, text);
+        let is_known = |source: &Source| self.files.contains_key(source);
+        if let Some(known) = [Source::hashing(name, text), whole.clone()].into_iter().find(is_known)
+        {
+            return known;
+        }
+        let may_grow = !is_another && name != STDIN;
+        let halves = (1..=text.len().min(LONGEST_HALF_LINE)).rev();
+        let has_grown_from = |&length: &usize| {
+            let source = Source::of_open_line(name, &text[..length]);
+            let first = self.files.get(&source).and_then(|record| record.spans.get(&0));
+            first.is_some_and(|first| {
+                length == text.len()
+                    || first.batch != source.batch(0)
+                    || (may_grow && !self.met.contains(&source))
+            })
+        };
+        let has_namesake = self.files.keys().any(|other| other.label == whole.label);
+        match halves.take_while(|_| has_namesake).find(has_grown_from) {
+            Some(length) => Source::of_open_line(name, &text[..length]),
+            None if *is_open => Source::of_open_line(name, text),
+            None => whole,
+        }
     }
 
     pub fn record(&self, source: &Source) -> Record {
@@ -196,7 +230,9 @@ impl Saved {
         }
         let others = self.files.iter().filter(|&(other, record)| {
             (record.counts() || record.spans.is_empty())
-                && Source::hashing(&other.label, first_row) == *other
+                && [Source::hashing, Source::of_open_line]
+                    .iter()
+                    .any(|named| named(&other.label, first_row) == *other)
         });
         others.map(|(other, record)| (other, record.spans.get(&0))).collect()
     }

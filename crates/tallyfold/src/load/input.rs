@@ -38,6 +38,13 @@ pub struct Input {
     progress: ProgressBar,
 }
 
+/// What stands for a file's first row in its identity.
+pub struct FirstRow {
+    pub text: Vec<u8>,
+    /// Whether it is a last line without its line break.
+    pub is_open: bool,
+}
+
 pub enum Content {
     Text { format: Body, opening: Vec<u8>, rest: Box<dyn Read + Send> },
     Parquet(File),
@@ -63,7 +70,7 @@ impl Input {
     }
 
     /// Something that stands for its first row. Without one, its header must still fit the table.
-    pub fn first_row(&self, table: &TableSpec) -> Result<Option<Vec<u8>>> {
+    pub fn first_row(&self, table: &TableSpec) -> Result<Option<FirstRow>> {
         let mut rows = self.opening_rows()?;
         let first_row = rows.first_row()?;
         if first_row.is_none() {
@@ -74,7 +81,7 @@ impl Input {
                 header.check(table)?;
             }
         }
-        Ok(first_row)
+        first_row.map(|text| Ok(FirstRow { text, is_open: rows.is_at_open_line()? })).transpose()
     }
 
     /// At least the rows of its first batch, which [`Self::rows`] gives again. The last may be cut short.

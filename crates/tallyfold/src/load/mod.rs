@@ -122,14 +122,14 @@ impl Loader {
     ) -> Result<Option<Source>> {
         let Some(first_row) = input.first_row(&self.table.spec)? else { return Ok(None) };
         let name = alias.unwrap_or(&input.name);
-        let source = saved.source(name, &first_row);
+        let source = saved.source(name, &first_row, self.may_share_names);
         ensure!(
             !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
             "a file of this name, but with another first row, was loaded before.\n\
              If this is not that file changed, but has other rows, add --another."
         );
         let namesakes =
-            if alias.is_none() { saved.namesakes(&source, &first_row) } else { Vec::new() };
+            if alias.is_none() { saved.namesakes(&source, &first_row.text) } else { Vec::new() };
         if let Some(Source { label, .. }) = self.first_alike(input, &namesakes)? {
             bail!(
                 "it begins like a file that was loaded as {label}.\n\

@@ -10,7 +10,7 @@ use tallyfold_model::TableSpec;
 
 const UNPACKED_BYTES: usize = 256 << 20;
 /// Every beginning of a line may have to be tried, in a time that grows with the square of this.
-const LONGEST_HALF_LINE: usize = 64 << 10;
+pub const LONGEST_HALF_LINE: usize = 64 << 10;
 
 /// A file, read a row at a time.
 pub trait Rows: Send {

@@ -205,7 +205,9 @@ async fn a_batch_that_had_expired_is_refused_after_a_restore_too() {
 async fn a_batch_that_has_expired_since_the_backup_stays_out() {
     let cluster = Cluster::start(1);
     let folder = TempDir::new().unwrap();
-    cluster.ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')").await;
+    cluster
+        .ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')")
+        .await;
     cluster.put(0, 0, "ts\n9999-01-01\n").await.unwrap();
     // A slow machine may take so long that the batch is too old, and then sends a newer one.
     let batch = loop {

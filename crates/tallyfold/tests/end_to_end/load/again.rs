@@ -73,7 +73,7 @@ async fn nothing_of_a_gzipped_file_is_saved_before_its_checksum_is_read() {
 async fn half_a_line_is_replaced_once_it_has_grown() {
     let cluster = Cluster::start(1);
     let whole = "n,amount\n1,1000\n2,2500\r\n3,4000\n";
-    for length in [19, 20, 20, 22, 24, 28, whole.len(), whole.len()] {
+    for length in [12, 12, 13, 15, 16, 19, 20, 20, 22, 24, 28, whole.len(), whole.len()] {
         load(&cluster, "a.csv", &whole.as_bytes()[..length], &[]).unwrap();
     }
     let rows = cluster.rows("SELECT * FROM t ORDER BY n").await;
@@ -81,6 +81,9 @@ async fn half_a_line_is_replaced_once_it_has_grown() {
     for other in [whole.replace("2500", "25"), whole.replace("2500", "2599")] {
         says(load(&cluster, "a.csv", other.as_bytes(), &[]).unwrap_err(), "has changed");
     }
+    // A first row that was whole has not grown, but belongs to another file.
+    load(&cluster, "b.csv", b"n\n7\n", &[]).unwrap();
+    says(load(&cluster, "b.csv", b"n\n77\n", &[]).unwrap_err(), "--another");
 }
 
 #[tokio::test]
