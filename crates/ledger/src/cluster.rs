@@ -26,7 +26,11 @@ use tokio::{
     time::sleep,
 };
 
-use crate::Config;
+use crate::{
+    Config, Outdated,
+    rules::Landmark,
+    witness::{Witness, given_up},
+};
 
 const FOLDER: &str = "ledger";
 /// What a node remembers of its cluster apart from the ledger itself.
@@ -135,16 +139,18 @@ impl Request for Hello {
     const METHOD: Method = Method { id: 1, purpose: Purpose::Upkeep, cancellable: false };
 }
 
-/// Asks a replica to make the sender a member, if it is not one.
+/// Asks a replica to make the sender a member, if it is not one, and shows what the sender has seen.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Join(pub Member);
+pub(crate) struct Join(pub Member, pub Landmark);
 message!(Join => (), 7, Upkeep, cancellable: true);
 
 pub(crate) struct Cluster {
     pub host: Host,
     pub net: Net,
     pub me: Member,
-    seeds: Vec<String>,
+    /// Without this node's own address.
+    pub seeds: Vec<String>,
+    pub witness: Witness,
     has_rows: bool,
     /// Whether the cluster has called this node a member since it started.
     has_joined: AtomicBool,
@@ -156,7 +162,8 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub async fn open(config: &Config, host: Host, net: Net) -> Result<Arc<Self>> {
+    /// `part` names what uses it: a node may have both a replica and a worker.
+    pub async fn open(config: &Config, part: &str, host: Host, net: Net) -> Result<Arc<Self>> {
         let disk = host.clone();
         let id = host.io(move || ClusterId::load(&disk)).await?;
         id.inspect(|id| net.belong_to(id.0));
@@ -164,6 +171,7 @@ impl Cluster {
         seeds.retain(|seed| *seed != me.peer);
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
         Ok(Arc::new(Self {
+            witness: Witness::open(&host, part).await,
             host,
             net,
             me,
@@ -267,29 +275,38 @@ impl Cluster {
         self.has_joined.load(Relaxed)
     }
 
-    /// Asks each known replica in turn to make this node a member. Says whether one has.
-    pub async fn join(&self) -> bool {
+    /// Asks each known replica in turn to make this node a member, until one has or has told it that what
+    /// it has seen is [given up](given_up).
+    pub async fn join(&self) -> Result<()> {
         let mut replicas = self.replicas();
         // This node's own replica can help only if there is no other.
         replicas.sort_by_key(|r| {
             (r.id == self.me.id, self.net.is_suspect(r.id), r.site != self.me.site)
         });
         for replica in replicas {
-            if self.join_through(replica.id).await.is_ok() {
-                return true;
+            match self.join_through(replica.id).await {
+                Err(error) if error != given_up(self.me.id) => {}
+                outcome => return outcome,
             }
         }
         self.ask_seeds().await;
-        false
+        Err(Error::unavailable("no replica has answered"))
     }
 
     pub async fn join_through(&self, replica: NodeId) -> Result<()> {
-        let joined = self.call(replica, Join(self.me.clone()), JOIN_TIMEOUT).await;
+        let joined =
+            self.call(replica, Join(self.me.clone(), self.witness.seen()), JOIN_TIMEOUT).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }
         self.has_joined.fetch_or(joined.is_ok(), Relaxed);
         joined
+    }
+
+    /// Stops this node, since it has seen entries whose loss has been accepted.
+    pub fn stop_as(&self, outdated: Outdated) {
+        let _ = self.witness.outdated.set(outdated);
+        self.refuse(given_up(self.me.id));
     }
 
     pub fn refuse(&self, error: Error) {
@@ -349,6 +366,18 @@ impl Cluster {
         let id =
             self.id.get().ok_or_else(|| Error::unavailable("this node is in no cluster yet"))?;
         let call = self.net.call(to, &Stamped(*id, message), timeout);
+        call.await
+    }
+
+    /// The same for whichever node listens at an address.
+    pub async fn call_address<M: Message>(
+        &self,
+        address: &str,
+        message: M,
+        timeout: Duration,
+    ) -> Result<M::Reply> {
+        let id = *self.id.wait().await;
+        let call = self.net.call_address(address, &Stamped(id, message), timeout);
         call.await
     }
 }

@@ -29,7 +29,7 @@ use crate::{
     Cursor, Fences,
     cluster::message,
     node::Node,
-    rules::Amendment,
+    rules::{Amendment, Finding, Landmark},
     sealing::Epochs,
     storage::{View, encode},
 };
@@ -54,6 +54,8 @@ const LINGER: Linger =
 pub(crate) struct Follow {
     /// The snapshot of the last page, or none since the worker started.
     pub seen: Option<Snapshot>,
+    /// The newest that the worker has seen, in any life.
+    pub landmark: Landmark,
     pub cursor: Cursor,
     /// How far the worker knows the epochs of each shard.
     pub listed: BTreeMap<Shard, Snapshot>,
@@ -78,6 +80,7 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     pub through: Snapshot,
+    pub landmark: Landmark,
     pub catalog: Option<Arc<Catalog>>,
     pub layout: Option<Amendment>,
     pub fences: Option<Arc<Fences>>,
@@ -172,11 +175,16 @@ pub(crate) fn serve(node: &Arc<Node>) {
         };
         let needed = follow.cursor.values().copied().fold(seen, Snapshot::max);
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
+        if node.state(|state| state.eras.find(follow.landmark)) != Finding::Held {
+            node.hear_witness(worker, follow.landmark).await?;
+        }
 
         let bell = node.bells.hang(worker);
         loop {
+            node.check_memory()?;
             let view = node.view()?;
-            if view.head.snapshot() < needed || !node.life()?.is_in_touch() {
+            let has_seen_more = view.head.state.eras.find(follow.landmark) != Finding::Held;
+            if view.head.snapshot() < needed || has_seen_more || !node.life()?.is_in_touch() {
                 return Err(Error::unavailable("this replica of the ledger is behind"));
             }
             if has_news(&view, worker, &follow) || Instant::now() >= deadline {
@@ -233,6 +241,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let removals = state.removals.iter().filter(|(_, removals)| is_new(removals.version));
     Ok(Page {
         through,
+        landmark: state.eras.newest(),
         removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
         catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
         layout: is_new(state.layout.version)

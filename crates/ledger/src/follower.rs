@@ -22,10 +22,11 @@ use tokio::{
 };
 
 use crate::{
-    Config, Fences,
+    Config, Fences, Outdated,
     cluster::{Cluster, Hello},
     feed::{Follow, HOLD, Page, held},
     sealing::Archive,
+    witness::{AskWorker, given_up},
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -113,7 +114,8 @@ struct Known {
 impl Follower {
     /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
-        let cluster = Cluster::open(&config, host, net).await?;
+        let cluster = Cluster::open(&config, "worker", host, net).await?;
+        cluster.serve(&cluster, |cluster, _, AskWorker| async move { Ok(cluster.witness.seen()) });
         if !config.me.roles.keeps_ledger() {
             cluster.serve_hello();
         }
@@ -176,6 +178,11 @@ impl Follower {
         self.0.cluster.refusal.wait().await.clone()
     }
 
+    /// See [`crate::Ledger::outdated`].
+    pub fn outdated(&self) -> Option<Outdated> {
+        self.0.cluster.witness.outdated.get().copied()
+    }
+
     /// Says that someone is waiting for a snapshot. It is hurried, and if it still does not come soon,
     /// another replica is asked.
     pub fn expect(&self, snapshot: Snapshot) {
@@ -205,6 +212,9 @@ impl Follower {
                         return Ok(update);
                     }
                     Ok(None) => silent = Some(source),
+                    Err(error) if error == given_up(cluster.me.id) => {
+                        cluster.stop_as(Outdated::Rows)
+                    }
                     Err(error) => tracing::debug!(%source, %error, "a poll of the ledger failed"),
                 }
                 hold = false;
@@ -258,7 +268,8 @@ impl Follower {
         let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
         let may_linger = hold && is_level && self.can_wait(source, seen);
         let listed = self.0.archive.listed();
-        let follow = Follow { seen, cursor: cursor.clone(), listed, hold, may_linger };
+        let landmark = cluster.witness.seen();
+        let follow = Follow { seen, landmark, cursor: cursor.clone(), listed, hold, may_linger };
         let mut was_hurried = false;
         let limit = REPLY_TIMEOUT + if hold { HOLD } else { Duration::ZERO };
         let overdue = async {
@@ -289,7 +300,8 @@ impl Follower {
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {
-        let Page { through, catalog, layout, fences, mut news, epochs, removals } = page;
+        let Page { through, landmark, catalog, layout, fences, mut news, epochs, removals } = page;
+        self.0.cluster.witness.see(landmark);
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {

@@ -1,6 +1,10 @@
 //! A replica as the rest of the node uses it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
@@ -15,15 +19,16 @@ use tokio::time::sleep;
 
 use crate::{
     Advance, Clause, Commit, Config, Fences, Inventory, LedgerHead, Lost, Offsets, Outcome,
-    ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
+    Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Join},
     consensus, feed,
     node::Node,
     retention,
-    rules::{Change, Command, Done, State, Stream, are_settled, founding_layout, unexpected},
+    rules::{Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, unexpected},
     sealing,
     ticks::{self, Lane, Ticks},
     time,
+    witness::given_up,
 };
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,7 +49,7 @@ pub struct Ledger(Arc<Node>);
 impl Ledger {
     /// Returns at once. The replica finds its cluster, joins it and catches up by itself.
     pub async fn start(config: Config, host: Host, net: Net, storage: Storage) -> Result<Self> {
-        let cluster = Cluster::open(&config, host.clone(), net).await?;
+        let cluster = Cluster::open(&config, "replica", host.clone(), net).await?;
         let (ticks, queue) = Ticks::new(config.tick);
         let node = Arc::new(Node::new(config, storage, cluster, ticks));
         node.cluster.serve_hello();
@@ -54,7 +59,10 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join(member)| async move { Self(node).admit(member).await });
+        node.serve(|node, _, Join(member, seen)| async move {
+            node.hear_witness(member.id, seen).await?;
+            Self(node).admit(member).await
+        });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
         host.spawn(stay_a_member(node.clone()));
@@ -91,6 +99,7 @@ impl Ledger {
         let replicas = founders.into_iter().filter(|founder| founder.roles.keeps_ledger());
         let card = Card { id: ClusterId(host.random() as u32), replicas: replicas.collect() };
         consensus::found(&self.0, card.id, layout).await?;
+        self.0.has_just_founded.store(true, Relaxed);
         cluster.adopt(&card).await?;
         // The cluster now exists. A replica that misses this hears of it from its seeds.
         let offer = Hello(Some(card.clone()));
@@ -114,11 +123,23 @@ impl Ledger {
         self.0
             .life()
             .is_ok_and(|life| life.is_sound() && life.is_in_touch() && life.has_sound_disk())
+            && self.0.check_memory().is_ok()
     }
 
     /// Returns only if this node can never take part, with the reason.
     pub async fn refused(&self) -> Error {
         self.0.cluster.refusal.wait().await.clone()
+    }
+
+    /// What must be set aside before the next start, if that is why this node was [refused](Self::refused).
+    pub fn outdated(&self) -> Option<Outdated> {
+        self.0.cluster.witness.outdated.get().copied()
+    }
+
+    /// Has a ledger go on that has stopped because it has forgotten entries. They are then lost for good,
+    /// and each node that saw any of them is [refused](Self::refused) until its data has been set aside.
+    pub async fn accept_loss(&self) -> Result<()> {
+        self.0.accept_loss().await
     }
 
     /// A snapshot that holds all that was acknowledged anywhere before this call. This replica has
@@ -552,8 +573,8 @@ impl Ledger {
         self.change(Change::Release { partition, epoch, node }).await
     }
 
+    /// This replica must be up to date.
     async fn admit(&self, member: Member) -> Result<()> {
-        self.newest().await?;
         if self.0.state(|state| state.has_member(&member))? {
             return Ok(());
         }
@@ -605,7 +626,15 @@ async fn stay_a_member(node: Arc<Node>) {
     let mut joined = false;
     while !node.cluster.refusal.initialized() {
         if !joined || node.life().is_ok_and(|life| !life.is_in_touch()) {
-            joined = node.cluster.join().await;
+            let outcome = node.cluster.join().await;
+            joined = outcome.is_ok();
+            if outcome == Err(given_up(node.config.me.id)) {
+                let seen = node.cluster.witness.seen();
+                node.cluster.stop_as(match node.state(|state| state.eras.find(seen)) {
+                    Finding::Held => Outdated::RowsAndLedger,
+                    Finding::Lacking | Finding::GivenUp => Outdated::Rows,
+                });
+            }
         }
         sleep(REJOIN_EVERY).await;
     }

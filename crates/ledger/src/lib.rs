@@ -8,7 +8,8 @@
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
 //! at the pace of a `metronome`; `feed` answers the followers; `sealing` moves old records to the workers;
-//! `retention` has old batches expire; and `removals` retracts and replaces them.
+//! `retention` has old batches expire; `removals` retracts and replaces them; and every node is a `witness`
+//! of what the ledger has said.
 //!
 //! This crate must not know about rows.
 
@@ -28,6 +29,7 @@ mod sealing;
 mod storage;
 mod ticks;
 mod time;
+mod witness;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
@@ -39,3 +41,4 @@ pub use rules::{
     Outcome, ShardStatus, Staged, Step, Transaction, has_room_for, too_old,
 };
 pub use sealing::{Inventory, Lost};
+pub use witness::Outdated;

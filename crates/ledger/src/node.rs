@@ -1,18 +1,21 @@
 //! What the parts of one replica share, across its lives.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
-    Config, LedgerHead, Storage,
+    Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
     consensus::{Life, Rivals},
     feed::Bells,
-    rules::State,
+    rules::{Finding, State},
     storage::{Salvage, View},
     ticks::Ticks,
 };
@@ -32,6 +35,10 @@ pub(crate) struct Node {
     current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
     /// The newest state that any life has reached, so that the catalog and layout never go back.
     furthest: Mutex<(Snapshot, State)>,
+    /// Whether this process has founded the cluster and has yet to lead it, so that nobody knows more.
+    pub has_just_founded: AtomicBool,
+    /// Why this replica follows no leader.
+    dissent: SetOnce<Error>,
     /// Why the running life must end.
     interruption: watch::Sender<Option<Error>>,
     /// What is left of a log with holes, while that keeps a life from beginning.
@@ -65,6 +72,8 @@ impl Node {
             furthest: Mutex::default(),
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
+            has_just_founded: AtomicBool::new(false),
+            dissent: SetOnce::new(),
         }
     }
 
@@ -132,6 +141,12 @@ impl Node {
     /// have `grown`, or everyone if that is not known.
     pub fn publish(&self, view: Arc<View>, grown: Option<BTreeSet<PartitionId>>) {
         let (snapshot, state) = (view.head.snapshot(), &view.head.state);
+        let witness = &self.cluster.witness;
+        match state.eras.find(witness.seen()) {
+            Finding::Held => witness.see(state.eras.newest()),
+            Finding::Lacking => {}
+            Finding::GivenUp => self.cluster.stop_as(Outdated::Rows),
+        }
         // Taken first, so that whoever has read the view then finds a catalog that is no older.
         let mut furthest = self.furthest.lock();
         let before = match &mut *self.current.lock() {
@@ -158,6 +173,25 @@ impl Node {
             None => self.bells.ring_all(),
         }
         self.applied.send_replace(snapshot);
+    }
+
+    /// Notes that a leader lacks entries which this replica has applied. Its log may be the last true
+    /// one, so it stays as it is.
+    pub fn dissent_from(&self, leader: NodeId) -> Error {
+        let error = Error::unavailable(format!(
+            "the ledger under {leader} has forgotten entries that {} has, or else that node's folder `ledger` is of a history that has ended",
+            self.config.me.id
+        ));
+        if self.dissent.set(error.clone()).is_ok() {
+            tracing::error!(%error, "this replica follows the ledger no further");
+        }
+        error
+    }
+
+    /// Fails if this replica knows that the ledger must not answer.
+    pub fn check_memory(&self) -> Result<()> {
+        self.dissent.get().cloned().map_or(Ok(()), Err)?;
+        self.state(|state| state.eras.check())
     }
 
     pub async fn reached(&self, snapshot: Snapshot) {

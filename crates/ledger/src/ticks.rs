@@ -30,7 +30,7 @@ use tokio::{
 
 use crate::{
     cluster::message,
-    consensus::{Answers, Commands, unavailable},
+    consensus::{Answers, Commands, Life, unavailable},
     metronome::Metronome,
     node::Node,
     rules::Command,
@@ -206,6 +206,11 @@ impl Node {
             if let Some(refusal) = self.cluster.refusal.get() {
                 return Err(unavailable(refusal));
             }
+            if let Err(stopped) = self.check_memory() {
+                // Many callers try again at once.
+                sleep(RETRY_PAUSE).await;
+                return Err(stopped);
+            }
             let tried = *self.leader.borrow();
             match self.ticks.once(lane, commands.clone()).await {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
@@ -340,14 +345,18 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
     let is_remote = leader != node.config.me.id;
     let attempt = || async {
         if is_remote {
-            hand_in(node, leader, lane, commands.to_vec()).await
-        } else if commands.is_empty() {
+            return hand_in(node, leader, lane, commands.to_vec()).await;
+        }
+        life.inquired().await;
+        node.check_memory()?;
+        if commands.is_empty() {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            node.check_memory()?;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
             life.get_in_touch().await;
-            let preamble = preamble(node);
+            let preamble = preamble(node, &life);
             let entry = Commands::of(&[&preamble, commands].concat());
             let mut written = life.raft.client_write(entry).await.map_err(unavailable)?;
             Ok((Snapshot(written.log_id.index), written.data.split_off(preamble.len())))
@@ -382,8 +391,11 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
 }
 
 /// What the leader puts before the commands of an entry, until it has seen that take effect.
-fn preamble(node: &Node) -> Vec<Command> {
-    Vec::from_iter(node.state(|state| !state.is_upgraded).then_some(Command::Upgrade))
+fn preamble(node: &Node, life: &Life) -> Vec<Command> {
+    node.state(|state| {
+        let era = (!state.eras.is_in(life.era)).then_some(Command::Era(life.era));
+        era.into_iter().chain((!state.is_upgraded).then_some(Command::Upgrade)).collect()
+    })
 }
 
 async fn hand_in(node: &Node, leader: NodeId, lane: Lane, commands: Vec<Command>) -> Result<Reply> {

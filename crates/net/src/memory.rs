@@ -113,6 +113,11 @@ impl MemoryNetwork {
     /// `host` unplugs it, as a crash would.
     pub fn attach(&self, me: &Member, host: Host) -> Net {
         self.detach(me.id);
+        self.take_address(me, host)
+    }
+
+    /// The same, but an earlier life goes on and can still call the others.
+    pub fn take_address(&self, me: &Member, host: Host) -> Net {
         let life = Life { endpoint: Endpoint::new(me, host), detached: CancellationToken::new() };
         self.0.lock().listeners.insert(me.peer.as_str().into(), life.clone());
         Net::new(life.endpoint.clone(), Arc::new(Plug { network: self.clone(), life }))

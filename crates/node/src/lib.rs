@@ -27,7 +27,7 @@ use tallyfold_host::Host;
 use tallyfold_ingest::{
     DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
 };
-use tallyfold_ledger::{Follower, Ledger, Storage};
+use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
@@ -58,6 +58,8 @@ pub struct Config {
     pub query: QueryConfig,
     /// It has the sandboxes in which statements are planned and finished.
     pub planner: Planner,
+    /// The folders that this node has [set aside](Node::outdated), each as a disk of its own.
+    pub set_aside: Vec<Host>,
 }
 
 impl Config {
@@ -65,7 +67,7 @@ impl Config {
     pub fn new(me: Member, seeds: Vec<String>, storage: Storage) -> Self {
         let ledger = tallyfold_ledger::Config::new(me, seeds);
         let (store, ingest, query, planner) = Default::default();
-        Self { ledger, storage, store, ingest, query, planner }
+        Self { ledger, storage, store, ingest, query, planner, set_aside: Vec::new() }
     }
 }
 
@@ -84,7 +86,8 @@ pub struct Node {
 impl Node {
     /// Opens the disk and starts every role, without waiting for any other node.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
-        let Config { ledger: mut ledger_config, storage, store, ingest, query, planner } = config;
+        let Config { ledger: mut ledger_config, storage, store, ingest, query, planner, set_aside } =
+            config;
         let disk = host.clone();
         ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
@@ -155,6 +158,10 @@ impl Node {
             node.ledger = Some(ledger);
         }
         if let Some(bases) = bases {
+            let mut former_stores = Vec::new();
+            for disk in set_aside {
+                former_stores.push(Store::open(disk, store.clone()).await?);
+            }
             let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
             PartWorker::start(
@@ -172,7 +179,8 @@ impl Node {
                 follower.clone(),
                 bases.clone(),
                 compiler,
-            );
+            )
+            .take_back_from(former_stores);
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());
                 node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));
@@ -248,10 +256,21 @@ impl Node {
     /// Returns only if the node cannot go on, and says why.
     pub async fn refused(&self) -> Error {
         match (&self.ledger, &self.worker) {
-            (Some(ledger), _) => ledger.refused().await,
-            (_, Some((_, follower))) => follower.refused().await,
+            (Some(ledger), Some((_, follower))) => tokio::select! {
+                biased;
+                why = ledger.refused() => why,
+                why = follower.refused() => why,
+            },
+            (Some(ledger), None) => ledger.refused().await,
+            (None, Some((_, follower))) => follower.refused().await,
             (None, None) => Error::new(Code::BadRequest, "a node needs at least one role"),
         }
+    }
+
+    /// What must be set aside before the next start, if that is why this node was [refused](Self::refused).
+    pub fn outdated(&self) -> Option<Outdated> {
+        let of_worker = || self.worker.as_ref()?.1.outdated();
+        self.ledger.as_ref().and_then(Ledger::outdated).or_else(of_worker)
     }
 
     fn lacks(&self, role: &str) -> Error {

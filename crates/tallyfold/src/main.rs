@@ -15,6 +15,7 @@ mod memory;
 mod sandbox;
 mod security;
 mod serve;
+mod set_aside;
 mod settings;
 mod shell;
 

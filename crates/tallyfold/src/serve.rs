@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     http, sandbox,
     security::{Guard, certs},
+    set_aside,
     settings::{Args, Role, Settings},
 };
 
@@ -73,6 +74,9 @@ async fn serve(settings: &Settings) -> Result<()> {
 
     let sandboxes = sandbox::pool(settings)?;
     let mut config = config(settings, me.clone(), sandboxes.clone());
+    for folder in set_aside::carry_out(&host, folder).context("setting data aside")? {
+        config.set_aside.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
+    }
     config.ingest.url = settings.url(clients.local_addr()?);
     let node = Node::start(config, host.clone(), net.clone()).await?;
     if let Ok(front) = node.front() {
@@ -102,7 +106,10 @@ async fn serve(settings: &Settings) -> Result<()> {
     tokio::select! {
         () = told_to_stop => tracing::info!("told to stop"),
         () = untethered(settings.tether.clone()) => return Ok(()),
-        why = node.refused() => return Err(anyhow!(why).context("this node cannot go on")),
+        why = node.refused() => {
+            node.outdated().map(|outdated| set_aside::leave_note(&host, outdated)).transpose()?;
+            return Err(anyhow!(why).context("this node cannot go on"));
+        }
         () = host.stopped() => bail!("a task has panicked, so the node stops"),
     }
     if let Ok(ledger) = node.ledger() {

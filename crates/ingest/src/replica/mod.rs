@@ -52,6 +52,8 @@ pub struct Replica {
     host: Host,
     net: Net,
     store: Store,
+    /// See [`Self::take_back_from`].
+    former_stores: Mutex<Vec<Store>>,
     follower: Follower,
     view: watch::Sender<View>,
     budget: ByteBudget,
@@ -99,11 +101,12 @@ impl Replica {
         follower: Follower,
         bases: DeltaBases,
         compiler: PredicateCompiler,
-    ) {
+    ) -> Arc<Self> {
         let replica = Arc::new(Self {
             host: host.clone(),
             net,
             store,
+            former_stores: Mutex::default(),
             follower,
             view: watch::Sender::default(),
             budget: ByteBudget::new(config.budget_bytes),
@@ -129,8 +132,14 @@ impl Replica {
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
-            host.spawn(replica.keep_scrubbing(config.scrub_bytes_per_second));
+            host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
+        replica
+    }
+
+    /// Has repair look first in stores that this node set aside when a loss of the ledger was accepted.
+    pub fn take_back_from(&self, former_stores: Vec<Store>) {
+        *self.former_stores.lock() = former_stores;
     }
 
     async fn put(&self, shard: Shard, attempt: Attempt, digest: Digest, copy: Bytes) -> Result<()> {

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
 use tallyfold_model::{Attempt, Code, Error, NodeId, Result, Shard, Snapshot, Table};
-use tallyfold_store::{Erasure, Wanted};
+use tallyfold_store::{Erasure, Store, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
@@ -87,6 +87,10 @@ pub(super) struct Sweep<'a> {
 impl Sweep<'_> {
     /// Fails if some batch through that snapshot is still lacking afterwards.
     async fn run(&self, through: Snapshot) -> Result<()> {
+        let former_stores = self.replica.former_stores.lock().clone();
+        for former in &former_stores {
+            self.take_back(former, through).await?;
+        }
         let mut failure = Error::unavailable("no holder has it");
         for holder in self.peers() {
             if self.next_page(None, through).is_empty() {
@@ -118,6 +122,22 @@ impl Sweep<'_> {
                 return page;
             }
         }
+    }
+
+    /// Looks once for each lacking batch in a store that was set aside.
+    async fn take_back(&self, former: &Store, through: Snapshot) -> Result<()> {
+        let mut after = None;
+        while let wanted @ [_, ..] = &self.next_page(after, through)[..] {
+            let erasure = self.replica.store.erasure(self.shard);
+            let read = former.read(self.shard, wanted.to_vec(), Fetch::PAGE_BYTES).await;
+            after = wanted[..read.len().max(1)].last().copied();
+            let suits =
+                |batch: &&Wanted| former.suits(self.shard, erasure.for_batch(batch.snapshot));
+            let copies = wanted.iter().zip(read).filter(|(batch, _)| suits(batch));
+            let copies = Vec::from_iter(copies.filter_map(|(batch, copy)| Some((*batch, copy?))));
+            self.prove_and_put(self.replica.net.me(), copies, erasure).await?;
+        }
+        Ok(())
     }
 
     /// Asks a holder once for each lacking batch.

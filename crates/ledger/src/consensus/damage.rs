@@ -11,7 +11,7 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Life, LogId, returning::may_forget, standing};
 use crate::{
@@ -21,6 +21,9 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Requests wait this long for other replicas that may be starting too, and are then told of the damage.
+const PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(200);
 const SCRUB_REST: Duration = Duration::from_secs(20);
 /// A large index is checked less often, so that this much is read on average.
 const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -58,10 +61,10 @@ pub(super) async fn read_disk(
     if salvage.missing().is_some() {
         *node.damaged_log.lock() = Some(Arc::new(salvage.clone()));
         view.iter().for_each(|view| node.cluster.learn(&view.head.state.layout));
-        node.cluster.ask_seeds().await;
-        tracing::debug!("part of the ledger on disk is damaged");
     }
+    let deadline = Instant::now() + PATIENCE;
     while let Some(missing) = salvage.missing() {
+        node.cluster.ask_seeds().await;
         if let Some(run) = recall(node, missing).await {
             tracing::warn!(%missing, "damaged entries of the ledger's log have been fetched again");
             salvage = salvage.filled(run);
@@ -72,6 +75,8 @@ pub(super) async fn read_disk(
         ) {
             tracing::warn!("part of the ledger on disk is damaged, and will be fetched again");
             break;
+        } else if Instant::now() < deadline {
+            sleep(PAUSE).await;
         } else {
             let message = format!("{folder} is damaged, and no other replica has what it lacks");
             return Err(Error::corrupt(message));

@@ -18,7 +18,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
 use tokio::{
-    sync::oneshot,
+    sync::{oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -26,10 +26,12 @@ use super::{
     Ballot, Commands, LogEntry, LogId, Raft,
     damage::{read_disk, scrub},
     failover::{FailureDetector, watch_over_leaders},
+    incarnation::Incarnations,
+    inquiry::inquire_when_elected,
     machine::Machine,
     peers::Peers,
     runtime::OnHost,
-    standing::{Standing, come_back},
+    standing::{Standing, come_back, give_way_to_twin},
     transfer::Transfers,
     unavailable, voters,
 };
@@ -37,7 +39,7 @@ use crate::{
     Config,
     cluster::ClusterId,
     node::Node,
-    rules::{Command, Health, choose_voters},
+    rules::{Command, Era, Health, choose_voters},
     storage::{Log, Replica, Salvage},
 };
 
@@ -53,8 +55,15 @@ pub(crate) struct Life {
     pub(super) transfers: Transfers,
     pub(super) detector: FailureDetector,
     pub(super) lease: Duration,
+    /// What it puts before its commands, if it comes to lead.
+    pub era: Era,
+    /// The last ballot under which it has led and made its inquiry.
+    pub(super) inquired_under: watch::Sender<Option<Ballot>>,
+    pub(super) incarnations: Incarnations,
     /// Whether its files have damage that it could not mend.
     pub(super) is_rotten: AtomicBool,
+    /// Whether it has said that it waits for its seeds.
+    pub(super) has_missed_seeds: AtomicBool,
 }
 
 impl Life {
@@ -141,7 +150,7 @@ pub(crate) async fn live(node: Arc<Node>) {
             Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
         let life = one_life(&node, &folder, replica.clone());
         let Err(error) = OnHost::scope(node.host.clone(), life).await;
-        if error.code == Code::Unsupported {
+        if matches!(error.code, Code::Unsupported | Code::AlreadyExists) {
             return node.cluster.refuse(error);
         }
         node.fail(error);
@@ -164,6 +173,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     };
     let (view, segments, salvage) = node.suspect_index(node.host.io(start_afresh).await)?;
 
+    let incarnations = Incarnations::load(&node.host, folder, node.config.me.id).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
@@ -184,19 +194,25 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         detector: FailureDetector::default(),
         lease: node.config.heartbeat * LEASE_BEATS,
         is_rotten: AtomicBool::new(false),
+        has_missed_seeds: AtomicBool::new(false),
+        era: Era::drawn(node.host.random()),
+        inquired_under: watch::Sender::default(),
+        incarnations,
     });
     let living = node.begin(life.clone(), view);
     life.raft.run();
 
     let take_part = async {
         come_back(node, &life).await?;
-        tokio::join!(biased; voters::tend(node, &life), watch_over_leaders(node, &life));
+        tokio::join!(biased; inquire_when_elected(node, &life), voters::tend(node, &life), watch_over_leaders(node, &life));
         Ok(())
     };
     let ended = tokio::select! {
         biased;
         ended = written => ended.unwrap_or(Ok(())),
         error = node.interrupted() => Err(error),
+        error = give_way_to_twin(node, &life) => Err(error),
+        never = life.incarnations.keep_saved() => never,
         ended = scrub(node, &life) => ended,
         ended = watch_leader(node, &life) => ended,
         ended = take_part => ended,

@@ -3,10 +3,13 @@
 //! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
 //! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
-//! leader that is lost; `damage` finds and mends rot.
+//! leader that is lost; `damage` finds and mends rot; `incarnation` tells a replica from its twin; and
+//! `inquiry` has a new leader ask whether the ledger has forgotten anything.
 
 mod damage;
 mod failover;
+mod incarnation;
+mod inquiry;
 mod life;
 mod machine;
 mod peers;
@@ -73,6 +76,7 @@ impl fmt::Display for Commands {
 pub(crate) fn serve(node: &Arc<Node>) {
     damage::serve(node);
     failover::serve(node);
+    inquiry::serve(node);
     peers::serve(node);
     standing::serve(node);
     succession::serve(node);

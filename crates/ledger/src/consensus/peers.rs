@@ -26,7 +26,9 @@ use tokio::{
 };
 
 use super::{
-    Ballot, LogId, Types, Vote, is_quorum,
+    Ballot, LogId, Types, Vote,
+    incarnation::{Ends, Known},
+    is_quorum,
     machine::{Parcel, RaftSnapshot},
     succession::{Abdicate, CALL_TIMEOUT},
     transfer, unavailable,
@@ -50,6 +52,7 @@ const SLOWEST_BYTES_PER_MS: usize = 128;
 struct Append {
     /// Whether its only news is how far the log is committed.
     is_notice: bool,
+    ends: Ends,
     request: AppendEntriesRequest<Types>,
 }
 message!(Append => Appended, 2, Ledger, {
@@ -69,12 +72,13 @@ enum Appended {
 struct AskVote {
     /// Asks only whether the vote would be granted, so that a loser does not unseat a leader.
     trial: bool,
+    ends: Ends,
     request: VoteRequest<Types>,
 }
-message!(AskVote => VoteResponse<Types>, 3, Ledger);
+message!(AskVote => (Result<VoteResponse<Types>>, Known), 3, Ledger);
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Append { request, .. }| async move {
+    node.serve(|node, leader, Append { ends, request, .. }| async move {
         let life = node.life()?;
         // Even a suspect may refuse. Otherwise one that took a ballot which no other did would wait
         // for ever for the rest to take it too, and they would never leave their leader.
@@ -82,11 +86,24 @@ pub(super) fn serve(node: &Arc<Node>) {
             return Ok(Appended::Outvoted(vote));
         }
         life.may_follow()?;
+        life.incarnations.check(leader, ends)?;
+        // Each entry of a leader that has all that was committed lies on the same side of the last applied
+        // one by its id as by its place.
+        if let Some(applied) = node.view()?.head.applied {
+            let mut ids =
+                request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id));
+            if ids.any(|id| id.cmp(&applied) != id.index.cmp(&applied.index)) {
+                return Err(node.dissent_from(leader));
+            }
+        }
         life.detector.hear();
         if request.prev_log_id > life.log.last() {
             let _ = timeout(OVERTAKEN_WAIT, life.log.synced(request.prev_log_id)).await;
         }
-        Ok(match life.raft.append_entries(request).await.map_err(unavailable)? {
+        let appended = life.raft.append_entries(request).await.map_err(unavailable)?;
+        // The leader's successor may have polled this replica meanwhile.
+        life.incarnations.check(leader, ends)?;
+        Ok(match appended {
             Ok(_) => Appended::All,
             Err(AppendError::HigherVote(vote)) => Appended::Outvoted(vote),
             Err(AppendError::Conflict { log_id, hint }) => {
@@ -94,14 +111,21 @@ pub(super) fn serve(node: &Arc<Node>) {
             }
         })
     });
-    node.serve(|node, _, AskVote { trial, request }| async move {
+    node.serve(|node, candidate, AskVote { trial, ends, request }| async move {
         let life = node.life()?;
-        life.may_vote_for(request.last_log_id)?;
-        let response =
-            if trial { life.raft.pre_vote(request).await } else { life.raft.vote(request).await };
-        let mut response = response.map_err(unavailable)?;
-        response.vote_granted &= !(trial && life.log.has_just_voted());
-        Ok(response)
+        let response = async {
+            life.incarnations.check(candidate, ends)?;
+            life.may_vote_for(request.last_log_id)?;
+            let response = if trial {
+                life.raft.pre_vote(request).await
+            } else {
+                life.raft.vote(request).await
+            };
+            let mut response = response.map_err(unavailable)?;
+            response.vote_granted &= !(trial && life.log.has_just_voted());
+            life.incarnations.check(candidate, ends).map(|()| response)
+        };
+        Ok((response.await, life.incarnations.known()))
     });
 }
 
@@ -165,8 +189,12 @@ impl Peer {
         let synced = || async { timeout(limit, log.synced(last)).await.map_err(unavailable) };
         self.insist(limit, synced).await?;
         let sent = Instant::now();
-        let call =
-            || node.cluster.call(self.to, Append { is_notice, request: request.clone() }, limit);
+        let call = || async {
+            let ends = node.life()?.incarnations.ends(self.to);
+            node.cluster
+                .call(self.to, Append { is_notice, ends, request: request.clone() }, limit)
+                .await
+        };
         let reply = self.insist(limit, call).await?;
         if has_entries {
             node.rivals.compare(self.to, start, sent);
@@ -201,7 +229,11 @@ impl Peer {
     }
 
     async fn ask(&self, trial: bool, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
-        self.peers.node.cluster.call(self.to, AskVote { trial, request }, VOTE_TIMEOUT).await
+        let node = &self.peers.node;
+        let ask = AskVote { trial, ends: node.life()?.incarnations.ends(self.to), request };
+        let (response, known) = node.cluster.call(self.to, ask, VOTE_TIMEOUT).await?;
+        node.life()?.incarnations.learn(known);
+        response
     }
 
     async fn ask_twice(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {

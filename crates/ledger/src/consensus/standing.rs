@@ -11,15 +11,19 @@ use std::{
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, Member, NodeId, Result};
+use tallyfold_model::{Code, Error, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     Ballot, Life, LogId, Vote,
+    incarnation::{Incarnation, Known},
     returning::{Report, Verdict, is_alone, judge},
     unavailable,
 };
-use crate::{cluster::message, node::Node};
+use crate::{
+    cluster::{Hello, message},
+    node::Node,
+};
 
 /// Long enough for a raised ballot to be synced.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -75,7 +79,7 @@ impl Life {
         Ok(())
     }
 
-    async fn report(&self) -> Result<(Report, Vec<Member>)> {
+    async fn report(&self) -> Result<Polled> {
         let ballot = self.log.ballot();
         // In one step, so that the voters are those of this very log.
         let read = self.raft.with_raft_state(|state| {
@@ -84,15 +88,29 @@ impl Life {
         let (last, membership) = read.await.map_err(unavailable)?;
         let voters = membership.get_joint_config().clone();
         let replicas = membership.nodes().map(|(_, member)| member.clone());
-        Ok((Report { ballot, last, voters }, replicas.collect()))
+        Ok(Polled {
+            report: Report { ballot, last, voters },
+            replicas: replicas.collect(),
+            incarnation: self.incarnations.own(),
+            known: self.incarnations.known(),
+        })
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Poll {
     raise: Option<Ballot>,
+    claim: Option<Incarnation>,
 }
-message!(Poll => (Report, Vec<Member>), 5, Ledger);
+message!(Poll => Polled, 5, Ledger);
+
+#[derive(Serialize, Deserialize)]
+struct Polled {
+    report: Report,
+    replicas: Vec<Member>,
+    incarnation: Incarnation,
+    known: Known,
+}
 
 /// Asks whether a voter could take part in an election.
 #[derive(Serialize, Deserialize)]
@@ -111,8 +129,10 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, IsSound| async move {
         node.life().map(|life| life.is_sound() && !life.is_rotten.load(Relaxed))
     });
-    node.serve(|node, _, Poll { raise }| async move {
+    node.serve(|node, from, Poll { raise, claim }| async move {
         let life = node.life()?;
+        // The sender's former lives can get nothing acknowledged that the report lacks.
+        life.incarnations.learn(claim.map(|claim| (from, claim)));
         if let Some(ballot) = raise {
             life.raise(ballot).await?;
         }
@@ -123,8 +143,8 @@ pub(super) fn serve(node: &Arc<Node>) {
 /// What the other replicas say of themselves, as far as they answer.
 pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
     let ask = |other| async move {
-        let (report, replicas) =
-            node.cluster.call(other, Poll { raise: None }, POLL_TIMEOUT).await.ok()?;
+        let Polled { report, replicas, .. } =
+            node.cluster.call(other, Poll::default(), POLL_TIMEOUT).await.ok()?;
         node.cluster.hear_of(&replicas);
         Some((other, report))
     };
@@ -138,13 +158,16 @@ pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
 /// Takes a replica from suspect to sound.
 pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     let me = node.config.me.id;
-    if is_alone(me, &[(me, life.report().await?.0)].into()) {
+    if is_alone(me, &[(me, life.report().await?.report)].into()) {
         node.cluster.ask_seeds().await;
     }
     let mut raise = None;
     loop {
         let asked = raise.take();
-        match poll(node, asked).await {
+        if life.incarnations.is_superseded() && life.may_follow().is_err() {
+            life.incarnations.claim_next();
+        }
+        match poll(node, life, asked).await {
             Verdict::Wait => node.cluster.ask_seeds().await,
             Verdict::Raise(ballot) => {
                 raise = Some(ballot);
@@ -152,6 +175,8 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
                     continue;
                 }
             }
+            Verdict::Return { floor, .. }
+                if floor <= life.log.last() && !has_heard_seeds_if_alone(node, life).await? => {}
             Verdict::Return { ballot, floor } => {
                 life.raise(ballot).await?;
                 if life.log.ballot() >= Some(ballot) {
@@ -170,25 +195,99 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     Ok(())
 }
 
-async fn poll(node: &Node, raise: Option<Ballot>) -> Verdict {
+/// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
+/// for each that may be a voter, however long.
+async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
+    let Polled { report: own, replicas, .. } = life.report().await?;
+    let alone = [[node.config.me.id].into()];
+    if own.voters != alone || node.has_just_founded.load(Relaxed) {
+        return Ok(true);
+    }
+    let head = node.view()?.head.clone();
+    let mut ever_known = life.log.replicas_named();
+    ever_known.extend(head.state.layout.members.values().cloned());
+    let may_vote =
+        |member: &Member| member.roles.ledger && replicas.iter().any(|it| it.id == member.id);
+    let has_no_vote = |seed: &String| {
+        let mut there = ever_known.iter().filter(|member| member.peer == *seed).peekable();
+        there.peek().is_some() && !there.any(may_vote)
+    };
+    // Some(true) if the seed knows of nothing later.
+    let ask = async |seed: &String| match node
+        .cluster
+        .call_address(seed, Poll::default(), POLL_TIMEOUT)
+        .await
+    {
+        Ok(Polled { report, .. }) => Some(report.last <= own.last || report.voters == alone),
+        Err(error) if error.code == Code::AlreadyExists => Some(true),
+        Err(_) => {
+            let card = node.cluster.net.call_address(seed, &Hello(None), POLL_TIMEOUT).await;
+            matches!(card, Ok(None)).then_some(true)
+        }
+    };
+    let seeds = Vec::from_iter(node.cluster.seeds.iter().filter(|seed| !has_no_vote(seed)));
+    let answers = join_all(seeds.iter().map(|seed| ask(seed))).await;
+    node.cluster.ask_seeds().await;
+    // The ledger keeps no addresses of those that have left, so each may account for one silent seed.
+    let silent = answers.iter().filter(|answer| answer.is_none()).count();
+    let has_heard = !answers.contains(&Some(false)) && silent <= head.state.former_members();
+    if !has_heard && !life.has_missed_seeds.swap(true, Relaxed) {
+        tracing::warn!(
+            ?seeds,
+            "this node is the only voter by its own disk, and waits for its seeds to confirm that"
+        );
+    }
+    Ok(has_heard)
+}
+
+/// Returns once another life has taken this one's place. That is for good if it has this node's address.
+pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
+    life.incarnations.superseded().await;
+    // A suspect has promised nothing, and simply claims more.
+    while life.may_follow().is_err() {
+        sleep(Duration::from_millis(PAUSE_MS)).await;
+        life.incarnations.superseded().await;
+    }
+    let Member { id, peer, .. } = &node.config.me;
+    match node.cluster.call_address(peer, Poll::default(), POLL_TIMEOUT).await {
+        Ok(there) if there.incarnation != life.incarnations.own() => {
+            Error::new(Code::AlreadyExists, format!("another process runs as {id} at {peer}"))
+        }
+        _ => Error::unavailable(format!("another process has run as {id}")),
+    }
+}
+
+async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
     let me = &node.config.me;
     let mut replicas = node.cluster.other_replicas();
     replicas.push(me.id);
     let ask = |to| async move {
         // A ballot that the others refuse, because they have a leader, is better not taken at all.
         let raise = raise.filter(|_| to != me.id);
-        (to, node.cluster.call(to, Poll { raise }, POLL_TIMEOUT).await)
+        (
+            to,
+            node.cluster
+                .call(to, Poll { raise, claim: Some(life.incarnations.own()) }, POLL_TIMEOUT)
+                .await,
+        )
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
     let mut deadline = Instant::now() + POLL_TIMEOUT;
     while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
-        let Ok((report, replicas)) = answer else { continue };
+        let Ok(Polled { report, replicas, incarnation, known }) = answer else { continue };
         node.cluster.hear_of(&replicas);
         // To whoever knows this id at another address, we are not that node.
         if from != me.id && replicas.iter().any(|known| known.id == me.id && known.peer != me.peer)
         {
+            continue;
+        }
+        life.incarnations.learn(known);
+        if life.incarnations.is_superseded() {
+            return Verdict::Wait;
+        }
+        if incarnation < life.incarnations.newest_of(from) {
             continue;
         }
         reports.insert(from, report);

@@ -11,12 +11,14 @@ use tokio::sync::{Mutex, RwLock};
 
 use super::{
     Vote,
+    incarnation::Ends,
     machine::{Parcel, parcel},
     unavailable,
 };
 use crate::{
     cluster::message,
     node::Node,
+    rules::Finding,
     storage::{Head, Pair, Pairs, View},
 };
 
@@ -46,6 +48,7 @@ struct Incoming {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Page {
+    ends: Ends,
     vote: Vote,
     transfer: u64,
     number: u64,
@@ -60,7 +63,8 @@ pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) ->
     let (life, transfer) = (node.life()?, node.host.random());
     let (Parcel { view, mut records }, mut _under_way) = (parcel, None);
     // The first page is empty, so that little is read for a replica that is down.
-    let mut page = Page { vote, transfer, number: 0, records: Vec::new(), head: None };
+    let ends = life.incarnations.ends(to);
+    let mut page = Page { ends, vote, transfer, number: 0, records: Vec::new(), head: None };
     let mut tries = 1;
     loop {
         match node.cluster.call(to, page.clone(), PAGE_TIMEOUT).await {
@@ -95,12 +99,13 @@ fn next_page(records: &mut Pairs) -> Result<Vec<Pair>> {
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Page { vote, transfer, number, records, head }| async move {
+    node.serve(|node, leader, Page { ends, vote, transfer, number, records, head }| async move {
         let life = node.life()?;
         if let Some(higher) = life.log.outvotes(vote) {
             return Ok(Some(higher));
         }
         life.may_follow()?;
+        life.incarnations.check(leader, ends)?;
         let mut slot = life.transfers.incoming.lock().await;
         if number == 0 && slot.as_ref().is_none_or(|incoming| incoming.transfer != transfer) {
             let (replica, live, abandoned) = (life.replica.clone(), node.view()?, slot.take());
@@ -118,9 +123,16 @@ pub(super) fn serve(node: &Arc<Node>) {
         incoming.pages = incoming.pages.max(number + 1);
 
         let Some(head) = head else { return Ok(None) };
+        let ours = node.view()?.head.clone();
+        if head.applied > ours.applied
+            && head.state.eras.find(ours.state.eras.newest()) != Finding::Held
+        {
+            return Err(node.dissent_from(leader));
+        }
         let mut view = incoming.view.clone();
         (view.head, *slot) = (head, None);
         let installed = life.raft.install_full_snapshot(vote, parcel(Arc::new(view))).await;
+        life.incarnations.check(leader, ends)?;
         Ok(Some(installed.map_err(unavailable)?.vote))
     });
 }

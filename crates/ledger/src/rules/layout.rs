@@ -34,6 +34,11 @@ impl State {
         }
     }
 
+    /// How many nodes have been members, and are none now.
+    pub fn former_members(&self) -> usize {
+        self.stamps.members.keys().filter(|id| !self.layout.members.contains_key(id)).count()
+    }
+
     pub(super) fn found(&mut self, at: Snapshot, layout: Layout) {
         for (id, member) in layout.members {
             self.set_member(at, id, Some(member));

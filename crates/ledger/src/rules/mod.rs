@@ -12,6 +12,7 @@ mod batches;
 mod catalog;
 mod clock;
 mod epochs;
+mod eras;
 mod expiry;
 mod fences;
 mod founding;
@@ -47,6 +48,7 @@ pub(crate) use batches::{Record, Records};
 pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, TableSeals};
+pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark};
 pub use expiry::too_old;
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
@@ -114,6 +116,9 @@ pub(crate) enum Command {
     /// of that format must keep its old effect wherever it comes before this one.
     Upgrade,
     Anchor(Anchor),
+    /// Comes before the first commands of a leader.
+    Era(Era),
+    Appeal(Appeal),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -190,6 +195,7 @@ pub(crate) struct State {
     pub is_upgraded: bool,
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
+    pub eras: Eras,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -246,7 +252,15 @@ impl State {
         command: Command,
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
+        match (&command, self.eras.check()) {
+            (Command::Appeal(_), _) => {}
+            (_, Err(stopped)) => return Ok(Err(stopped)),
+            (Command::Era(era), Ok(())) => self.eras.extend(at, Some(*era)),
+            (_, Ok(())) => self.eras.extend(at, None),
+        }
         match command {
+            Command::Era(_) => {}
+            Command::Appeal(appeal) => self.eras.hear(at, appeal),
             Command::Commit(commit) => return self.commit(at, commit, Snapshot::EMPTY, records),
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);

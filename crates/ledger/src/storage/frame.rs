@@ -108,7 +108,12 @@ fn first_length(bytes: &[u8], salt: Salt) -> Option<usize> {
 
 /// The value in a file of one frame, unless the file is missing or damaged.
 pub(crate) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Option<T>> {
-    first_body(&read(host, path)?, Salt::default())?.map(|(_, body)| value(body)).transpose()
+    first_value(&read(host, path)?)
+}
+
+/// The value in the frame at the very start, if that is whole.
+pub(crate) fn first_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
+    first_body(bytes, Salt::default())?.map(|(_, body)| value(body)).transpose()
 }
 
 /// All of a file, or nothing if it is missing.

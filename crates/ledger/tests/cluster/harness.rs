@@ -8,6 +8,9 @@ use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::{sleep, timeout};
 
+/// The slot of a second process that runs as some node, and has taken its address.
+pub const TWIN: u32 = 255;
+
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -145,6 +148,7 @@ pub struct Cluster {
     pub nodes: BTreeMap<u32, Node>,
     pub acknowledged: BTreeMap<u64, Snapshot>,
     seed: u64,
+    founders: u32,
 }
 
 impl Cluster {
@@ -154,8 +158,13 @@ impl Cluster {
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let network = MemoryNetwork::new(seed);
         network.set_weather(Weather { delay: ms(15)..=ms(15), ..Weather::default() });
-        let mut cluster =
-            Self { network, nodes: BTreeMap::new(), acknowledged: BTreeMap::new(), seed };
+        let mut cluster = Self {
+            network,
+            nodes: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            seed,
+            founders: members.len() as u32,
+        };
         for member in members {
             cluster.add(member.id.0, member, tune).await;
         }
@@ -173,14 +182,27 @@ impl Cluster {
     }
 
     pub async fn add(&mut self, slot: u32, me: Member, tune: fn(&mut Config)) {
-        let mut config = Config::new(me, (0..3).map(|i| member(i, 0).peer).collect());
+        // The first three nodes are the seeds, as far as there are so many.
+        let seeds = |nodes: u32| (0..nodes.min(3)).map(|i| member(i, 0).peer).collect::<Vec<_>>();
+        let nodes = self.founders.max(slot + 1);
+        for node in self
+            .nodes
+            .values_mut()
+            .filter(|node| slot >= self.founders && node.config.seeds == seeds(slot))
+        {
+            node.config.seeds = seeds(nodes);
+        }
+        let mut config = Config::new(me, seeds(nodes));
         tune(&mut config);
         self.start(slot, config, MemoryMachine::new(self.seed << 8 | u64::from(slot))).await;
     }
 
     async fn start(&mut self, slot: u32, config: Config, machine: MemoryMachine) {
         let host = Host::new(machine.clone());
-        let net = self.network.attach(&config.me, host.clone());
+        let net = match slot == TWIN {
+            true => self.network.take_address(&config.me, host.clone()),
+            false => self.network.attach(&config.me, host.clone()),
+        };
         let mut ledger = None;
         if config.me.roles.keeps_ledger() {
             let started = Ledger::start(config.clone(), host.clone(), net.clone(), Storage::Plain);

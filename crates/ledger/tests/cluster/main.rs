@@ -5,6 +5,7 @@ mod damage;
 mod failover;
 mod faults;
 mod feed;
+mod forgetting;
 mod harness;
 mod load;
 mod members;

@@ -73,6 +73,14 @@ pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
     }
 }
 
+pub async fn accept_loss(voter: Client) -> Result<()> {
+    persist(&[voter], async |voter| voter.post("/v1/cluster/accept-loss", &()).await).await?;
+    println!(
+        "the ledger goes on; the nodes that had seen more of it stop, and must be started again"
+    );
+    Ok(())
+}
+
 /// Tries the nodes in turn, until one gives an outcome that another try would not change.
 async fn persist<T>(
     nodes: &[Client],

@@ -75,6 +75,14 @@ pub enum Command {
     GiveUp(give_up::Args),
     /// Set the time that retention goes by, after an outage of every voter's machine
     SetTime(set_time::Args),
+    /// Have a ledger that has forgotten confirmed entries go on without them
+    AcceptLoss {
+        /// The HTTP address of a voter
+        #[arg(long)]
+        url: String,
+        #[command(flatten)]
+        credentials: Credentials,
+    },
 }
 
 #[derive(clap::Args)]
@@ -111,6 +119,9 @@ impl Command {
             }
             Self::Init { nodes, credentials } => admin::init(&nodes, &credentials).await,
             Self::SetTime(args) => set_time::run(args).await,
+            Self::AcceptLoss { url, credentials } => {
+                admin::accept_loss(credentials.client(&url)).await
+            }
             Self::GiveUp(args) => give_up::run(args).await,
             Self::Retire { dir: Some(dir), node, .. } => local::retire(&dir, node).await,
             Self::Retire { url, credentials, node, .. } => {

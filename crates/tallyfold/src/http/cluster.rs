@@ -62,6 +62,11 @@ pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>
     Ok(Json(json!({"snapshot": within(TIMEOUT, Error::NO_LEDGER, setting).await?})))
 }
 
+pub async fn accept_loss(State(app): Shared) -> Reply<Json<Value>> {
+    within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.accept_loss()).await?;
+    Ok(Json(json!({"accepted": true})))
+}
+
 pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {
     let retiring = app.node.front()?.retire(id.parse()?);
     Ok(Json(match within(TIMEOUT, Error::NO_LEDGER, retiring).await? {

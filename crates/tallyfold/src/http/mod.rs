@@ -100,6 +100,7 @@ pub fn router(
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/cluster/set-time", post(cluster::set_time))
+        .route("/v1/cluster/accept-loss", post(cluster::accept_loss))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))
         .route("/v1/tokens", get(access::list).post(access::issue))
         .route("/v1/tokens/{name}/revoke", post(access::revoke))

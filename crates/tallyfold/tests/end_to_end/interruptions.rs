@@ -1,6 +1,6 @@
 //! What clients see when they, or nodes, go away in the middle.
 
-use std::{io::Write, net::TcpStream};
+use std::{fs, io::Write, net::TcpStream, process::Stdio};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -89,4 +89,45 @@ async fn a_partial_answer_says_what_it_lacks() {
         assert!(String::from_utf8_lossy(&run.stderr).contains(&warning), "{run:?}");
         assert_eq!(run.status.code(), Some(3));
     }
+}
+
+#[tokio::test]
+async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is_accepted() {
+    let cluster = Cluster::start(1);
+    let data = cluster.local.dir().join("n0/data");
+    let log = || {
+        let folders = fs::read_dir(data.join("ledger")).unwrap();
+        let mut logs = folders.filter_map(|it| fs::read_dir(it.unwrap().path().join("log")).ok());
+        logs.next().unwrap().next().unwrap().unwrap().path()
+    };
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    cluster.put(0, 0, "n\n1\n").await.unwrap();
+    let older = fs::read(log()).unwrap();
+    for seq in 1..4 {
+        cluster.put(0, seq, "n\n10\n").await.unwrap();
+    }
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[31]]));
+    cluster.printed_by("down");
+    fs::write(log(), older).unwrap();
+
+    let start = || {
+        let mut node = cluster.command(&["node", "--config", "n0/node.toml"]);
+        node.stderr(Stdio::null()).spawn().unwrap()
+    };
+    let http = cluster.node(0).http;
+    let mut stopped = start();
+    eventually("it says that it has forgotten", || {
+        is_listening(http) && raw(http, &query(1000), false).1.to_string().contains("has forgotten")
+    });
+    // The node stops as soon as the loss is accepted, perhaps before it has replied.
+    let mut accepting =
+        cluster.command(&["cluster", "accept-loss", "--url", &http.to_string()]).spawn().unwrap();
+    assert!(!stopped.wait().unwrap().success());
+
+    let mut restarted = start();
+    eventually("it answers", || is_listening(http) && raw(http, &query(1000), false).0 == 200);
+    assert!(accepting.wait().unwrap().success());
+    assert!(!cluster.put(0, 1, "n\n100\n").await.unwrap().duplicate);
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[101]]));
+    restarted.kill().and_then(|()| restarted.wait()).unwrap();
 }

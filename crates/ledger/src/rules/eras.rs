@@ -1,0 +1,127 @@
+//! How the ledger can tell that it has forgotten something.
+//!
+//! A snapshot does not name an entry for good: voters that go back to older disks write other entries
+//! at the same places, even under the same ballots. So each life of a leader draws a random *era*, and
+//! puts it before its first commands. An era and a snapshot are a [`Landmark`], which only a ledger
+//! with that very history contains.
+//!
+//! A node that has seen a landmark which the ledger lacks *testifies*. The ledger then takes no command
+//! until an operator has either put back a ledger that has it, or accepted the loss.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, NodeId, Result, Snapshot};
+
+/// Zero is the time before any leader drew one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Era(#[serde(with = "postcard::fixint::le")] u32);
+
+impl Era {
+    pub fn drawn(random: u64) -> Self {
+        Self((random as u32).max(1))
+    }
+}
+
+/// An entry that has commands. Of two in one history, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Landmark {
+    /// How many losses had been accepted by then.
+    losses: u32,
+    snapshot: Snapshot,
+    era: Era,
+}
+
+/// What a ledger makes of a landmark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Held,
+    /// It has forgotten the entry, or has yet to apply it.
+    Lacking,
+    /// The entry is among those whose loss was accepted.
+    GivenUp,
+}
+
+/// The commands that a ledger takes even when it has stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Appeal {
+    Testify {
+        witness: NodeId,
+        seen: Landmark,
+    },
+    /// Goes on in a new era, unless the ledger has moved since it stood at that landmark.
+    AcceptLoss {
+        at: Landmark,
+        next: Era,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Eras {
+    newest: Landmark,
+    /// The last snapshot with commands of each earlier era.
+    ended: Arc<BTreeMap<Era, Snapshot>>,
+    /// Who has seen what this ledger lacks.
+    testimony: Option<(NodeId, Landmark)>,
+}
+
+impl Eras {
+    pub fn newest(&self) -> Landmark {
+        self.newest
+    }
+
+    pub fn is_in(&self, era: Era) -> bool {
+        self.newest.era == era
+    }
+
+    pub fn has_accepted_a_loss(&self) -> bool {
+        self.newest.losses > 0
+    }
+
+    pub fn find(&self, seen: Landmark) -> Finding {
+        let current = Some(self.newest.snapshot).filter(|_| self.is_in(seen.era));
+        let last = current.or_else(|| self.ended.get(&seen.era).copied());
+        if seen.era == Era::default() || last >= Some(seen.snapshot) {
+            Finding::Held
+        } else if seen.losses < self.newest.losses {
+            Finding::GivenUp
+        } else {
+            Finding::Lacking
+        }
+    }
+
+    /// Fails if the ledger is known to have forgotten something.
+    pub fn check(&self) -> Result<()> {
+        let Some((witness, seen)) = self.testimony else { return Ok(()) };
+        Err(Error::unavailable(format!(
+            "the ledger has forgotten what {witness} saw at snapshot {}, and has stopped: \
+             put back a newer ledger, or run `tallyfold cluster accept-loss`",
+            seen.snapshot
+        )))
+    }
+
+    /// Notes that the entry `at` has a command, which may begin an era.
+    pub(super) fn extend(&mut self, at: Snapshot, begins: Option<Era>) {
+        if let Some(era) = begins.filter(|&era| !self.is_in(era)) {
+            Arc::make_mut(&mut self.ended).insert(self.newest.era, self.newest.snapshot);
+            self.newest.era = era;
+        }
+        self.newest.snapshot = at;
+    }
+
+    pub(super) fn hear(&mut self, at: Snapshot, appeal: Appeal) {
+        match appeal {
+            // All that was committed before this entry has been applied, so no lag can explain it.
+            Appeal::Testify { witness, seen } if self.find(seen) == Finding::Lacking => {
+                self.testimony.get_or_insert((witness, seen));
+            }
+            Appeal::AcceptLoss { at: stopped_at, next } if stopped_at == self.newest => {
+                if let Some((_, seen)) = self.testimony.take() {
+                    self.newest.losses = self.newest.losses.max(seen.losses).saturating_add(1);
+                    self.extend(at, Some(next));
+                }
+            }
+            Appeal::Testify { .. } | Appeal::AcceptLoss { .. } => {}
+        }
+    }
+}

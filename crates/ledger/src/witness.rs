@@ -1,0 +1,140 @@
+//! What a node has seen of the ledger, kept apart from the ledger itself.
+//!
+//! Every replica and every worker remembers the newest [`Landmark`] that it has seen, and obeys no ledger
+//! that lacks it. It shows that landmark when it joins and with every poll of the feed, and to a leader
+//! that [asks](crate::consensus).
+//!
+//! The file has two slots, of which one is overwritten while the other is safe. A write that fails stops
+//! nothing, or a full disk could never be freed, and a damaged file counts as none.
+
+use std::{io, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_host::{File, Host};
+use tallyfold_model::{Code, Error, NodeId};
+use tokio::{
+    sync::{SetOnce, watch},
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{
+    cluster::{WITNESS_FOLDER, message},
+    rules::Landmark,
+    storage::frame,
+};
+
+/// A sector, so that a torn write harms only one slot.
+const SLOT_BYTES: usize = 512;
+const WRITE_PAUSE: Duration = Duration::from_millis(10);
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+
+/// Asks a replica for its landmark, and whether a ledger in service has admitted it since it started.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskReplica;
+message!(AskReplica => (Landmark, bool), 27, Upkeep);
+
+/// Asks a worker for its landmark.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskWorker;
+message!(AskWorker => Landmark, 28, Upkeep);
+
+/// What a node must set aside before it goes on, since it has seen entries whose loss was accepted.
+/// Their snapshots, and the ids of their tables and attempts, now mean something else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outdated {
+    /// Its rows, and all that it has worked out from rows.
+    Rows,
+    /// Its replica of the ledger too.
+    RowsAndLedger,
+}
+
+/// What the ledger tells such a node.
+pub(crate) fn given_up(witness: NodeId) -> Error {
+    let message = "it has seen entries of the ledger whose loss has been accepted; \
+                   start it again, and it sets its data aside and takes back what still counts";
+    Error::new(Code::Expired, message).at(witness)
+}
+
+pub(crate) struct Witness {
+    seen: watch::Sender<Landmark>,
+    pub outdated: SetOnce<Outdated>,
+}
+
+impl Witness {
+    /// Reads the file with this name, and keeps it up to date from now on.
+    pub async fn open(host: &Host, name: &str) -> Self {
+        let path = format!("{WITNESS_FOLDER}/{name}");
+        let (disk, file) = (host.clone(), path.clone());
+        let bytes = host.io(move || disk.read(&file)).await.unwrap_or_default();
+        let in_slot = |slot: usize| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?;
+        let slots: [Option<Landmark>; 2] = [in_slot(0), in_slot(1)];
+        let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
+        let slot = usize::from(slots[0] > slots[1]);
+        host.spawn(Slots { host: host.clone(), path, file: None, slot }.keep(changes));
+        Self { seen, outdated: SetOnce::new() }
+    }
+
+    pub fn seen(&self) -> Landmark {
+        *self.seen.borrow()
+    }
+
+    /// Moves on to the landmark of a ledger that holds the present one.
+    pub fn see(&self, landmark: Landmark) {
+        self.seen.send_if_modified(|seen| std::mem::replace(seen, landmark.max(*seen)) < landmark);
+    }
+}
+
+struct Slots {
+    host: Host,
+    path: String,
+    file: Option<Arc<dyn File>>,
+    /// The one that may be overwritten.
+    slot: usize,
+}
+
+impl Slots {
+    async fn keep(mut self, mut changes: watch::Receiver<Landmark>) {
+        while changes.changed().await.is_ok() {
+            while let Err(error) = self.write_and_sync(&mut changes).await {
+                tracing::debug!(%error, "what this node has seen of the ledger cannot be saved");
+                self.file = None;
+                sleep(SYNC_EVERY).await;
+            }
+        }
+    }
+
+    /// Writes each new landmark for a while, which outlasts the process, and then syncs the last.
+    async fn write_and_sync(&mut self, changes: &mut watch::Receiver<Landmark>) -> io::Result<()> {
+        let file = self.file().await?;
+        let due = Instant::now() + SYNC_EVERY;
+        loop {
+            let bytes = frame::seal(&*changes.borrow_and_update());
+            let (file, offset) = (file.clone(), (self.slot * SLOT_BYTES) as u64);
+            self.host.io(move || file.write_at(offset, &bytes)).await?;
+            sleep(WRITE_PAUSE).await;
+            if Instant::now() >= due
+                || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(())))
+            {
+                break;
+            }
+        }
+        self.host.io(move || file.sync()).await?;
+        self.slot ^= 1;
+        Ok(())
+    }
+
+    async fn file(&mut self) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        let (disk, path) = (self.host.clone(), self.path.clone());
+        let open = move || {
+            let file = match disk.open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(&path)?,
+                opened => opened?,
+            };
+            disk.sync_folder(WITNESS_FOLDER).map(|()| file)
+        };
+        Ok(self.file.insert(self.host.io(open).await?).clone())
+    }
+}

@@ -1,0 +1,189 @@
+//! Ledgers that have forgotten what they confirmed, and the nodes that remember it.
+
+use tallyfold_host::DiskImage;
+use tallyfold_ledger::{Config, Cursor, Ledger, Outdated};
+use tallyfold_model::{Code, NodeId, PartitionId};
+use tokio::time::{sleep, timeout};
+
+use crate::{damage::log_of, feed::step, harness::*};
+
+/// Checks that a replica gives no snapshot, and says why.
+async fn has_stopped(ledger: Ledger) {
+    let refusal = soon(ledger.newest()).await.unwrap_err();
+    assert!(refusal.message.contains("has forgotten"), "{refusal}");
+}
+
+/// Follows the ledger on a worker until it has seen all batches.
+async fn follow(cluster: &Cluster, worker: u32) -> Cursor {
+    let (newest, mut cursor) = (*cluster.acknowledged.values().max().unwrap(), Cursor::new());
+    while step(&cluster.nodes[&worker].follower, &mut cursor).await.through < newest {}
+    sleep(ms(2000)).await;
+    cursor
+}
+
+/// Of three voters, one missed the last batches and two are put back to before them. The worker n3
+/// saw those. Gives its cursor, and the disk that n0 had.
+async fn forget(cluster: &mut Cluster, is_worker_away: bool) -> (Cursor, DiskImage) {
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [0, 1].map(|i| cluster.nodes[&i].machine.image());
+    cluster.kill(2);
+    cluster.save(0, 5..20).await;
+    let cursor = follow(cluster, 3).await;
+    let newest = cluster.nodes[&0].machine.image();
+    if is_worker_away {
+        cluster.network.isolate(NodeId(3));
+    }
+    (0..2).for_each(|i| cluster.kill(i));
+    for (i, disk) in (0..).zip(old) {
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.restart(2).await;
+    (cursor, newest)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_node_whose_log_is_cut_stops_until_it_has_it_back() {
+    let mut cluster = Cluster::new(1, 1, 1, |_| {}).await;
+    cluster.save(0, 0..40).await;
+    sleep(ms(2000)).await;
+    let whole = cluster.nodes[&0].machine.image();
+    let mut cut = whole.clone();
+    let log = log_of(&mut cut);
+    log.truncate(log.len() / 2);
+    cluster.restart_from(0, cut).await;
+    has_stopped(cluster.ledger(0)).await;
+    cluster.restart(0).await;
+    has_stopped(cluster.ledger(0)).await;
+
+    cluster.restart_from(0, whole).await;
+    cluster.check([0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_forget_together_are_stopped_by_a_worker_until_one_is_restored() {
+    let mut cluster = Cluster::new(2, 4, 3, |_| {}).await;
+    let (_, newest) = forget(&mut cluster, false).await;
+    for i in 0..3 {
+        has_stopped(cluster.ledger(i)).await;
+    }
+
+    (0..3).for_each(|i| cluster.kill(i));
+    cluster.restart_from(0, newest).await;
+    for i in 1..3 {
+        let mut disk = cluster.nodes[&i].machine.image();
+        disk.files.retain(|path, _| !path.starts_with("ledger/"));
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_comes_late_obeys_no_ledger_that_has_reused_its_snapshots() {
+    let mut cluster = Cluster::new(3, 4, 3, |_| {}).await;
+    let (cursor, _) = forget(&mut cluster, true).await;
+    cluster.save(0, 100..140).await;
+    cluster.network.heal();
+    never(cluster.nodes[&3].follower.next(&cursor)).await;
+    has_stopped(cluster.ledger(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_keeps_the_last_true_log_from_a_leader_that_lacks_it() {
+    let mut cluster = Cluster::new(4, 3, 3, |_| {}).await;
+    cluster.add(3, gateway(3), |_| {}).await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [0, 1, 2].map(|i| cluster.nodes[&i].machine.image());
+    cluster.save(3, 5..20).await;
+    cluster.check([3]).await;
+    let applied = cluster.ledger(3).applied();
+
+    cluster.network.isolate(NodeId(3));
+    (0..3).for_each(|i| cluster.kill(i));
+    for (i, disk) in (0..).zip(old) {
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.save(0, 100..140).await;
+    cluster.network.heal();
+    sleep(ms(10_000)).await;
+    has_stopped(cluster.ledger(0)).await;
+    assert_eq!(cluster.ledger(3).applied(), applied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_restored_to_when_it_was_alone_waits_for_its_seeds() {
+    let mut cluster = Cluster::new(5, 1, 1, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    let alone = cluster.nodes[&0].machine.image();
+    for i in 1..3 {
+        cluster.add(i, member(i, 3), |_| {}).await;
+    }
+    until(|| cluster.ledger(0).voters() == ids([0, 1, 2])).await;
+    sleep(ms(1000)).await;
+    cluster.save(1, 5..10).await;
+
+    (1..3).for_each(|i| cluster.kill(i));
+    cluster.restart_from(0, alone).await;
+    timeout(ms(60_000), cluster.ledger(0).newest()).await.unwrap_err();
+    for i in 1..3 {
+        cluster.restart(i).await;
+    }
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left() {
+    for checkpoint_entries in [|_: &mut Config| {}, |it: &mut Config| it.checkpoint_entries = 1] {
+        let mut cluster = Cluster::new(6, 3, 3, checkpoint_entries).await;
+        let ledger = cluster.ledger(0);
+        for leaver in [2, 1].map(NodeId) {
+            let id = PartitionId(0);
+            ledger.retire(leaver).await.unwrap();
+            let epoch = ledger.layout().partitions[&id].epoch;
+            let epoch = ledger.replace_replica(id, epoch, Some(leaver), None).await.unwrap();
+            ledger.release(id, epoch, leaver).await.unwrap();
+            until(|| !ledger.voters().contains(&leaver)).await;
+            ledger.remove(leaver).await.unwrap();
+            sleep(ms(1000)).await;
+            cluster.kill(leaver.0);
+        }
+        cluster.save(0, 0..10).await;
+        cluster.restart(0).await;
+        cluster.check([0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_a_loss_is_accepted_its_witnesses_give_way() {
+    let mut cluster = Cluster::new(7, 4, 3, |_| {}).await;
+    assert_eq!(cluster.ledger(1).accept_loss().await.unwrap_err().code, Code::BadRequest);
+    let (cursor, _) = forget(&mut cluster, false).await;
+    has_stopped(cluster.ledger(1)).await;
+    cluster.ledger(1).accept_loss().await.unwrap();
+    cluster.settle().await;
+
+    let witness = cluster.nodes[&3].follower.clone();
+    assert_eq!(soon(witness.next(&cursor)).await.unwrap_err().code, Code::Expired);
+    assert_eq!(witness.outdated(), Some(Outdated::Rows));
+    cluster.acknowledged.retain(|&seq, _| seq < 5);
+    for i in 0..4 {
+        cluster.restart(i).await;
+    }
+    cluster.save(0, 0..10).await;
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_place_another_process_has_taken_confirms_nothing() {
+    let mut cluster = Cluster::new(8, 3, 3, |_| {}).await;
+    let leader = cluster.leader(0).await;
+    let former = Writer::open(cluster.ledger(leader)).await;
+    cluster.save(leader, 0..5).await;
+    cluster.add(TWIN, member(leader, 3), |_| {}).await;
+    sleep(ms(1000)).await;
+    assert!(!matches!(timeout(ms(10_000), former.save(5)).await, Ok(Ok(_))));
+    assert!(soon(former.ledger.refused()).await.message.contains("another process runs as"));
+    cluster.save(TWIN, 5..10).await;
+    cluster.check([TWIN, (leader + 1) % 3]).await;
+}
