@@ -24,7 +24,9 @@ use crate::{
     consensus, feed,
     node::Node,
     retention,
-    rules::{Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, unexpected},
+    rules::{
+        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, unexpected,
+    },
     sealing,
     ticks::{self, Lane, Ticks},
     time,
