@@ -1,7 +1,7 @@
 //! A replica as the rest of the node uses it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -433,9 +433,10 @@ impl Ledger {
         }
     }
 
-    /// Fences a writer's attempts below this one.
-    pub async fn fence_below(&self, attempt: Attempt) -> Result<()> {
-        self.command(Command::FenceBelow(attempt)).await.map(drop)
+    /// Fences a writer's attempts below this one, but for those with some serials, which open
+    /// transactions have staged.
+    pub async fn fence_around(&self, attempt: Attempt, spared: BTreeSet<u64>) -> Result<()> {
+        self.command(Command::FenceAround(attempt, spared)).await.map(drop)
     }
 
     /// Fences all of a writer's attempts.

@@ -257,6 +257,14 @@ impl Store {
         self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()
     }
 
+    /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of
+    /// transactions that were open after it began, so none of their rows is among those that it takes.
+    pub fn excuse(&self, shard: Shard, is_staged: impl Fn(Attempt) -> bool) {
+        if let Ok(folder) = self.folder(shard) {
+            folder.holdings.lock().erasure.excuse(is_staged);
+        }
+    }
+
     /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
     pub fn suits(&self, shard: Shard, asker: Erasure) -> bool {
         self.inspect(shard, |holdings| holdings.suits(asker)).unwrap_or_default()

@@ -44,6 +44,15 @@ impl LedgerClient {
         }
     }
 
+    /// Whether rows of a table have been erased, or are being.
+    pub fn has_erased(&self, table: TableId) -> bool {
+        let removals = match self {
+            Self::Gateway { ledger, .. } => ledger.removals(table).state(),
+            Self::Worker(worker) => worker.relay.follower.removals(table),
+        };
+        removals.is_some_and(|removals| removals.erasing > Snapshot::EMPTY)
+    }
+
     /// Whether it is worth a [`find`](Self::find) to spare a replay its copies.
     pub fn may_be_replay(&self, table: TableId, batch: &BatchId) -> bool {
         match self {

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyfold_host::{Backlog, Host};
 use tallyfold_ledger::{Clause, Ledger, too_old};
-use tallyfold_model::{BatchId, Code, Entry, Error, Result, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
 use self::{
@@ -289,17 +289,25 @@ impl Intake {
         format: Format,
         body: &Bytes,
     ) -> Result<Receipt> {
-        // Only a shortcut: if this node cannot tell, the commit will.
+        let ledger = &self.0.ledger;
         let is_replacement = matches!(clause, Some(Clause::Replaces(_)));
-        let saved = match !is_replacement && self.0.ledger.may_be_replay(table.id, batch) {
-            true => self.0.ledger.find(table.id, batch).await.unwrap_or_default(),
-            false => None,
+        let saved = if ledger.has_erased(table.id) {
+            // The copies of a replay would put its erased rows on the disks again.
+            ledger.find(table.id, batch).await?
+        } else if !is_replacement && ledger.may_be_replay(table.id, batch) {
+            // Only a shortcut: if this node cannot tell, the commit will.
+            ledger.find(table.id, batch).await.unwrap_or_default()
+        } else {
+            None
         };
         let turn = self.0.window.enter().await?;
         let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
             None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
             None => self.0.write(table, parcel, clause, turn).await,
+            Some((partition, _)) if is_replacement => {
+                self.0.replay(Shard { table: table.id, partition }, parcel, clause).await
+            }
             Some((_, entry)) if entry.digest.is_replayed_by(parcel.digest) => {
                 Ok(Receipt::of_duplicate(&entry, &parcel))
             }

@@ -94,6 +94,7 @@ impl Intake {
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         let (attempt, commit) = copier.copy().await?;
+        attempt.staged();
         Ok(StagedBatch { commit, table: table.clone(), attempt })
     }
 

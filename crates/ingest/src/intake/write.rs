@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Clause, Commit, Outcome};
-use tallyfold_model::{
+use tallyfold_model::{Attempt, WriterId, 
     BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement,
     Result, Shard, Snapshot, Table,
 };
@@ -195,6 +195,20 @@ impl Shared {
                 Outcome::Stale => self.ledger.newest().await?,
                 Outcome::Fenced => self.ledger.was_fenced(attempt.name).await,
             }
+        }
+    }
+
+    /// Has the ledger judge a batch with a clause, when it has one of that identity. No copy is made,
+    /// so the attempt is one that no writer can have, and that can never be committed.
+    pub(super) async fn replay(&self, shard: Shard, parcel: Parcel, clause: Option<&Clause>) -> Result<Receipt> {
+        let Parcel { batch, digest, rows, extent, .. } = parcel;
+        let attempt = Attempt { writer: WriterId(0), serial: 0 };
+        let epoch = Snapshot::EMPTY;
+        let commit = Commit { shard, epoch, batch: batch.clone(), attempt, digest, rows, extent };
+        match self.ledger.commit(commit, clause.cloned()).await? {
+            Outcome::Duplicate(snapshot) => Ok(Receipt { snapshot, rows, duplicate: true }),
+            Outcome::Conflict => Err(conflict(&batch)),
+            _ => Err(Error::unavailable(format!("batch {batch} has just ceased to count; send it again"))),
         }
     }
 

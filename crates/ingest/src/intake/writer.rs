@@ -1,7 +1,8 @@
 //! Names this gateway's attempts, and has the ledger fence those that it gave up.
 //!
 //! A worker may delete an uncommitted copy only once its attempt can never be committed. One ledger
-//! record says so for many: the *fence*, below which every attempt of this writer is over.
+//! record says so for many: the *fence*, below which every attempt of this writer is over. It spares
+//! the batches of open transactions by name, since those may stay open for as long as a client likes.
 //!
 //! Every worker has to hear of every fence, so only gateways are writers. A worker that takes batches
 //! [leases](Lease) a run of names from one, which holds its fence below them for a time. If the worker
@@ -36,6 +37,8 @@ const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
 const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
 /// The first pause between fences during an erasure. It doubles, as an erasure may wait for days.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Every worker is sent the spared serials. The fence stays below any further ones.
+const MOST_SPARED: usize = 4096;
 const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Writer {
@@ -51,6 +54,8 @@ pub struct Writer {
 struct Serials {
     next: u64,
     open: BTreeSet<u64>,
+    /// Those of the open ones that wait for their transactions to commit.
+    staged: BTreeSet<u64>,
     /// The holder of each lease, by its first name, whose serial is open.
     leases: BTreeMap<Attempt, NodeId>,
     highest_abandoned: Option<u64>,
@@ -166,6 +171,7 @@ impl Writer {
             sleep(FENCE_ABANDONED_EVERY).await;
         }
         let (mut fence, mut raised) = (0, Instant::now());
+        let mut spared = BTreeSet::new();
         let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
         loop {
             let next_look = Instant::now() + pause;
@@ -181,21 +187,29 @@ impl Writer {
             let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
             let is_due = {
                 let serials = self.serials.lock();
-                serials.highest_abandoned >= Some(fence) || (serials.next > fence && is_urgent)
+                serials.highest_abandoned >= Some(fence)
+                    || serials.next > fence && is_urgent
+                    || !spared.is_subset(&serials.staged)
+                    || !spared.is_empty() && erasure.is_some()
             };
             if is_due && let Ok(higher) = self.raise_fence().await {
-                (fence, raised) = (higher, Instant::now());
+                (fence, spared) = higher;
+                raised = Instant::now();
             }
         }
     }
 
-    async fn raise_fence(&self) -> Result<u64> {
+    /// Gives the new fence, and the serials that it spares.
+    async fn raise_fence(&self) -> Result<(u64, BTreeSet<u64>)> {
         let writer = self.id().await?;
-        let serial = {
-            let serials = self.serials.lock();
-            serials.open.first().copied().unwrap_or(serials.next)
+        let (serial, spared) = {
+            let Serials { next, open, staged, .. } = &*self.serials.lock();
+            let spared = BTreeSet::from_iter(staged.iter().copied().take(MOST_SPARED));
+            let serial = open.difference(&spared).next().copied().unwrap_or(*next);
+            (serial, BTreeSet::from_iter(spared.range(..serial).copied()))
         };
-        self.ledger.fence_below(Attempt { writer, serial }).await.map(|()| serial)
+        self.ledger.fence_around(Attempt { writer, serial }, spared.clone()).await?;
+        Ok((serial, spared))
     }
 
     async fn id(&self) -> Result<WriterId> {
@@ -214,6 +228,13 @@ impl OpenAttempt {
         Self { name, writer: None, _lease: Some(lease), is_committed: false.into() }
     }
 
+    /// Says that its copies are made, and that it now waits for its transaction.
+    pub fn staged(&self) {
+        if let Some(writer) = &self.writer {
+            writer.serials.lock().staged.insert(self.name.serial);
+        }
+    }
+
     pub fn committed(&self) {
         self.is_committed.store(true, Relaxed);
     }
@@ -224,6 +245,7 @@ impl Drop for OpenAttempt {
         let Some(writer) = &self.writer else { return };
         let mut serials = writer.serials.lock();
         serials.open.remove(&self.name.serial);
+        serials.staged.remove(&self.name.serial);
         if !self.is_committed.load(Relaxed) {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
         }

@@ -159,7 +159,11 @@ impl Replica {
         // A copy that came after its fence would otherwise stay until a fence rises again.
         self.store.collect(view.through, |attempt| view.fences.covers(attempt));
         let shards = self.store.shards().into_iter().filter(|shard| shard.table == table);
-        shards.map(|shard| self.store.erased(shard)).fold(removals.erasing, Snapshot::min)
+        let erased = shards.map(|shard| {
+            self.store.excuse(shard, |it| view.fences.was_staged_at(it, removals.erasing_since));
+            self.store.erased(shard)
+        });
+        erased.fold(removals.erasing, Snapshot::min)
     }
 
     /// How much of the disk a partition takes.

@@ -4,6 +4,7 @@ mod cluster;
 mod deltas;
 mod disks;
 mod fences;
+mod garbage;
 mod homes;
 mod layout;
 mod proofs;

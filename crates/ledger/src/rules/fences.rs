@@ -1,6 +1,6 @@
 //! Which attempts can never be committed, so that their copies may be deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Attempt, NodeId, Snapshot, WriterId};
@@ -14,14 +14,44 @@ pub struct Fences {
     open: BTreeMap<WriterId, Writer>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Writer {
     node: NodeId,
     /// Its attempts with a lower serial are fenced.
     fence: u64,
+    /// The serials below the fence that are excepted, since open transactions have staged them.
+    spared: BTreeSet<u64>,
+    /// The snapshot at which it last said so.
+    spared_at: Snapshot,
+}
+
+impl Writer {
+    fn new(node: NodeId, fence: u64) -> Self {
+        Self { node, fence, spared: BTreeSet::new(), spared_at: Snapshot::EMPTY }
+    }
+
+    fn admits(&self, serial: u64) -> bool {
+        serial >= self.fence || self.spared.contains(&serial)
+    }
 }
 
 impl Fences {
+    /// Fences that spare nothing, from the node and the fence of each open writer.
+    pub(crate) fn plain(
+        version: Snapshot,
+        newest: WriterId,
+        open: BTreeMap<WriterId, (NodeId, u64)>,
+    ) -> Self {
+        let open = open.into_iter().map(|(id, (node, fence))| (id, Writer::new(node, fence)));
+        Self { version, newest, open: open.collect() }
+    }
+
+    /// Whether an attempt was still a batch of an open transaction at some snapshot, or later.
+    pub fn was_staged_at(&self, attempt: Attempt, at: Snapshot) -> bool {
+        let writer = self.open.get(&attempt.writer);
+        writer.is_some_and(|it| at <= it.spared_at && it.spared.contains(&attempt.serial))
+    }
+
     /// Whether the attempt will never be committed, unless it has been already. False for a writer
     /// that was opened after these fences were read.
     pub fn covers(&self, attempt: Attempt) -> bool {
@@ -34,18 +64,25 @@ impl Fences {
     }
 
     pub(super) fn admits(&self, attempt: Attempt) -> bool {
-        self.open.get(&attempt.writer).is_some_and(|writer| attempt.serial >= writer.fence)
+        self.open.get(&attempt.writer).is_some_and(|writer| writer.admits(attempt.serial))
     }
 
     pub(super) fn open(&mut self, at: Snapshot, node: NodeId) -> WriterId {
         self.close(at, |_, owner| owner == node);
         self.newest.0 += 1;
-        self.open.insert(self.newest, Writer { node, fence: 0 });
+        self.open.insert(self.newest, Writer::new(node, 0));
         self.newest
     }
 
-    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt) {
+    /// An attempt that is fenced stays so, even if a late command would spare it.
+    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt, mut spared: BTreeSet<u64>) {
         if let Some(writer) = self.open.get_mut(&to.writer) {
+            spared.retain(|&serial| serial < to.serial && writer.admits(serial));
+            spared.extend(writer.spared.range(to.serial..));
+            writer.spared = spared;
+            if to.serial >= writer.fence {
+                writer.spared_at = at;
+            }
             writer.fence = writer.fence.max(to.serial);
             self.version = at;
         }

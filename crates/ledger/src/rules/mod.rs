@@ -69,6 +69,7 @@ const REMEMBERED_CHANGES: usize = 1024;
 pub(crate) enum Command {
     /// This is only read, from logs that were written before there were epochs.
     Commit(Commit),
+    /// This is only read, from logs that were written before a fence could spare attempts.
     FenceBelow(Attempt),
     FenceWriter(WriterId),
     Found(Arc<Layout>),
@@ -119,6 +120,8 @@ pub(crate) enum Command {
     /// Comes before the first commands of a leader.
     Era(Era),
     Appeal(Appeal),
+    /// A `FenceBelow` that spares the attempts with these serials.
+    FenceAround(Attempt, BTreeSet<u64>),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -285,7 +288,8 @@ impl State {
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
             }
-            Command::FenceBelow(attempt) => Arc::make_mut(&mut self.fences).raise(at, attempt),
+            Command::FenceBelow(attempt) => Arc::make_mut(&mut self.fences).raise(at, attempt, BTreeSet::new()),
+            Command::FenceAround(attempt, spared) => Arc::make_mut(&mut self.fences).raise(at, attempt, spared),
             Command::FenceWriter(writer) => {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }

@@ -132,6 +132,21 @@ fn a_batch_counts_once_and_its_retry_hears_so_even_when_fenced() {
 }
 
 #[test]
+fn a_spared_attempt_may_commit_until_a_fence_no_longer_spares_it() {
+    let mut story = Story::new();
+    let mut fence = |serial, spared: &[u64]| {
+        let spared = spared.iter().copied().collect();
+        story.apply(Command::FenceAround(attempt(1, serial), spared)).unwrap();
+        Vec::from_iter((0..7).filter(|&serial| !story.state.fences.covers(attempt(1, serial))))
+    };
+    assert_eq!(fence(6, &[1, 2, 4]), [1, 2, 4, 6]);
+    assert_eq!(fence(6, &[2, 4]), [2, 4, 6]);
+    assert_eq!(fence(3, &[0, 1, 2]), [2, 4, 6], "a late command changes nothing");
+    assert_eq!(story.commit(1, 1, 0), Outcome::Fenced);
+    assert_eq!(story.commit(1, 2, 0), Outcome::Saved(story.at));
+}
+
+#[test]
 fn fences_only_rise_and_say_nothing_of_later_writers() {
     let mut story = Story::new();
     story.apply(Command::FenceBelow(attempt(1, 5))).unwrap();

@@ -12,12 +12,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     self as model, Alteration, Floor, Hidden, Layout, Loss, NodeId, PartitionId, PlainView,
-    Predicate, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View, ViewId,
+    Predicate, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View, ViewId, WriterId,
 };
 
 use crate::{
     consensus::{LogId, Membership},
-    rules::{self, Answer, Fences, Homes, Offsets, ShardStatus, Stamps, TableSeals},
+    rules::{self, Answer, Homes, Offsets, ShardStatus, Stamps, TableSeals},
 };
 
 /// The generation of a checkpoint's index, and its head.
@@ -32,7 +32,7 @@ struct State {
     catalog: Catalog,
     layout: Arc<Layout>,
     stamps: Arc<Stamps>,
-    fences: Arc<Fences>,
+    fences: Fences,
     tokens: Arc<BTreeMap<TokenHash, Token>>,
     shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
     homes: BTreeMap<TableId, Homes>,
@@ -75,6 +75,13 @@ pub(super) struct History {
 }
 
 #[derive(Deserialize)]
+struct Fences {
+    version: Snapshot,
+    newest: WriterId,
+    open: BTreeMap<WriterId, (NodeId, u64)>,
+}
+
+#[derive(Deserialize)]
 struct Removals {
     version: Snapshot,
     deletions: Vec<Deletion>,
@@ -104,7 +111,7 @@ impl From<State> for rules::State {
             catalog: Arc::new(old.catalog.into()),
             layout: old.layout,
             stamps: old.stamps,
-            fences: old.fences,
+            fences: rules::Fences::plain(old.fences.version, old.fences.newest, old.fences.open).into(),
             tokens: old.tokens,
             shards: old.shards,
             homes: old.homes,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Snapshot, Span};
+use tallyfold_model::{Attempt, Snapshot, Span};
 
 use super::Holdings;
 use crate::{
@@ -40,6 +40,13 @@ impl ErasureState {
     pub fn restore(&mut self, marked: Snapshot) {
         self.clean = marked;
         self.marked = marked;
+    }
+
+    /// See [`crate::Store::excuse`].
+    pub fn excuse(&mut self, is_staged: impl Fn(Attempt) -> bool) {
+        if let Some(pass) = &mut self.pass {
+            pass.uncommitted.retain(|name| !is_staged(name.0));
+        }
     }
 
     pub(super) fn forget_segment(&mut self, end: Snapshot) {

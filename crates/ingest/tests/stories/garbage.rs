@@ -1,0 +1,72 @@
+//! Copies that will never count neither bring erased rows back nor hold an erasure up.
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use tallyfold_ingest::Format;
+use tallyfold_ledger::{Clause, ErasureStep, Staged, Transaction};
+use tallyfold_model::{Snapshot, TableId};
+use tallyfold_net::Purpose;
+
+use crate::cluster::*;
+
+fn table(cluster: &Cluster) -> TableId {
+    cluster.ledger(0).catalog().table("t").unwrap().id
+}
+
+/// Retracts a batch and orders its erasure at once.
+async fn erase(cluster: &Cluster, seq: u64) -> Snapshot {
+    let removals = cluster.ledger(0).removals(table(cluster));
+    let retracted = removals.retract(&batch(seq)).await.unwrap();
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    removals.erase(ErasureStep::Begin(retracted)).await.unwrap();
+    retracted
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_does_not_copy_the_late_retry_of_a_batch_or_a_replacement_after_an_erasure() {
+    let cluster = Cluster::of(3).await;
+    cluster.save(0..2).await;
+    let replace = async |node| {
+        let clause = Clause::Replaces(batch(1));
+        cluster.intake(node).save_with("t", batch(2), Some(&clause), Format::Csv, "v\n2".into()).await
+    };
+    replace(0).await.unwrap();
+    erase(&cluster, 2).await;
+    seconds(5).await;
+
+    let copied_bytes = cluster.sent_bytes(Purpose::Copy);
+    assert!(cluster.save_csv(3, 0, "v\n0").await.unwrap().duplicate);
+    assert!(replace(4).await.unwrap().duplicate);
+    assert_eq!(cluster.sent_bytes(Purpose::Copy), copied_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_later_garbage() {
+    let cluster = Cluster::of(3).await;
+    cluster.save(0..1).await;
+    let ledger = cluster.ledger(0);
+    let table = ledger.catalog().table("t").unwrap().clone();
+    let rows = vec![Arc::new(Int64Array::from(vec![7])) as _];
+    let rows = RecordBatch::try_new(table.spec.arrow_schema(), rows).unwrap();
+    let stage = async || cluster.intake(0).stage(&table, rows.clone()).await.unwrap();
+    let (idle, later_abandoned) = (stage().await, stage().await);
+    drop(stage().await);
+
+    let retracted = erase(&cluster, 0).await;
+    seconds(1).await;
+    for store in [3, 4, 5].map(|worker| cluster.store(worker)) {
+        store.local_reader(store.shards()[0]).unwrap().note_summaries_erased();
+    }
+    seconds(10).await;
+    assert_eq!(ledger.removals(table.id).state().unwrap().erased, retracted);
+    assert_eq!(cluster.total(uncommitted), 2 * 3);
+
+    drop(later_abandoned);
+    seconds(15).await;
+    assert_eq!(cluster.total(uncommitted), 3);
+    let staged = Staged { commits: vec![idle.commit.clone()], ..Staged::default() };
+    ledger.transact_with(Transaction::default(), staged).await.unwrap();
+    cluster.heal().await;
+    assert_eq!((cluster.total(uncommitted), cluster.total(held)), (0, 2 * 3));
+}
