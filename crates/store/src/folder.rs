@@ -304,7 +304,7 @@ impl Folder {
         copies.values().map(|place| u64::from(place.length)).sum()
     }
 
-    fn report(&self, path: &str, note: impl FnOnce(&mut Holdings)) {
+    pub fn report(&self, path: &str, note: impl FnOnce(&mut Holdings)) {
         if !self.removed.is_cancelled() {
             tracing::warn!(path, "a file is damaged, unreadable or gone");
             note(&mut self.holdings.lock());

@@ -18,6 +18,7 @@
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
+mod audit;
 mod batch;
 mod blobs;
 mod compaction;
@@ -43,6 +44,7 @@ mod source;
 mod store;
 mod upkeep;
 
+pub use audit::Audit;
 pub use batch::Wanted;
 pub use blobs::Blobs;
 pub use erasure::Erasure;

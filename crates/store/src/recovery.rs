@@ -207,9 +207,9 @@ impl Folder {
         drop(holdings);
 
         for (segment, twins) in suspects {
-            self.check_segment(&segment);
+            let is_checked = self.check_segment(&segment);
             let mut holdings = self.holdings.lock();
-            if holdings.is_sound(&segment) {
+            if is_checked && holdings.is_sound(&segment) {
                 twins.into_iter().for_each(|name| holdings.drop_copy(name));
             }
         }

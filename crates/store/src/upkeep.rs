@@ -212,6 +212,7 @@ impl Folder {
         if self.holdings.lock().erasure().clean != clean {
             return Err(self.overtaken());
         }
+        self.keep_open(outline.span);
         self.vouch_for(outline)?;
         self.write_parity(path, outline, file)
     }
@@ -226,8 +227,7 @@ impl Folder {
 
     /// Lets a durable segment take the place of all that is in its span, if it is as `clean` as the folder.
     pub fn put_to_use(&self, segment: Segment, clean: Snapshot) {
-        let replaced: Vec<_> = self.holdings.lock().segments(segment.span()).cloned().collect();
-        replaced.iter().for_each(|old| old.keep_open(&self.around.host));
+        self.keep_open(segment.span());
         let mut holdings = self.holdings.lock();
         holdings.trash.retain(|path| *path != segment.path);
         if holdings.erasure().clean == clean {
@@ -236,6 +236,12 @@ impl Folder {
             holdings.aside.add(segment.path.clone(), segment.span());
         }
         self.advanced.notify_waiters();
+    }
+
+    /// Lets scans go on reading the segments of a span, whose names are about to go or pass to another.
+    fn keep_open(&self, span: Span) {
+        let replaced = Vec::from_iter(self.holdings.lock().segments(span).cloned());
+        replaced.iter().for_each(|old| old.keep_open(&self.around.host));
     }
 
     /// Clears up after a segment that could not be written. The failure may have come after it got

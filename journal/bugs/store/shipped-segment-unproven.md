@@ -4,8 +4,8 @@
 
 **Cause.** A shipped file counted on its checksums and its list of batches. Nothing hashed its rows.
 
-**Fix.** Before a shipped file is installed, each of its batches is decoded and [proven](erasure-voids-digests.md) like a fetched copy. If one fails, the others are unpacked, and that one is fetched from another holder.
+**Fix.** Before a shipped file is installed, each of its batches is decoded and [proven](erasure-voids-digests.md) like a fetched copy. If one fails, the others are unpacked, and that one is fetched from another holder. Each replica also hashes every segment of its own once in each life, in the background, and a batch that fails becomes lacking.
 
-**Test.** `proofs::a_shipped_segment_does_not_bring_a_wrong_value_along`, in ingest's stories.
+**Test.** `proofs::a_shipped_segment_does_not_bring_a_wrong_value_along` and `the_replica_that_has_a_wrong_value_finds_it_and_takes_the_right_one`, in ingest's stories.
 
-**Cost.** A repair decodes and hashes all that it receives. The scrubber still reads only checksums, so the replica on which the value went wrong goes on answering with it.
+**Cost.** A repair decodes and hashes all that it receives. The audit takes up to a twentieth of a core while there are new segments. Until it comes to a wrong value, the replica that has it answers with it, and a rollup that has folded it in keeps it.

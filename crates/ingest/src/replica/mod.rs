@@ -4,6 +4,7 @@
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
+mod audit;
 mod contexts;
 mod disk;
 mod follow;
@@ -132,6 +133,7 @@ impl Replica {
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
+            host.spawn(replica.clone().keep_auditing());
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
         replica

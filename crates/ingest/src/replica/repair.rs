@@ -79,7 +79,7 @@ impl Replica {
 /// One try for each batch that a shard lacks.
 pub(super) struct Sweep<'a> {
     pub replica: &'a Replica,
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     pub shard: Shard,
     pub timeout: Duration,
 }

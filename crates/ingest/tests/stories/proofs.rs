@@ -6,7 +6,7 @@ use arrow::array::Int64Array;
 use tallyfold_codec::Writer;
 use tallyfold_host::MemoryMachine;
 use tallyfold_ledger::ErasureStep;
-use tallyfold_model::Shard;
+use tallyfold_model::{NodeId, Shard};
 use tallyfold_store::Wanted;
 
 use crate::cluster::*;
@@ -56,4 +56,17 @@ async fn a_batch_that_has_lost_no_row_is_still_proven_after_an_erasure() {
     let rows = cluster.fetch(0, 0).await.unwrap();
     assert_eq!(rows.column(0).as_ref(), &Int64Array::from(vec![0]));
     assert_rebuilt_right(&mut cluster, shard, wanted).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_replica_that_has_a_wrong_value_finds_it_and_takes_the_right_one() {
+    let (cluster, shard, batch) = spoilt_cluster().await;
+    [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
+    // The first audit comes half a minute after the start.
+    seconds(25).await;
+    assert_eq!(cluster.store(3).lacking(shard, None, 9), [batch]);
+    cluster.wires.heal();
+    cluster.heal().await;
+    let right = cluster.store(5).read(shard, vec![batch], 0).await;
+    assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, right);
 }

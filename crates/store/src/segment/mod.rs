@@ -21,7 +21,7 @@ mod layout;
 mod open;
 mod writer;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
@@ -34,6 +34,8 @@ pub use self::{
     writer::{CodedUnit, SegmentWriter},
 };
 
+use crate::batch::Batch;
+
 pub const SUFFIX: &str = ".segment";
 
 /// What is known of a segment without reading it.
@@ -44,11 +46,16 @@ pub struct Segment {
     counted: Mutex<Option<(Snapshot, Floor, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
     kept_open: OnceLock<Arc<dyn File>>,
+    /// Whether its rows have been [audited](crate::Audit) in this life.
+    pub is_audited: AtomicBool,
+    /// The batches that were then found to be wrong, although their checksums hold.
+    pub refuted: Mutex<Vec<Batch>>,
 }
 
 impl Segment {
     pub fn new(path: String, outline: Outline) -> Self {
-        Self { path, outline, counted: Mutex::default(), kept_open: OnceLock::new() }
+        let (counted, kept_open, is_audited, refuted) = Default::default();
+        Self { path, outline, counted, kept_open, is_audited, refuted }
     }
 
     pub fn path(folder: &str, span: Span) -> String {
@@ -95,9 +102,9 @@ impl Segment {
         }
     }
 
-    /// Its file, unless that is gone, has lost both outlines, or has other batches than it had.
+    /// Its file, unless that is gone, has lost both outlines, or is another than it was.
     pub fn open(&self, host: &Host) -> Result<Option<OpenSegment>> {
-        let is_ours = |open: &OpenSegment| open.outline.batches == self.outline.batches;
+        let is_ours = |open: &OpenSegment| open.outline.fingerprint() == self.outline.fingerprint();
         match (OpenSegment::open(host, &self.path)?.filter(is_ours), self.kept_open.get()) {
             (None, Some(file)) => OpenSegment::of(file.clone(), &self.path),
             (open, _) => Ok(open),

@@ -45,10 +45,11 @@ impl Unpacker {
         self.folder.around.host.io(unpack).await
     }
 
-    /// The copies of all the batches of a unit, unless some cannot be decoded. It blocks.
-    pub(super) fn all_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+    /// The copies of all the batches of a unit, unless there is no such unit or some cannot be
+    /// decoded. It blocks.
+    pub(crate) fn all_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
         let source = &self.source;
-        let unit = &source.units()?[unit];
+        let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
         let members = Vec::from_iter(stored.enumerate());
         let copies = source.restore(unit, &members).ok();

@@ -262,3 +262,18 @@ async fn each_life_hears_of_an_erasure_even_if_the_last_has_marked_the_folder() 
     assert!(delete.tell(&world), "the last life may have left bases of deltas");
     assert!(!delete.tell(&world));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_segment_that_is_copied_into_a_running_store_does_not_count() {
+    let mut world = World::new(0).await;
+    world.save(4).await;
+    rest().await;
+    let path = world.files(".segment").pop().unwrap();
+    let old = world.machine.read(&path).unwrap();
+    Delete::carry_out(&mut world).await;
+    world.machine.replace(&path, &old).unwrap();
+    for _ in 0..2 {
+        assert_eq!(answer(&world), None);
+        go_on_alone(&world).await;
+    }
+}
