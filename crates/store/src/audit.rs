@@ -21,7 +21,8 @@ impl Store {
     pub fn next_audit(&self, shard: Shard) -> Option<Audit> {
         let folder = self.folder(shard).ok()?;
         let holdings = folder.holdings.lock();
-        let is_due = |it: &&Arc<Segment>| holdings.is_sound(it) && !it.is_audited.swap(true, Relaxed);
+        let is_due =
+            |it: &&Arc<Segment>| holdings.is_sound(it) && !it.is_audited.swap(true, Relaxed);
         // Until the ledger has been heard, it is not known which batches may have been trimmed.
         let all = Span::through(Snapshot(u64::MAX));
         let segment = holdings.is_fed.then(|| holdings.segments(all).find(is_due))??.clone();

@@ -107,7 +107,9 @@ impl Folder {
 
     fn retry_worn(&self, segment: &Arc<Segment>) -> Result<()> {
         let mended = self.mend_from_parity(&segment.path);
-        if let Some((_, mut damaged)) = segment.open(&self.around.host)?.and_then(|open| open.check()) {
+        if let Some((_, mut damaged)) =
+            segment.open(&self.around.host)?.and_then(|open| open.check())
+        {
             damaged.extend_from_slice(&segment.refuted.lock());
             self.holdings.lock().take_back(segment, &damaged);
         }

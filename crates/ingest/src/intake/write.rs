@@ -9,9 +9,9 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Clause, Commit, Outcome};
-use tallyfold_model::{Attempt, WriterId, 
-    BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId, Placement,
-    Result, Shard, Snapshot, Table,
+use tallyfold_model::{
+    Attempt, BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId,
+    Placement, Result, Shard, Snapshot, Table, WriterId,
 };
 
 use super::{
@@ -200,7 +200,12 @@ impl Shared {
 
     /// Has the ledger judge a batch with a clause, when it has one of that identity. No copy is made,
     /// so the attempt is one that no writer can have, and that can never be committed.
-    pub(super) async fn replay(&self, shard: Shard, parcel: Parcel, clause: Option<&Clause>) -> Result<Receipt> {
+    pub(super) async fn replay(
+        &self,
+        shard: Shard,
+        parcel: Parcel,
+        clause: Option<&Clause>,
+    ) -> Result<Receipt> {
         let Parcel { batch, digest, rows, extent, .. } = parcel;
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         let epoch = Snapshot::EMPTY;
@@ -208,7 +213,9 @@ impl Shared {
         match self.ledger.commit(commit, clause.cloned()).await? {
             Outcome::Duplicate(snapshot) => Ok(Receipt { snapshot, rows, duplicate: true }),
             Outcome::Conflict => Err(conflict(&batch)),
-            _ => Err(Error::unavailable(format!("batch {batch} has just ceased to count; send it again"))),
+            _ => Err(Error::unavailable(format!(
+                "batch {batch} has just ceased to count; send it again"
+            ))),
         }
     }
 

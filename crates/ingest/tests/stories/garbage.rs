@@ -29,7 +29,10 @@ async fn a_worker_does_not_copy_the_late_retry_of_a_batch_or_a_replacement_after
     cluster.save(0..2).await;
     let replace = async |node| {
         let clause = Clause::Replaces(batch(1));
-        cluster.intake(node).save_with("t", batch(2), Some(&clause), Format::Csv, "v\n2".into()).await
+        cluster
+            .intake(node)
+            .save_with("t", batch(2), Some(&clause), Format::Csv, "v\n2".into())
+            .await
     };
     replace(0).await.unwrap();
     erase(&cluster, 2).await;

@@ -288,8 +288,12 @@ impl State {
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
             }
-            Command::FenceBelow(attempt) => Arc::make_mut(&mut self.fences).raise(at, attempt, BTreeSet::new()),
-            Command::FenceAround(attempt, spared) => Arc::make_mut(&mut self.fences).raise(at, attempt, spared),
+            Command::FenceBelow(attempt) => {
+                Arc::make_mut(&mut self.fences).raise(at, attempt, BTreeSet::new())
+            }
+            Command::FenceAround(attempt, spared) => {
+                Arc::make_mut(&mut self.fences).raise(at, attempt, spared)
+            }
             Command::FenceWriter(writer) => {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }

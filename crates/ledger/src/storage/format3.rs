@@ -12,7 +12,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     self as model, Alteration, Floor, Hidden, Layout, Loss, NodeId, PartitionId, PlainView,
-    Predicate, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View, ViewId, WriterId,
+    Predicate, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View, ViewId,
+    WriterId,
 };
 
 use crate::{
@@ -111,7 +112,8 @@ impl From<State> for rules::State {
             catalog: Arc::new(old.catalog.into()),
             layout: old.layout,
             stamps: old.stamps,
-            fences: rules::Fences::plain(old.fences.version, old.fences.newest, old.fences.open).into(),
+            fences: rules::Fences::plain(old.fences.version, old.fences.newest, old.fences.open)
+                .into(),
             tokens: old.tokens,
             shards: old.shards,
             homes: old.homes,

@@ -1,0 +1,43 @@
+# Every place that deletes
+
+Nothing may be deleted on a suspicion. This lists each place that removes, cuts or writes over a file or a record, with the evidence on which it acts.
+
+## The store
+
+Every place in `store` and in a worker's part of `ingest` that removes, cuts or writes over a file. "The ledger's word" is only as good as the ledger, which is another chapter.
+
+| what goes | where | on what evidence |
+| --- | --- | --- |
+| a shard's folders | `upkeep::serve` | The ledger has purged the table, or released this node from the partition, which it does once the new replica is whole. |
+| a shard's former folder | `recovery::delete_if_spent` | It has no log and no segment. Its summaries go at once, since they can be recomputed. **Mended:** it went unread, for its lower generation. |
+| a segment that was merged, rewritten or covered by a shipped one | `Holdings::settle`, then `empty_trash`; or the rename over it | Its successor has every batch of its span that counts, and is synced, name and all. A shipped one has also been read and hashed. |
+| a segment that has expired, or whose batches are all given up | `drop_expired_segments` | The ledger's floor, or its record of the loss. |
+| a segment that is unreadable, damaged, overlapped or older than an erasure | `review` | Every batch of its span is held in files that have just been read, or no longer counts. **Mended:** it went on the doubt alone. |
+| a new segment whose writing failed | `abandon` | The files that it was made from are still in use. A file of that name that is set aside stays. |
+| a draft | `abandon`, `recover` | It never had its name, so nothing has been deleted for it. |
+| a segment of version 0.1 | `move_to_log` | All its batches are durable in the log. **Mended:** it also went if some could not be read. |
+| a page of a segment | `mend_from_parity` | The page fails its checksum, and the bytes that replace it pass. The parity names this very segment, or if the outline is unreadable, has its size. |
+| parity | with its segment, or written anew | It can be recomputed. |
+| a committed copy in the log | `Holdings::forget` | Its batch is in a durable segment, has expired, or is given up. **Mended:** it also went when it was older than an erasure. |
+| an uncommitted copy | `Holdings::collect` | The ledger has fenced its attempt, all entries up to that fence are known, and its attempt is not that of a lacking batch. |
+| a copy that is in a segment too | `recover` | The segment has just passed its check. **Mended:** a check that could not open the file counted as passed. |
+| a copy with removed rows | `trim_log` | The ledger has ordered the erasure, and the trimmed copy is durable. |
+| a file of the log | `tidy_log`, `delete_dead_log_files` | No copy in it is in use, and it is not set aside. **Mended:** copies that failed a read counted as dead. |
+| a file of the log with bad records | `review::retry_log` | The ledger has been heard, and no batch is lacking. If the disk refuses to give some of its bytes, that must also have lasted ten minutes. |
+| the end of a file of the log | `Log::append` | That very write has failed, and was not acknowledged. |
+| an older mark | `mark_erased` | Both twins of the newer one are durable. A mark's list is only added to. |
+| a file that is being shipped | `shipping`, `mark_erased` | It does not count yet, and its holder has it. |
+| the format's marker | `format::mark` | It is written at each start, and has no row. |
+| summaries, bases of deltas, the trial of a disk | `Blobs`, `bases`, `replica` | They can be recomputed. |
+
+One doubt is left. A bad sector of a log may hold a copy that was acknowledged and is committed more than ten minutes later. That replica then lacks the batch, and fetches it.
+It is lost only if the same befell every replica.
+
+The suspicions that were tried:
+
+- A new mark deleted a file that was being shipped, and the disk was then called failing. The transfer now just begins again.
+- An old disk's copies that no listing names stayed as dead bytes. Collecting a copy in an erased shard now has the log rewritten.
+- `clean` could change while a shipped file was installed. It is [checked twice more](bugs/store/old-disk-flush-revives-rows.md).
+- A segment with both outlines damaged was deleted at a start. It is set aside, and mended from its parity if that can be done.
+- A sync of a folder fails when descriptors run out. That is now [harmless](bugs/store/failed-sync-deletes-segment.md).
+- The scrubber reads through the page cache, and so does not see rot under cached pages. That is still so. Those pages serve rightly, and the rot is found once they are evicted.
