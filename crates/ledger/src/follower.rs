@@ -168,6 +168,11 @@ impl Follower {
         self.0.archive.lacking(partition)
     }
 
+    /// Whether this worker lacks any manifest of a shard.
+    pub fn lacks_manifests(&self, shard: Shard) -> bool {
+        self.0.archive.lacks_any(shard)
+    }
+
     /// The snapshot through which this worker has every manifest of a shard.
     pub fn manifested(&self, shard: Shard) -> Snapshot {
         self.0.archive.manifested(shard)

@@ -351,14 +351,24 @@ impl Ledger {
     }
 
     /// The batches of a shard of which no holder has a copy. Fails if a holder that gives no
-    /// inventory might have one.
+    /// inventory might have one. `take_inventory` is told whether entries are wanted.
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
         &self,
         table: &Table,
         partition: PartitionId,
-        take_inventory: impl Fn(NodeId, Span) -> Taking,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<Lost> {
         self.0.find_lost(table, Shard { table: table.id, partition }, take_inventory).await
+    }
+
+    /// Makes those of a shard's manifests again that no holder has, as far as the holders' inventories
+    /// list all the batches that count.
+    pub async fn reseal<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        shard: Shard,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
+    ) -> Result<()> {
+        self.0.reseal(shard, take_inventory).await
     }
 
     /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had

@@ -1,6 +1,6 @@
 //! Retracting and replacing batches, and reading what has been removed.
 //!
-//! The batch and its tombstone may both be sealed, so the rules cannot look them up. The gateway does,
+//! The batch may be sealed, so the rules cannot look it up. The gateway does,
 //! and the rules check only that nothing has happened since. If something has, it looks again.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -16,6 +16,7 @@ use crate::{
     ledger::check_producer,
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
+    sealing::AfterLoss,
     storage::{View, encode},
     ticks::Lane,
 };
@@ -107,15 +108,15 @@ impl TableRemovals {
         }
         let mut is_fresh = false;
         loop {
-            let checked = self.node.state(|state| state.next_horizon(self.table));
+            let checked = self.node.state(|state| state.enough_checked(self.table));
             // The two records are made together, so the tombstone is seen if the batch was.
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
             let is_ours = |tombstone: &Tombstone| tombstone.replacement() == hash_of(batch);
             let refusal = match (saved, self.fate(replaced, hash_of(batch)).await?) {
                 (None, Fate::Counts(_))
-                    if self.node.retracted_and_given_up(&commit).await?.is_some() =>
+                    if matches!(self.node.after_loss(&commit).await?, AfterLoss::Decided(_)) =>
                 {
-                    conflict(format!("batch {batch} was already saved, and then retracted"))
+                    conflict(format!("batch {batch} was already saved, and then removed"))
                 }
                 (None, Fate::Counts(retraction)) => {
                     let replace = Command::Replace { commit: commit.clone(), checked, retraction };
@@ -129,17 +130,18 @@ impl TableRemovals {
                     return Ok(commit.verdict_beside(&saved));
                 }
                 // The replaced batch has expired since, and its tombstone with it.
-                (Some(saved), Fate::Unknown) if is_fresh && self.may_have_expired() => {
+                (Some(saved), Fate::Unknown) if is_fresh && self.may_have_forgotten() => {
                     return Ok(commit.verdict_beside(&saved));
                 }
                 (_, Fate::Unknown) => unknown(replaced),
                 (Some(_), _) => conflict(format!(
                     "batch {batch} is already saved, and not in the place of {replaced}"
                 )),
+                // It has taken that place before, and has been given up or has expired since.
+                (None, Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
+                    return self.node.commit(commit, None).await;
+                }
                 (None, Fate::Retracted(tombstone)) => {
-                    if is_ours(&tombstone) && self.node.find(self.table, batch).await?.is_some() {
-                        continue;
-                    }
                     already_removed(replaced, tombstone.snapshot())
                 }
                 (None, Fate::Truncated(snapshot)) => already_removed(replaced, snapshot),
@@ -153,11 +155,10 @@ impl TableRemovals {
 
     /// The first snapshot that does without a batch, if it has been retracted or truncated.
     pub async fn removal_of(&self, batch: &Entry) -> Result<Option<Snapshot>> {
-        let Some(removals) = self.state() else { return Ok(None) };
         if let Some((_, tombstone)) = self.node.find(self.table.tombstones(), &batch.batch).await? {
             return Ok(Some(tombstone.snapshot));
         }
-        Ok(truncation_of(&removals, batch))
+        Ok(self.truncation_of(batch))
     }
 
     /// Those of a partition's batches in a span that have been removed by its end.
@@ -232,9 +233,11 @@ impl TableRemovals {
             return Ok(Fate::Retracted(Tombstone(tombstone)));
         }
         let Some((partition, entry)) = node.find(*table, batch).await? else {
-            return Ok(Fate::Unknown);
+            let lost = node.find_given_up(*table, batch).await?;
+            let truncation = lost.and_then(|entry| self.truncation_of(&entry));
+            return Ok(truncation.map_or(Fate::Unknown, Fate::Truncated));
         };
-        if let Some(snapshot) = self.state().and_then(|it| truncation_of(&it, &entry)) {
+        if let Some(snapshot) = self.truncation_of(&entry) {
             return Ok(Fate::Truncated(snapshot));
         }
         let tombstone = Tombstone::of(&entry, replacement);
@@ -245,9 +248,16 @@ impl TableRemovals {
         }))
     }
 
-    fn may_have_expired(&self) -> bool {
-        self.node
-            .state(|state| state.table(self.table).is_some_and(|it| it.spec.retention.is_some()))
+    fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {
+        self.node.state(|state| state.truncation_after(self.table, batch.snapshot))
+    }
+
+    /// Whether some tombstone may have expired, or have been lost with its manifest.
+    fn may_have_forgotten(&self) -> bool {
+        self.node.state(|state| {
+            let mut losses = state.table(self.table).into_iter().flat_map(|table| &table.losses);
+            state.has_expired_any(self.table) || losses.any(|it| !it.tombstone_spans.is_empty())
+        })
     }
 
     /// Waits until this replica shows what the command did.
@@ -256,13 +266,6 @@ impl TableRemovals {
         self.node.reached(at).await;
         answers.remove(0)
     }
-}
-
-/// The first `TRUNCATE` after a batch that is still remembered.
-fn truncation_of(removals: &Removals, batch: &Entry) -> Option<Snapshot> {
-    let truncations = removals.deletions.iter().filter(|deletion| deletion.predicate.is_none());
-    let mut snapshots = [removals.truncated].into_iter().chain(truncations.map(|it| it.snapshot));
-    snapshots.find(|&snapshot| batch.snapshot < snapshot)
 }
 
 /// Never 0, which stands for no replacement.

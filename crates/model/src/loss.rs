@@ -79,8 +79,13 @@ impl Loss {
 
     /// Whether one of its spans has this snapshot.
     pub fn has_all_of(&self, snapshot: Snapshot) -> bool {
+        self.span_with(snapshot).is_some()
+    }
+
+    /// That span.
+    pub fn span_with(&self, snapshot: Snapshot) -> Option<Span> {
         let next = self.spans.get(self.spans.partition_point(|span| span.through < snapshot));
-        next.is_some_and(|span| span.contains(snapshot))
+        next.copied().filter(|span| span.contains(snapshot))
     }
 
     /// Whether some of its batches may lie in a span.
@@ -100,5 +105,14 @@ impl Loss {
     /// The same, of those that had been removed already.
     pub fn removed_amount(&self, floor: Floor) -> Amount {
         self.removed.range(floor..).map(|(_, amount)| *amount).sum()
+    }
+
+    /// The same, of those that still counted. That is what answers lack.
+    pub fn counted_amount(&self, floor: Floor) -> Amount {
+        let (all, removed) = (self.amount(floor), self.removed_amount(floor));
+        Amount {
+            batches: all.batches.saturating_sub(removed.batches),
+            rows: all.rows.saturating_sub(removed.rows),
+        }
     }
 }

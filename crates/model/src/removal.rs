@@ -21,7 +21,7 @@ use crate::{Attempt, Digest, Entry, Extent, KeySet, Snapshot, Span, TableId, Tim
 const TOMBSTONES_BIT: u32 = 1 << 30;
 
 impl TableId {
-    /// The id under which the ledger records, counts and seals this table's tombstones, just as it
+    /// The id under which the ledger records and counts this table's tombstones, just as it
     /// does the table's batches under its own.
     pub fn tombstones(self) -> Self {
         Self(self.0 | TOMBSTONES_BIT)
@@ -69,6 +69,11 @@ impl Tombstone {
         (Snapshot((u128::from_le_bytes(tombstone.digest.0) >> 64) as u64), tombstone.attempt)
     }
 
+    /// The entry that its batch had, apart from the digest.
+    pub fn as_batch(tombstone: &Entry) -> Entry {
+        Entry { snapshot: Self::batch_of(tombstone).0, ..tombstone.clone() }
+    }
+
     /// See [`Self::of`].
     pub fn replacement(&self) -> u64 {
         u128::from_le_bytes(self.0.digest.0) as u64
@@ -85,11 +90,16 @@ pub struct Predicate {
 }
 
 impl Predicate {
+    /// Whether some row within an outline may match.
+    pub fn may_match(&self, rows: &Extent) -> bool {
+        let times = self.extent.times.zip(rows.times);
+        times.is_none_or(|(ours, theirs)| ours.overlaps(theirs))
+            && self.extent.keys.overlaps(&rows.keys)
+    }
+
     /// Whether some row may match both.
     pub fn may_overlap(&self, other: &Self) -> bool {
-        let times = self.extent.times.zip(other.extent.times);
-        times.is_none_or(|(ours, theirs)| ours.overlaps(theirs))
-            && self.extent.keys.overlaps(&other.extent.keys)
+        self.may_match(&other.extent)
     }
 }
 
@@ -160,6 +170,13 @@ impl Removals {
     pub fn may_have_trimmed(&self, at: Snapshot) -> bool {
         let since = Span { after: self.last_truncation(at), through: at };
         self.forgotten_at > Some(since.after) || self.deletions_in(since).next().is_some()
+    }
+
+    /// Whether a `DELETE` may have taken rows from a batch with this snapshot and outline.
+    pub fn may_have_matched(&self, batch: Snapshot, extent: &Extent) -> bool {
+        let mut later = self.deletions.iter().filter(|deletion| batch <= deletion.through);
+        self.forgotten_at.is_some_and(|at| batch < at.min(self.erased))
+            || later.any(|it| it.predicate.as_ref().is_some_and(|it| it.may_match(extent)))
     }
 
     /// The last `TRUNCATE` through a snapshot that is not before `erased`.

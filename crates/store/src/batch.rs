@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{
-    Attempt, Digest, Entry, Error, Extent, KeySet, Result, Snapshot, Span, TimeSpan, WriterId,
+    Attempt, BatchId, Digest, Entry, Error, Extent, KeySet, Result, Snapshot, Span, TimeSpan,
+    WriterId,
 };
 
 /// Names a committed batch to a store that may hold it.
@@ -41,11 +42,18 @@ impl Wanted {
     }
 }
 
+/// No batch has so many rows.
+const NOT_KEPT: u32 = u32::MAX;
+
 /// An [`Entry`], in which what many batches have in common is shared.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub id: Wanted,
-    pub producer: Arc<str>,
+    pub producer: Arc<String>,
+    /// With `saved_rows`, it lets the ledger make a lost manifest again. Format 3 kept neither.
+    pub seq: u64,
+    /// Its rows before any erasure, or [`NOT_KEPT`].
+    pub saved_rows: u32,
     pub rows: u32,
     pub times: Option<TimeSpan>,
     pub keys: Arc<KeySet>,
@@ -58,7 +66,11 @@ impl Batch {
             let (producer, Extent { times, keys }) = (entry.batch.producer.as_str(), &entry.extent);
             Self {
                 id: entry.into(),
-                producer: Arc::clone(producers.entry(producer).or_insert_with(|| producer.into())),
+                producer: Arc::clone(
+                    producers.entry(producer).or_insert_with(|| Arc::new(producer.to_owned())),
+                ),
+                seq: entry.batch.seq,
+                saved_rows: entry.rows,
                 rows: entry.rows,
                 times: *times,
                 keys: Arc::clone(
@@ -67,6 +79,25 @@ impl Batch {
             }
         });
         batches.collect()
+    }
+
+    /// Its entry, and whether that has its seq. Erasure may have narrowed its keys.
+    pub fn entry(&self) -> (Entry, bool) {
+        let has_seq = self.saved_rows != NOT_KEPT;
+        let entry = Entry {
+            batch: BatchId { producer: self.producer.to_string(), seq: self.seq },
+            snapshot: self.id.snapshot,
+            attempt: self.id.attempt,
+            digest: self.id.digest,
+            rows: if has_seq { self.saved_rows } else { self.rows },
+            extent: Extent { times: self.times, keys: KeySet::clone(&self.keys) },
+        };
+        (entry, has_seq)
+    }
+
+    /// The same as format 3 has it.
+    pub fn without_seq(&self) -> Self {
+        Self { seq: 0, saved_rows: NOT_KEPT, ..self.clone() }
     }
 }
 
@@ -116,12 +147,51 @@ impl Listing {
             Batch {
                 id: Wanted { snapshot, attempt, digest: Digest(digests[at]) },
                 producer,
+                seq: 0,
+                saved_rows: NOT_KEPT,
                 rows: rows[at] as u32,
                 times: (timed[at] != 0).then_some(times),
                 keys,
             }
         });
         Ok(Self { span, batches: batches.collect() })
+    }
+
+    /// Writes what format 3 did not keep. That goes last in a frame, so a reader can tell if it is there.
+    pub fn write_seqs(&self, out: &mut Writer) {
+        let mut last_seqs = BTreeMap::new();
+        let steps = self.batches.iter().map(|batch| {
+            batch.seq.wrapping_sub(last_seqs.insert(&batch.producer, batch.seq).unwrap_or(0)) as i64
+        });
+        let seqs = self.batches.iter().map(|batch| batch.seq as i64);
+        // Some producers count their batches, and others all go by one clock.
+        let coded = |(are_steps, column): (bool, Vec<i64>)| {
+            let mut coded = Writer::for_scans();
+            coded.u8(are_steps.into());
+            coded.ints(&column);
+            coded.into_bytes()
+        };
+        let [steps, seqs] = [(true, steps.collect()), (false, seqs.collect())].map(coded);
+        out.raw(&std::cmp::min_by_key(steps, seqs, Vec::len));
+        let erased = self.batches.iter().map(|it| i64::from(it.saved_rows) - i64::from(it.rows));
+        out.ints(&Vec::from_iter(erased));
+    }
+
+    pub fn with_seqs(mut self, input: &mut Reader) -> Result<Self> {
+        if input.remaining() == 0 {
+            return Ok(self);
+        }
+        let are_steps = input.u8()? != 0;
+        let seqs = input.ints(self.batches.len())?;
+        let erased = input.ints(self.batches.len())?;
+        let mut last_seqs = BTreeMap::<_, u64>::new();
+        for (at, batch) in self.batches.iter_mut().enumerate() {
+            let last = last_seqs.entry(batch.producer.clone()).or_default();
+            *last = (seqs[at] as u64).wrapping_add(if are_steps { *last } else { 0 });
+            batch.seq = *last;
+            batch.saved_rows = batch.rows.wrapping_add(erased[at] as u32);
+        }
+        Ok(self)
     }
 }
 
@@ -152,7 +222,7 @@ fn read_shared<T: DeserializeOwned + Clone>(input: &mut Reader, count: usize) ->
 
 #[cfg(test)]
 mod tests {
-    use tallyfold_model::{BatchId, ClusterKey};
+    use tallyfold_model::ClusterKey;
 
     use super::*;
 
@@ -175,13 +245,18 @@ mod tests {
         let (listing, mut out) =
             (Listing { span: Span::through(Snapshot(9)), batches }, Writer::new());
         listing.write(&mut out);
+        listing.write_seqs(&mut out);
+        let read = |bytes: &[u8]| {
+            let mut input = Reader::new(bytes);
+            Listing::read(&mut input)?.with_seqs(&mut input)
+        };
         let sound = out.into_bytes();
-        assert_eq!(Listing::read(&mut Reader::new(&sound)), Ok(listing));
+        assert_eq!(read(&sound), Ok(listing));
         for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)))
         {
             let mut bytes = sound.clone();
             bytes[at] = byte;
-            let _ = Listing::read(&mut Reader::new(&bytes));
+            let _ = read(&bytes);
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Error, Floor, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Attempt, Entry, Error, Floor, Result, Shard, Snapshot, Span};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -199,6 +199,20 @@ impl Folder {
             attempts.extend(stored.filter(|attempt| !damaged.contains(attempt)));
         }
         Ok(attempts)
+    }
+
+    /// See [`crate::Store::entries`].
+    pub fn entries(self: &Arc<Self>, span: Span) -> Result<Vec<(Entry, bool)>> {
+        let holdings = self.holdings.lock();
+        let mut entries = Vec::from_iter(holdings.loose(span).map(|(batch, _)| batch.entry()));
+        let segments = Vec::from_iter(holdings.segments(span).cloned());
+        drop(holdings);
+        for segment in segments {
+            let source = Source::open(self, &segment)?;
+            let batches = source.contents()?.listing.batches.iter();
+            entries.extend(batches.filter(|it| span.contains(it.id.snapshot)).map(Batch::entry));
+        }
+        Ok(entries)
     }
 
     /// Each batch if there is a good copy, until `budget_bytes` have been found.

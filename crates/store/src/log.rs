@@ -79,7 +79,7 @@ impl<'a> Record<'a> {
                 let digest = input.raw(16)?.as_chunks().0[0];
                 Ok(Self::Copy((attempt, digest), input.raw(input.remaining())?))
             }
-            LISTING => Listing::read(&mut input).map(Self::Listing),
+            LISTING => Listing::read(&mut input)?.with_seqs(&mut input).map(Self::Listing),
             kind => Err(Error::corrupt(format!("{kind} is no kind of record"))),
         }
     }
@@ -97,6 +97,7 @@ impl<'a> Record<'a> {
             Self::Listing(listing) => {
                 head.u8(LISTING);
                 listing.write(&mut head);
+                listing.write_seqs(&mut head);
                 &[]
             }
         };

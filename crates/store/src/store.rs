@@ -277,6 +277,13 @@ impl Store {
         self.around.host.io(move || folder.attempts(span)).await
     }
 
+    /// The batches of a span that are known here, held or not, in no order and some twice. Each comes
+    /// with whether its seq is known.
+    pub async fn entries(&self, shard: Shard, span: Span) -> Result<Vec<(Entry, bool)>> {
+        let Ok(folder) = self.folder(shard) else { return Ok(Vec::new()) };
+        self.around.host.io(move || folder.entries(span)).await
+    }
+
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
     pub fn cursor(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, Holdings::cursor).unwrap_or_default()

@@ -166,7 +166,7 @@ impl Intake {
         let Some(partition) = layout.partitions.get(&shard.partition) else {
             return commits.iter().map(|commit| commit.attempt).collect();
         };
-        let request = TakeInventory(shard, Span::through(Snapshot::EMPTY));
+        let request = TakeInventory(shard, Span::through(Snapshot::EMPTY), false);
         let ask = |&replica| self.0.net.call(replica, &request, INVENTORY_TIMEOUT);
         let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
         let mut inventories = Vec::<Inventory>::new();

@@ -46,13 +46,16 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
-        self.net.serve(move |_, TakeInventory(shard, span)| {
+        self.net.serve(move |_, TakeInventory(shard, span, wants_entries)| {
             let store = replica.store.clone();
             let manifested = replica.follower.manifested(shard);
             async move {
                 let followed = store.followed(shard);
                 let rest = Span { after: span.after.max(followed), ..span };
-                Ok(Inventory { followed, manifested, attempts: store.attempts(shard, rest).await? })
+                let attempts = store.attempts(shard, rest).await?;
+                let entries =
+                    if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
+                Ok(Inventory { followed, manifested, attempts, entries })
             }
         });
     }
@@ -137,8 +140,12 @@ impl Replica {
             let lacking: Vec<_> = lacking.collect();
             if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
                 let shards = self.store.shards().into_iter();
+                let short = duties.iter().zip(&lacking).filter(|(_, lacking)| **lacking != Some(0));
+                let incomplete = short.flat_map(|(&(id, through), _)| self.incomplete(id, through));
+                let incomplete = incomplete.collect();
                 return Ok(Report {
                     lacking,
+                    incomplete,
                     files_set_aside: shards.map(|it| self.store.files_set_aside(it)).sum(),
                     is_disk_failing: self.disk.is_failing(),
                     free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
@@ -170,6 +177,18 @@ impl Replica {
     fn used_kib(&self, partition: PartitionId) -> u64 {
         let shards = self.store.shards().into_iter().filter(|shard| shard.partition == partition);
         shards.filter_map(|shard| Some(self.store.status(shard)?.disk_bytes)).sum::<u64>() >> 10
+    }
+
+    /// The shards of a partition that are known to lack a batch through that snapshot, or a manifest.
+    fn incomplete(&self, partition: PartitionId, through: Snapshot) -> Vec<Shard> {
+        let view = self.view.borrow();
+        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
+        let lacks =
+            |&it: &Shard| self.store.followed(it) < through || self.follower.lacks_manifests(it);
+        match view.cursor.get(&partition).is_some_and(|&cursor| through <= cursor) {
+            true => shards.filter(lacks).collect(),
+            false => Vec::new(),
+        }
     }
 
     /// Zero only if every batch of the partition through that snapshot is held, and every manifest.

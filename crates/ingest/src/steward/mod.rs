@@ -11,13 +11,18 @@ pub(crate) mod restart;
 mod status;
 pub(crate) mod survey;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Layout, NodeId};
+use tallyfold_model::{Layout, NodeId, Shard};
 use tallyfold_net::Net;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::{
@@ -66,7 +71,9 @@ impl Steward {
             Ok(())
         });
         let steward = Self { net, ledger, last_status: Arc::default() };
-        host.spawn(steward.clone().keep_watch(config.replace_after));
+        let (incomplete, to_mend) = watch::channel(BTreeSet::new());
+        host.spawn(steward.clone().keep_watch(config.replace_after, incomplete));
+        host.spawn(steward.clone().keep_mending(to_mend));
         host.spawn(erasure::keep_erasing(
             steward.net.clone(),
             steward.ledger.clone(),
@@ -96,7 +103,8 @@ impl Steward {
         let begun = Instant::now();
         let leader = self.confirmed_leader().await;
         let survey = Survey::take(&self.net, &self.ledger).await;
-        let mut status = ClusterStatus::of(&survey, leader, &self.ledger.voters());
+        let mut status =
+            ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
         last.insert((begun, status)).1.clone()
@@ -107,7 +115,7 @@ impl Steward {
         self.ledger.leader()
     }
 
-    async fn keep_watch(self, replace_after: Duration) {
+    async fn keep_watch(self, replace_after: Duration, incomplete: watch::Sender<BTreeSet<Shard>>) {
         let idle_pause = (replace_after / SURVEYS_TO_DIE).clamp(BUSY_PAUSE, LONGEST_PAUSE);
         let me = Some(self.net.me());
         let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
@@ -122,6 +130,7 @@ impl Steward {
                 let survey = Survey::take(&self.net, &self.ledger).await;
                 // To a leader that is cut off, everybody else looks dead.
                 if self.confirmed_leader().await == me {
+                    incomplete.send_replace(survey.incomplete_everywhere());
                     self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
                 } else {
                     streaks.of.clear();

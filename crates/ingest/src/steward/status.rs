@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyfold_model::{Member, NodeId, Partition, PartitionId};
+use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard};
 
 use super::{plan::is_writable, survey::Survey};
 
@@ -67,15 +67,27 @@ pub struct PartitionStatus {
     pub lacking: BTreeMap<String, Option<u64>>,
     /// False only if it has all its replicas, and each has just shown that it holds every batch.
     pub under_replicated: bool,
+    /// The tables, dropped or not, of which no replica within reach has everything.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub incomplete_tables: Vec<String>,
 }
 
 impl ClusterStatus {
     /// Without a `leader`, the survey rests on a ledger that may be behind, and proves nothing.
-    pub(super) fn of(survey: &Survey, leader: Option<NodeId>, voters: &[NodeId]) -> Self {
+    pub(super) fn of(
+        survey: &Survey,
+        catalog: &Catalog,
+        leader: Option<NodeId>,
+        voters: &[NodeId],
+    ) -> Self {
         let names = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect();
         let workers = survey.layout.members.values().filter(|it| it.roles.worker && !it.retiring);
         let copies = workers.count().min(Partition::REPLICAS);
+        let incomplete = survey.incomplete_everywhere();
         let partition = |(&id, partition): (&PartitionId, &Partition)| {
+            let tables = catalog.tables.values();
+            let tables =
+                tables.filter(|it| incomplete.contains(&Shard { table: it.id, partition: id }));
             let lacking = |&node: &NodeId| (node.to_string(), survey.lacking(id, node));
             PartitionStatus {
                 id: id.0,
@@ -86,6 +98,7 @@ impl ClusterStatus {
                 under_replicated: leader.is_none()
                     || partition.replicas.len() < copies
                     || !survey.is_whole(id),
+                incomplete_tables: tables.map(|table| table.spec.name.clone()).collect(),
             }
         };
         let partitions: Vec<_> = survey.layout.partitions.iter().map(partition).collect();

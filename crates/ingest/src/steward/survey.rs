@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Layout, Member, NodeId, PartitionId, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Shard, Snapshot};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ pub struct Report {
     /// For each partition asked about; `None` if the worker has not followed the ledger so far,
     /// or has yet to check its disk.
     pub lacking: Vec<Option<u64>>,
+    /// The shards in which it lacks them.
+    pub incomplete: Vec<Shard>,
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
     /// How much room its disk has, if that is known.
@@ -67,6 +69,7 @@ pub struct Survey {
 pub struct Answer {
     /// For each partition that the node is a replica of.
     pub lacking: BTreeMap<PartitionId, Option<u64>>,
+    pub incomplete: Vec<Shard>,
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
     pub is_ledger_behind: bool,
@@ -117,6 +120,21 @@ impl Survey {
         *self.answers.get(&node)?.lacking.get(&partition)?
     }
 
+    /// The shards of which no replica that has answered has everything.
+    pub fn incomplete_everywhere(&self) -> BTreeSet<Shard> {
+        let mut shards = BTreeSet::from_iter(self.answers.values().flat_map(|it| &it.incomplete));
+        shards.retain(|shard| {
+            let replicas = self
+                .layout
+                .partitions
+                .get(&shard.partition)
+                .into_iter()
+                .flat_map(|it| &it.replicas);
+            replicas.filter_map(|it| self.answers.get(it)).all(|it| it.incomplete.contains(shard))
+        });
+        shards.into_iter().copied().collect()
+    }
+
     /// Whether every replica has shown that it holds every batch.
     pub fn is_whole(&self, partition: PartitionId) -> bool {
         let replicas = &self.layout.partitions[&partition].replicas;
@@ -155,6 +173,7 @@ async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
     let used_kib = report.iter().flat_map(|report| report.used_kib.iter().copied());
     Some(Answer {
         lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
+        incomplete: report.as_ref().map(|report| report.incomplete.clone()).unwrap_or_default(),
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
         files_set_aside: report.as_ref().map_or(0, |report| report.files_set_aside),
         is_ledger_behind: has_recovered == Some(false),

@@ -9,7 +9,8 @@ use tallyfold_model::{
 };
 
 use super::{
-    Closing, Done, State, Stream, catalog::dropped, expiry::Ages, histogram::TimeHistogram, too_old,
+    Closing, Done, Resealing, State, Stream, catalog::dropped, expiry::Ages,
+    histogram::TimeHistogram, too_old,
 };
 
 /// A request that a batch count, made once enough replicas have it on disk.
@@ -110,6 +111,8 @@ pub(crate) trait Records {
     ) -> Result<Option<Entry>>;
     fn add(&mut self, shard: Shard, record: Record);
     fn close(&mut self, closing: Closing);
+    /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
+    fn reseal(&mut self, resealing: Resealing) -> Result<()>;
 }
 
 impl Commit {
@@ -141,7 +144,9 @@ impl State {
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
         let refusal = match self.find_open(shard.table, &commit.batch, records)? {
             Some(saved) => Some(commit.verdict_beside(&saved)),
-            None if checked < self.horizon(shard.table) => return Ok(Ok(Done::CheckAgain)),
+            None if checked < self.horizon(shard.table).max(self.last_loss(shard.table)) => {
+                return Ok(Ok(Done::CheckAgain));
+            }
             None if table.limit.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
             None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
             None => {
@@ -210,7 +215,12 @@ impl State {
         if let Some(times) = extent.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        status.enrol(table, &entry);
+        // A tombstone expires with its batch, whatever retention the table has been given since.
+        let outlasts = match shard.table.is_of_tombstones() && self.is_upgraded {
+            true => table.last_floor_of(&Tombstone::as_batch(&entry)),
+            false => table.last_floor_of(&entry),
+        };
+        status.enrol(outlasts, &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         Record { entry, batches, rows }

@@ -39,6 +39,7 @@ impl State {
         self.homes.remove(&table);
         self.offsets.remove(&table);
         self.removals.remove(&table);
+        self.truncations.remove(&table);
         self.last_discard = at;
     }
 

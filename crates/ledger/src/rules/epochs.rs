@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Digest, Floor, PartitionId, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Digest, Floor, PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
 };
 
 use super::{Records, State};
@@ -47,7 +47,8 @@ pub struct Epoch {
 impl Epoch {
     /// Whether all its batches have expired.
     pub(crate) fn is_below(&self, floor: Floor) -> bool {
-        self.last_expiry < floor
+        // Format 3 rounded the expiry of a tombstone by another retention than that of its batch.
+        self.last_expiry < floor && floor.is_above(self.times)
     }
 
     /// Whether it has neither expired nor been given up as a whole.
@@ -55,7 +56,7 @@ impl Epoch {
         let is_given_up =
             table.losses_in(shard.partition).any(|loss| match shard.table.is_of_tombstones() {
                 true => loss.tombstone_spans.contains(&self.span),
-                false => loss.has_all_of(self.span.through),
+                false => loss.span_with(self.span.through) == Some(self.span),
             });
         !self.is_below(table.floor) && !is_given_up
     }
@@ -68,6 +69,16 @@ pub(crate) struct Closing {
     pub epoch: Epoch,
     /// See [`crate::storage::Timeline`].
     pub timeline: Bytes,
+}
+
+/// A request to give a sealed epoch a new manifest, since no holder has the first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Resealing {
+    pub shard: Shard,
+    /// As it was, but for its digest. The manifest lacks the batches that no longer counted.
+    pub epoch: Epoch,
+    /// The ledger keeps this one, for the holders to fetch.
+    pub manifest: Bytes,
 }
 
 /// How far one shard has been closed and sealed.
@@ -145,6 +156,16 @@ impl State {
         seals.closed_batches = epoch.total_batches;
         seals.closed_at = at;
         records.close(closing);
+    }
+
+    /// Fails only if `records` cannot be read.
+    pub(super) fn reseal(&self, resealing: Resealing, records: &mut impl Records) -> Result<()> {
+        let Resealing { shard, epoch, .. } = resealing;
+        let is_live = self.table(shard.table).is_some_and(|table| !epoch.is_below(table.floor));
+        match is_live && epoch.span.through <= self.seals(shard).sealed {
+            true => records.reseal(resealing),
+            false => Ok(()),
+        }
     }
 
     /// Seals the closed epochs that end by a snapshot.

@@ -55,7 +55,7 @@ pub(crate) struct Ages {
 
 impl ShardStatus {
     /// Adds a batch to the cohort with which it will expire, unless it has no times.
-    pub(crate) fn enrol(&mut self, table: &Table, entry: &Entry) {
+    pub(crate) fn enrol(&mut self, outlasts: Floor, entry: &Entry) {
         let Some(times) = entry.extent.times else { return };
         let one = Tally {
             batches: 1,
@@ -64,11 +64,7 @@ impl ShardStatus {
             last: entry.snapshot,
             newest_time: times.last,
         };
-        Arc::make_mut(&mut self.ages)
-            .cohorts
-            .entry(table.last_floor_of(entry))
-            .or_default()
-            .add(one);
+        Arc::make_mut(&mut self.ages).cohorts.entry(outlasts).or_default().add(one);
     }
 
     /// Its running total of batches, which counts the expired too.
@@ -181,6 +177,11 @@ impl State {
     /// The floor of a new table. In format 3 a table's floor was also its limit.
     pub(super) fn first_floor(&self, limit: Floor) -> Floor {
         if self.is_upgraded { Floor::NONE } else { limit }
+    }
+
+    /// Whether any batch of a table has expired.
+    pub fn has_expired_any(&self, table: TableId) -> bool {
+        self.statuses(table).is_ok_and(|mut all| all.any(|it| it.ages.expired.batches > 0))
     }
 
     /// The floor of a table; none if it has been dropped.

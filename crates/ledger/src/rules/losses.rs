@@ -2,7 +2,8 @@
 //!
 //! A loss is a part of its table in the catalog, so whatever was cached under the table as it was is
 //! void. Nothing else changes: records and manifests still list the batches, tallies still count
-//! them, and readers take the loss off both. Their identities are free again.
+//! them, and readers take the loss off both. Their identities are free again, unless a
+//! removal may have touched them, which the sender of a commit looks up.
 
 use std::sync::Arc;
 
@@ -27,6 +28,18 @@ impl State {
         table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
+    }
+
+    /// The snapshot of a table's last loss. The sender of a commit must have seen it.
+    pub(super) fn last_loss(&self, table: TableId) -> Snapshot {
+        let last = self.table(table).and_then(|table| table.losses.last());
+        last.filter(|_| self.is_upgraded).map_or(Snapshot::EMPTY, |loss| loss.snapshot)
+    }
+
+    /// As much as a sender need claim to have checked, if it has looked an identity up in this state.
+    /// It seldom changes, so that it costs next to nothing on the wire.
+    pub fn enough_checked(&self, table: TableId) -> Snapshot {
+        self.next_horizon(table).max(self.last_loss(table))
     }
 
     /// An outline of all that a span held at its end, if some of that has been given up since.

@@ -47,7 +47,7 @@ pub use batches::{Clause, Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use epochs::Epoch;
-pub(crate) use epochs::{Closing, TableSeals};
+pub(crate) use epochs::{Closing, Resealing, TableSeals};
 pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark};
 pub use expiry::too_old;
 pub use fences::Fences;
@@ -122,6 +122,7 @@ pub(crate) enum Command {
     Appeal(Appeal),
     /// A `FenceBelow` that spares the attempts with these serials.
     FenceAround(Attempt, BTreeSet<u64>),
+    Reseal(Resealing),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -194,6 +195,8 @@ pub(crate) struct State {
     pub offsets: BTreeMap<TableId, Offsets>,
     /// Of the tables from which anything was ever removed.
     pub removals: BTreeMap<TableId, Arc<Removals>>,
+    /// The snapshots of each table's erased truncations, which the retraction of a batch names.
+    pub truncations: BTreeMap<TableId, Arc<BTreeSet<Snapshot>>>,
     /// Whether [`Command::Upgrade`] has been applied.
     pub is_upgraded: bool,
     /// Present from the first anchor on.
@@ -281,6 +284,7 @@ impl State {
             }
             Command::Erase(table, step) => self.erase(at, table, step),
             Command::Close(closing) => self.close(at, closing, records),
+            Command::Reseal(resealing) => self.reseal(resealing, records)?,
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {
                 return self.once(at, nonce, basis, change, records);

@@ -2,7 +2,8 @@
 //!
 //! No record of a batch changes. A table's tombstones are a second sequence of records beside its
 //! batches, under [an id of their own](TableId::tombstones), and readers take the one off the other.
-//! So tombstones are counted, expired, sealed and looked up by the code that does so for batches.
+//! So tombstones are counted, expired and looked up by the code that does so for batches. They are
+//! never sealed, since a removal must outlast every worker's disk; only format 3 has sealed some.
 
 use std::sync::Arc;
 
@@ -67,6 +68,15 @@ impl State {
     /// The last snapshot at which a table was truncated.
     pub fn last_truncation(&self, table: TableId) -> Snapshot {
         self.removals(table).map_or(Snapshot::EMPTY, |it| it.last_truncation(it.version))
+    }
+
+    /// The first `TRUNCATE` after a snapshot.
+    pub fn truncation_after(&self, table: TableId, batch: Snapshot) -> Option<Snapshot> {
+        let removals = self.removals(table)?;
+        let earlier = self.truncations.get(&table).into_iter().flat_map(|it| it.range(batch..));
+        let waiting = removals.deletions.iter().filter(|deletion| deletion.predicate.is_none());
+        let mut all = earlier.chain([&removals.truncated]).chain(waiting.map(|it| &it.snapshot));
+        all.find(|&&snapshot| batch < snapshot).copied()
     }
 
     /// The last snapshot at which any table's [`Removals`] changed.
@@ -174,6 +184,7 @@ impl State {
                     && (removals.erased..=removals.erasing).contains(&through)
                     && layout == self.layout.version =>
             {
+                self.remember_truncations(table, through);
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
@@ -196,12 +207,13 @@ impl State {
         }
     }
 
-    /// The snapshot through which a shard's records may be sealed. Workers learn of tombstones only
-    /// from the feed, so those stay open until they have been erased.
-    pub fn sealable_through(&self, shard: Shard) -> Snapshot {
-        match shard.table.is_of_tombstones() {
-            true => self.removals(shard.table.owner()).map_or(Snapshot::EMPTY, |it| it.erased),
-            false => Snapshot(u64::MAX),
+    /// Notes the truncations through a snapshot, before their deletions are forgotten.
+    fn remember_truncations(&mut self, table: TableId, through: Snapshot) {
+        let Some(removals) = self.removals.get(&table).filter(|_| self.is_upgraded) else { return };
+        let ending = removals.deletions_in(Span::through(through));
+        for truncation in ending.filter(|deletion| deletion.predicate.is_none()) {
+            let known = Arc::make_mut(self.truncations.entry(table).or_default());
+            known.extend([removals.truncated, truncation.snapshot]);
         }
     }
 

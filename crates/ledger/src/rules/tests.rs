@@ -21,6 +21,10 @@ impl Records for Vec<(Shard, Record)> {
     }
 
     fn close(&mut self, _: Closing) {}
+
+    fn reseal(&mut self, _: Resealing) -> Result<()> {
+        Ok(())
+    }
 }
 
 fn members(nodes: u32, sites: u32) -> Vec<Member> {

@@ -3,12 +3,13 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tallyfold_model::{
-    BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
-};
+use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tokio::time::sleep;
 
-use super::messages::{Found, ManifestId, ReadManifest, Search};
+use super::{
+    AfterLoss,
+    messages::{Found, ManifestId, ReadManifest, Search},
+};
 use crate::{
     Clause, Commit, Epoch, Outcome,
     node::Node,
@@ -27,6 +28,15 @@ enum Trace {
     Candidates(Vec<(Shard, Vec<ManifestId>)>),
 }
 
+/// Which of the records with some identity is looked for.
+#[derive(Clone, Copy)]
+pub(super) enum Sought {
+    /// The one that keeps the identity taken. A tombstone does even if its batch is given up.
+    Taken,
+    /// One of a batch that came after this snapshot and has been given up.
+    GivenUpAfter(Snapshot),
+}
+
 /// The first batches of a span.
 enum Page {
     Entries(Vec<Entry>),
@@ -38,17 +48,22 @@ impl View {
         self.head.state.counts(shard, entry)
     }
 
-    /// Whether a record keeps its identity taken. A tombstone does even if its batch is given up.
-    fn takes_identity(&self, shard: Shard, entry: &Entry) -> bool {
-        match self.head.state.table(shard.table).filter(|_| shard.table.is_of_tombstones()) {
-            Some(table) => !table.floor.is_above(entry.extent.times),
-            None => self.counts(shard, entry),
+    fn is_sought(&self, sought: Sought, shard: Shard, entry: &Entry) -> bool {
+        let Some(table) = self.head.state.table(shard.table) else { return false };
+        let is_retained = !table.floor.is_above(entry.extent.times);
+        match sought {
+            Sought::Taken if shard.table.is_of_tombstones() => is_retained,
+            Sought::Taken => self.counts(shard, entry),
+            Sought::GivenUpAfter(after) => {
+                is_retained && after < entry.snapshot && !self.counts(shard, entry)
+            }
         }
     }
 
-    fn trace(&self, table: TableId, batch: &BatchId) -> Result<Trace> {
-        let is_taken = |partition, it: &Entry| self.takes_identity(Shard { table, partition }, it);
-        if let Some((partition, entry)) = self.find(table, batch, is_taken)? {
+    fn trace(&self, sought: Sought, table: TableId, batch: &BatchId) -> Result<Trace> {
+        let is_sought =
+            |partition, it: &Entry| self.is_sought(sought, Shard { table, partition }, it);
+        if let Some((partition, entry)) = self.find(table, batch, is_sought)? {
             return Ok(Trace::Record(partition, entry));
         }
         let state = &self.head.state;
@@ -90,28 +105,39 @@ impl Node {
         table: TableId,
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
-        match self.trace(table, batch).await {
+        self.seek(Sought::Taken, table, batch).await
+    }
+
+    pub(super) async fn seek(
+        &self,
+        sought: Sought,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        match self.trace(sought, table, batch).await {
             (_, Trace::Record(partition, entry)) => Ok(Some((partition, entry))),
-            (view, Trace::Candidates(candidates)) => self.search(&view, candidates, batch).await,
+            (view, Trace::Candidates(all)) => self.search(sought, &view, all, batch).await,
         }
     }
 
-    /// Has the ledger decide about a batch, unless a sealed one has its identity.
-    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
+    /// Has the ledger decide about a batch, unless a sealed or given-up one has its identity.
+    pub async fn commit(&self, commit: Commit, mut clause: Option<Clause>) -> Result<Outcome> {
+        let (table, batch) = (commit.shard.table, &commit.batch);
         loop {
-            if let Some(first) = self.retracted_and_given_up(&commit).await? {
-                return Ok(Outcome::Duplicate(first));
-            }
-            let checked = match self.trace(commit.shard.table, &commit.batch).await {
+            let checked = match self.trace(Sought::Taken, table, batch).await {
                 // The ledger will find that record too, unless it has been sealed or has expired.
                 (_, Trace::Record(..)) => Snapshot::EMPTY,
-                (view, Trace::Candidates(candidates)) => {
-                    if let Some((_, saved)) = self.search(&view, candidates, &commit.batch).await? {
+                (view, Trace::Candidates(all)) => {
+                    if let Some((_, saved)) = self.search(Sought::Taken, &view, all, batch).await? {
                         return Ok(commit.verdict_beside(&saved));
                     }
-                    // All of the view has been checked. This part of it is enough to claim, and
-                    // seldom changes, so that it costs next to nothing on the wire.
-                    view.head.state.next_horizon(commit.shard.table)
+                    match self.after_loss(&commit).await? {
+                        AfterLoss::Decided(outcome) => return Ok(outcome),
+                        // Its producer's offset has moved past it already.
+                        AfterLoss::SentAgain => clause = None,
+                        AfterLoss::New => {}
+                    }
+                    view.head.state.enough_checked(table)
                 }
             };
             let command = match clause.clone() {
@@ -144,24 +170,11 @@ impl Node {
         }
     }
 
-    /// The first snapshot of an earlier batch with this identity, if only its tombstone is left.
-    /// Its digest is gone, so any rows pass for a retry of it.
-    pub async fn retracted_and_given_up(&self, commit: &Commit) -> Result<Option<Snapshot>> {
-        let id = commit.shard.table;
-        let table = self.state(|state| state.table(id).cloned());
-        let Some(table) = table.filter(|table| !table.losses.is_empty()) else { return Ok(None) };
-        let Some((partition, tombstone)) = self.find(id.tombstones(), &commit.batch).await? else {
-            return Ok(None);
-        };
-        let batch = Tombstone::batch_of(&tombstone);
-        Ok(table.has_lost(partition, batch).then_some(batch.0))
-    }
-
     /// Waits until this replica can be read, as a commit would wait for it.
-    async fn trace(&self, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
+    async fn trace(&self, sought: Sought, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
         loop {
             let traced = self.read_view(self.furthest(), |view| {
-                view.trace(table, batch).map(|trace| (view.clone(), trace))
+                view.trace(sought, table, batch).map(|trace| (view.clone(), trace))
             });
             match traced {
                 Ok(traced) => return traced,
@@ -173,13 +186,14 @@ impl Node {
     /// One partition that has the batch settles the question. That none has it takes all of them.
     async fn search(
         &self,
+        sought: Sought,
         view: &View,
         candidates: Vec<(Shard, Vec<ManifestId>)>,
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
         let ask = |(shard, ids): (Shard, _)| async move {
             let accept = |Found { entries, is_complete }| {
-                let found = entries.into_iter().find(|entry| view.takes_identity(shard, entry));
+                let found = entries.into_iter().find(|entry| view.is_sought(sought, shard, entry));
                 ready((is_complete || found.is_some()).then_some(found))
             };
             let holders = self.cluster.holders(&view.head.state.layout, shard);

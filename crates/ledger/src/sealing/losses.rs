@@ -1,6 +1,9 @@
 //! Finds the batches of which no holder has a copy, so that an operator can give them up.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -25,7 +28,7 @@ const MOST_SINGLES: usize = 50_000;
 const MOST_LISTED: usize = 100_000;
 
 /// What a worker has of a shard in some span.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Inventory {
     /// It has every batch through this snapshot.
     pub followed: Snapshot,
@@ -33,6 +36,56 @@ pub struct Inventory {
     pub manifested: Snapshot,
     /// If it has not followed the whole span, the attempts of which it has a good copy. Some may lie outside.
     pub attempts: BTreeSet<Attempt>,
+    /// If they were asked for, the batches that it knows of, held or not. Each comes with whether its
+    /// seq is known, which stores of format 3 did not keep.
+    pub entries: Vec<(Entry, bool)>,
+}
+
+/// What the holders of a shard have said of one span.
+pub(super) struct Inventories {
+    heard: Vec<Inventory>,
+    /// An error if some holder has not answered.
+    silence: Result<()>,
+}
+
+impl Inventories {
+    pub async fn of<Taking: Future<Output = Result<Inventory>>>(
+        holders: &[NodeId],
+        take: impl Fn(NodeId) -> Taking,
+    ) -> Self {
+        let mut all = Self { heard: Vec::new(), silence: Ok(()) };
+        for (holder, reply) in
+            holders.iter().zip(join_all(holders.iter().map(|&it| take(it))).await)
+        {
+            match reply {
+                Ok(inventory) => all.heard.push(inventory),
+                Err(error) => all.silence = Err(may_have_copies(*holder, &error)),
+            }
+        }
+        all
+    }
+
+    fn followed(&self) -> Snapshot {
+        self.heard.iter().map(|it| it.followed).max().unwrap_or_default()
+    }
+
+    pub fn manifested(&self) -> Snapshot {
+        self.heard.iter().map(|it| it.manifested).max().unwrap_or_default()
+    }
+
+    fn hold(&self, entry: &Entry) -> bool {
+        let holds =
+            |it: &Inventory| entry.snapshot <= it.followed || it.attempts.contains(&entry.attempt);
+        self.heard.iter().any(holds)
+    }
+
+    /// Each batch that any of them knows of, in order, and with its seq if any knows that.
+    pub fn entries(&self) -> Vec<(Entry, bool)> {
+        let mut all = Vec::from_iter(self.heard.iter().flat_map(|it| &it.entries));
+        all.sort_by_key(|(_, has_seq)| *has_seq);
+        let by_position = all.into_iter().map(|it| ((it.0.snapshot, it.0.attempt), it.clone()));
+        BTreeMap::from_iter(by_position).into_values().collect()
+    }
 }
 
 /// The batches of one shard that no holder has.
@@ -40,16 +93,16 @@ pub struct Inventory {
 pub struct Lost {
     /// What giving them up would record.
     pub loss: Loss,
-    /// Those of them whose identities are known, up to a hundred thousand.
+    /// Those of them that still counted and whose identities are known, up to a hundred thousand.
     pub entries: Vec<Entry>,
-    /// The epochs whose manifests are lost too, so that only their sizes are known.
+    /// The epochs or parts of epochs whose manifests are lost too, so that only their sizes are known.
     pub unlisted: Vec<Epoch>,
     /// The table's last `TRUNCATE`.
     truncated: Snapshot,
 }
 
 /// What has come of listing a stretch of a shard.
-enum Listing {
+pub(super) enum Listing {
     /// Its entries, unless every holder has said that it lacks the manifest.
     Whole(Option<Vec<Entry>>),
     /// Some of it has been sealed meanwhile, so it must be looked at again.
@@ -62,7 +115,7 @@ impl Node {
         &self,
         table: &Table,
         shard: Shard,
-        take_inventory: impl Fn(NodeId, Span) -> Taking,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<Lost> {
         let mut lost = Lost::default();
         lost.loss.partition = shard.partition;
@@ -75,21 +128,9 @@ impl Node {
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
             let holders = self.cluster.holders(&view.head.state.layout, shard);
-            let mut inventories = Vec::new();
-            let mut silence = Ok(());
-            let replies = join_all(holders.iter().map(|&it| take_inventory(it, span))).await;
-            for (holder, reply) in holders.iter().zip(replies) {
-                match reply {
-                    Ok(inventory) => inventories.push(inventory),
-                    Err(error) => silence = Err(may_have_copies(*holder, &error)),
-                }
-            }
-            let followed = inventories.iter().map(|it| it.followed).max().unwrap_or_default();
-            // Rows whose manifest is lost can never be listed, verified or replayed, so they are lost too.
-            let manifested = inventories.iter().map(|it| it.manifested).max().unwrap_or_default();
-            let intact = followed.min(manifested);
-            if span.through <= intact {
-                rest.after = intact;
+            let heard = Inventories::of(&holders, |it| take_inventory(it, span, false)).await;
+            if span.through <= heard.followed() {
+                rest.after = heard.followed();
                 first_survivor = first_survivor.min(span.after);
                 continue;
             }
@@ -97,26 +138,29 @@ impl Node {
             let Listing::Whole(entries) = listing else { continue };
             rest.after = span.through;
             let Some(mut entries) = entries else {
-                silence?;
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
-                lost.add_unlisted(table, epoch, view.timeline(shard, &epoch)?.0);
+                let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                heard.silence.clone()?;
+                let kept =
+                    lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.0, &heard);
+                first_survivor = kept.map_or(first_survivor, |kept| kept.min(first_survivor));
                 continue;
             };
             entries.retain(|entry| table.counts(shard.partition, entry));
             let all = entries.len();
-            let is_held = |entry: &Entry| {
-                entry.snapshot <= followed
-                    || inventories.iter().any(|it| it.attempts.contains(&entry.attempt))
-            };
-            if let Some(held) = entries.iter().find(|entry| is_held(entry)) {
+            if let Some(held) = entries.iter().find(|entry| heard.hold(entry)) {
                 first_survivor = first_survivor.min(held.snapshot);
             }
-            entries.retain(|entry| !is_held(entry));
+            entries.retain(|entry| !heard.hold(entry));
             if !entries.is_empty() {
-                silence?;
+                heard.silence?;
             }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
-            lost.add_entries(table, entries, whole);
+            lost.loss.spans.extend(whole);
+            for entry in entries {
+                lost.add(table, &entry, whole.is_none());
+                lost.name(entry);
+            }
         }
         if lost.loss.cohorts.is_empty() {
             return Ok(lost);
@@ -150,7 +194,7 @@ impl Node {
         lost: &mut Lost,
         first_survivor: Snapshot,
     ) -> Result<()> {
-        let Lost { loss, truncated, .. } = lost;
+        let Lost { loss, truncated, entries, .. } = lost;
         let shard = Shard { table: table.id.tombstones(), partition: loss.partition };
         let status = self.view()?.head.state.status(shard).map(|status| status.changed);
         let mut rest = Span::through(status.unwrap_or_default());
@@ -166,8 +210,15 @@ impl Node {
                     tombstones.retain(|tombstone| {
                         let (snapshot, attempt) = Tombstone::batch_of(tombstone);
                         loss.has(snapshot, attempt)
+                            && table.counts(loss.partition, &Tombstone::as_batch(tombstone))
                     });
-                    Vec::from_iter(tombstones.iter().map(|it| mark_of(table, it)))
+                    let retracted = BTreeSet::from_iter(tombstones.iter().map(|it| it.attempt));
+                    entries.retain(|entry| !retracted.contains(&entry.attempt));
+                    let mark = |it: &Entry| Mark {
+                        snapshot: it.snapshot,
+                        ..Mark::of(table, &Tombstone::as_batch(it))
+                    };
+                    Vec::from_iter(tombstones.iter().map(mark))
                 }
                 None if span.through <= first_survivor => {
                     loss.tombstone_spans.push(span);
@@ -183,7 +234,7 @@ impl Node {
     }
 
     /// The entries of an epoch or of the open span.
-    async fn entries_anywhere(
+    pub(super) async fn entries_anywhere(
         &self,
         view: &View,
         shard: Shard,
@@ -214,10 +265,6 @@ impl Node {
     }
 }
 
-fn mark_of(table: &Table, entry: &Entry) -> Mark {
-    Mark { snapshot: entry.snapshot, rows: entry.rows, outlasts: table.last_floor_of(entry) }
-}
-
 fn may_have_copies(holder: NodeId, error: &Error) -> Error {
     Error::unavailable(format!(
         "{holder} may have what the others lack, and does not answer ({error}); if its disk is gone, \
@@ -227,7 +274,7 @@ fn may_have_copies(holder: NodeId, error: &Error) -> Error {
 
 impl View {
     /// The first epoch that overlaps a span, or else the span's open part.
-    fn next_stretch(
+    pub(super) fn next_stretch(
         self: &Arc<Self>,
         shard: Shard,
         span: Span,
@@ -239,38 +286,78 @@ impl View {
 }
 
 impl Lost {
-    /// `whole` is their epoch, if no other batch of it counts.
-    fn add_entries(&mut self, table: &Table, entries: Vec<Entry>, whole: Option<Span>) {
-        self.loss.spans.extend(whole);
-        for entry in &entries {
-            let mark = mark_of(table, entry);
-            self.count(mark);
-            self.loss.extent.include(&entry.extent);
-            if whole.is_none() {
-                let batch = (entry.snapshot, entry.attempt);
-                self.loss.singles.insert(batch, (mark.rows, mark.outlasts));
-            }
+    /// A single batch is one that no span of the loss takes.
+    fn add(&mut self, table: &Table, entry: &Entry, is_single: bool) {
+        let mark = Mark::of(table, entry);
+        self.count(mark);
+        self.loss.extent.include(&entry.extent);
+        if is_single {
+            self.loss.singles.insert((entry.snapshot, entry.attempt), (mark.rows, mark.outlasts));
         }
-        self.entries.extend(entries.into_iter().take(MOST_LISTED - self.entries.len()));
     }
 
-    fn add_unlisted(&mut self, table: &Table, epoch: Epoch, marks: Vec<Mark>) {
-        self.loss.spans.push(epoch.span);
-        self.loss.extent.include(&Extent { times: epoch.times, ..Extent::default() });
-        for mark in marks.into_iter().filter(|mark| table.floor <= mark.outlasts) {
-            self.count(mark);
+    fn name(&mut self, entry: Entry) {
+        if self.truncated <= entry.snapshot && self.entries.len() < MOST_LISTED {
+            self.entries.push(entry);
         }
-        let loss = &mut self.loss;
-        let earlier = table.losses_in(loss.partition).flat_map(|earlier| &earlier.singles);
-        for (&(snapshot, _), &(rows, outlasts)) in earlier {
-            if epoch.span.contains(snapshot) && table.floor <= outlasts {
-                *loss.cohorts.entry(outlasts).or_default() -= Amount::of_batch(rows);
-                if snapshot < self.truncated {
-                    *loss.removed.entry(outlasts).or_default() -= Amount::of_batch(rows);
+    }
+
+    /// Adds what is lost of an epoch that has no manifest, and gives the first snapshot that is not.
+    /// Nobody may know the batches' attempts, so snapshots of which nothing is held are lost as spans.
+    fn add_unlisted(
+        &mut self,
+        table: &Table,
+        epoch: Epoch,
+        marks: &[Mark],
+        heard: &Inventories,
+    ) -> Option<Snapshot> {
+        let mut known = heard.entries();
+        known.retain(|(entry, _)| table.counts(self.loss.partition, entry));
+        let held = known.iter().filter(|(entry, _)| heard.hold(entry));
+        let held = BTreeSet::from_iter(held.map(|(entry, _)| entry.snapshot));
+        for (entry, has_seq) in known {
+            if held.contains(&entry.snapshot) && !heard.hold(&entry) {
+                self.add(table, &entry, true);
+                if has_seq {
+                    self.name(entry);
                 }
             }
         }
-        self.unlisted.push(epoch);
+        let followed = heard.followed();
+        let is_kept = |mark: &Mark| mark.snapshot <= followed || held.contains(&mark.snapshot);
+        let mut after = epoch.span.after;
+        for run in marks.chunk_by(|one, next| is_kept(one) == is_kept(next)) {
+            let span = Span { after, through: run[run.len() - 1].snapshot };
+            after = span.through;
+            if !is_kept(&run[0]) {
+                self.add_span(table, Epoch { span, ..epoch }, run);
+            }
+        }
+        marks.iter().find(|mark| is_kept(mark)).map(|mark| mark.snapshot)
+    }
+
+    /// Adds all the batches of a part of an epoch that have neither expired nor been given up before.
+    fn add_span(&mut self, table: &Table, part: Epoch, marks: &[Mark]) {
+        let partition = self.loss.partition;
+        let earlier = || table.losses_in(partition);
+        let counts = |mark: &Mark| {
+            table.floor <= mark.outlasts && !earlier().any(|loss| loss.has_all_of(mark.snapshot))
+        };
+        let mut marks = Vec::from_iter(marks.iter().copied().filter(counts));
+        let singles = earlier().flat_map(|loss| &loss.singles);
+        for (&(snapshot, _), &(rows, outlasts)) in
+            singles.filter(|((at, _), _)| part.span.contains(*at))
+        {
+            if let Some(at) = marks.iter().position(|&it| it == Mark { snapshot, rows, outlasts }) {
+                marks.swap_remove(at);
+            }
+        }
+        if !marks.is_empty() {
+            self.loss.spans.push(part.span);
+            self.loss.extent.include(&Extent { times: part.times, ..Extent::default() });
+            self.unlisted.push(Epoch { batches: marks.len() as u64, ..part });
+            marks.into_iter().for_each(|mark| self.count(mark));
+        }
     }
 
     fn count(&mut self, batch: Mark) {

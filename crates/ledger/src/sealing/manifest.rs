@@ -65,6 +65,9 @@ fn read(manifest: &[u8], only: Option<&BatchId>) -> Result<Vec<Entry>> {
     if count > manifest.len() / size_of::<Digest>() {
         return Err(Error::corrupt("a manifest is cut short"));
     }
+    if count == 0 {
+        return Ok(Vec::new());
+    }
     let producers = Dictionary::<String>::read(&mut input, count)?;
     let seqs = input.ints(count)?;
     let is_wanted = |&at: &usize| {

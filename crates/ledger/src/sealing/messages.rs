@@ -36,10 +36,21 @@ impl From<&Epoch> for ManifestId {
 pub struct MakeManifest(pub Shard, pub Epoch);
 message!(MakeManifest => Option<Bytes>, 20, Feed, cancellable: true);
 
+/// Asks a replica of the ledger for the epoch that ends at a snapshot and for its new manifest, if it
+/// has been resealed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadResealed(pub Shard, pub Snapshot);
+message!(ReadResealed => Option<(Epoch, Bytes)>, 24, Repair, cancellable: true);
+
 /// Asks a worker for a manifest. The reply is `None` if it has no good one.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadManifest(pub Shard, pub ManifestId);
 message!(ReadManifest => Option<Bytes>, 21, Repair, cancellable: true);
+
+/// Asks a worker for the file of the manifest that ends at a snapshot, however damaged it is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadManifestFile(pub Shard, pub Snapshot);
+message!(ReadManifestFile => Bytes, 25, Repair, cancellable: true);
 
 /// Asks a worker for the entries with one identity in some manifests.
 #[derive(Clone, Serialize, Deserialize)]

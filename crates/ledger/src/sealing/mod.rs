@@ -7,6 +7,7 @@
 //! 3. Once the holders have shown that they have it, the sealer *seals* the epoch. Each replica of
 //!    the ledger then sweeps its records away, and enters their identities in a filter.
 //! 4. Whoever needs those records again [asks](lookup) the holders.
+//! 5. If all of them lose the manifest, it is [made again](reseal) from their lists of batches.
 //!
 //! Two rules keep this safe, and `model` fails without either. An epoch is closed before any holder
 //! vouches for it, so a holder that then loses its disk must fetch the manifest again, however long
@@ -14,15 +15,18 @@
 //! identity, so the ledger can refuse it if a later batch has been sealed since.
 
 mod archive;
+mod given_up;
 mod lookup;
 mod losses;
 mod manifest;
 mod messages;
 #[cfg(test)]
 mod model;
+mod reseal;
 mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
+pub(crate) use given_up::AfterLoss;
 pub use losses::{Inventory, Lost};
 #[cfg(test)]
 pub(crate) use sealer::closing;

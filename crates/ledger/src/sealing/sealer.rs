@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     manifest,
-    messages::{MakeManifest, Prove, TIMEOUT},
+    messages::{MakeManifest, Prove, ReadResealed, TIMEOUT},
 };
 use crate::{
     Epoch,
@@ -58,6 +58,11 @@ pub(crate) fn start(node: &Arc<Node>) {
         let view = node.view()?;
         let made = node.host.io(move || view.manifest(shard, &epoch)).await;
         node.suspect_index(made)
+    });
+    node.serve(|node, _, ReadResealed(shard, through)| async move {
+        let view = node.view()?;
+        let read = node.host.io(move || view.resealing(shard, through)).await;
+        Ok(node.suspect_index(read)?.map(|it| (it.epoch, it.manifest)))
     });
     node.host.spawn(Sealer { node: node.clone(), silent_since: Mutex::default() }.run());
 }
@@ -140,6 +145,7 @@ fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
     let shards = state.shards.iter().flat_map(|(&table, statuses)| {
         statuses.keys().map(move |&partition| Shard { table, partition })
     });
+    let shards = shards.filter(|shard| !shard.table.is_of_tombstones());
     let has_work = |&shard: &Shard| {
         let seals = state.seals(shard);
         seals.sealed < seals.closed
@@ -175,10 +181,7 @@ impl View {
             else {
                 break;
             };
-            let open = Span {
-                after: seals.closed,
-                through: self.head.snapshot().min(state.sealable_through(shard)),
-            };
+            let open = Span { after: seals.closed, through: self.head.snapshot() };
             let mut records = Vec::<Record>::new();
             for record in self.live_records(shard, open) {
                 let record = record?;
@@ -216,11 +219,7 @@ pub(crate) fn closing(
     let table = state.table(shard.table)?;
     let last = records.last()?;
     let entries = || records.iter().map(|record| &record.entry);
-    let marks = Vec::from_iter(entries().map(|entry| Mark {
-        snapshot: entry.snapshot,
-        rows: entry.rows,
-        outlasts: table.last_floor_of(entry),
-    }));
+    let marks = Vec::from_iter(entries().map(|entry| Mark::of(table, entry)));
     let mut extent = Extent::default();
     entries()
         .for_each(|it| extent.include(&Extent { times: it.extent.times, ..Extent::default() }));

@@ -3,7 +3,10 @@
 use tallyfold_model::{Amount, Error, Extent, Result, Shard, Snapshot, Span, TableId};
 
 use super::{Timeline, View, decode, keys};
-use crate::{ShardStatus, rules::Epoch};
+use crate::{
+    ShardStatus,
+    rules::{Epoch, Resealing},
+};
 
 /// A shard's running totals at one of its batches. They count expired batches too.
 struct Totals {
@@ -62,6 +65,11 @@ impl View {
         let bytes = self.index.get(&keys::timeline(shard, epoch.span.through))?;
         let lost = || Error::corrupt(format!("the index has lost epoch {}", epoch.span));
         Timeline::decode(epoch, &bytes.ok_or_else(lost)?)
+    }
+
+    /// The new manifest of the epoch that ends at a snapshot, if it has been given one.
+    pub fn resealing(&self, shard: Shard, through: Snapshot) -> Result<Option<Resealing>> {
+        self.index.get(&keys::resealing(shard, through))?.map(|bytes| decode(&bytes)).transpose()
     }
 
     /// The batches of an epoch that lie in a span and have not expired.

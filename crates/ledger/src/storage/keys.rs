@@ -9,6 +9,7 @@
 //! | 4, fingerprint | a block of sealed identities that has yet to be folded into its page |
 //! | 5, greatest fingerprint | a page of such blocks |
 //! | 6 | the fingerprint at which folding goes on |
+//! | 7, partition, last snapshot | a resealed epoch, with its new manifest |
 
 use std::ops::Range;
 
@@ -45,6 +46,10 @@ pub fn epoch(shard: Shard, through: Snapshot) -> Bytes {
 
 pub fn timeline(shard: Shard, through: Snapshot) -> Bytes {
     key(shard.table, 3, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
+}
+
+pub fn resealing(shard: Shard, through: Snapshot) -> Bytes {
+    key(shard.table, 7, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
 }
 
 pub fn block(table: TableId, fingerprint: u64) -> Bytes {

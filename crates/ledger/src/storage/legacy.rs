@@ -56,7 +56,8 @@ pub(super) fn enrol_unlimited_tables(view: &mut super::View) -> Result<()> {
         for (&partition, status) in Arc::make_mut(statuses) {
             let shard = Shard { table: table.id, partition };
             for record in view.records(shard, Span::through(view.head.snapshot())) {
-                status.enrol(table, &record?.entry);
+                let entry = record?.entry;
+                status.enrol(table.last_floor_of(&entry), &entry);
             }
         }
     }

@@ -20,7 +20,7 @@ use super::{Replica, View, identities::FOLDED_FOR_EACH_NEW, records::Additions};
 use crate::{
     Commit, Config, Ledger, Step, Storage,
     consensus::LogId,
-    rules::{Closing, Command, Record, Records},
+    rules::{Closing, Command, Record, Records, Resealing},
     sealing::closing,
 };
 
@@ -96,6 +96,10 @@ impl Records for Open {
     }
 
     fn close(&mut self, _: Closing) {}
+
+    fn reseal(&mut self, _: Resealing) -> Result<()> {
+        Ok(())
+    }
 }
 
 fn commit(writer: WriterId, serial: u64, producer: u32, seq: u64, rows: u32, time: i64) -> Commit {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tallyfold_model::{BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 
 use super::{Identities, Index, Pairs, View, Writes, decode, encode, keys};
-use crate::rules::{Closing, Record, Records};
+use crate::rules::{Closing, Record, Records, Resealing};
 
 /// The key of a record's identity, and its own.
 pub(super) fn keys_of(shard: Shard, Record { entry, batches, .. }: &Record) -> [Bytes; 2] {
@@ -149,11 +149,13 @@ pub(super) struct Additions<'a> {
     /// By the keys of their identities.
     added: BTreeMap<Bytes, (Shard, Record)>,
     closings: Vec<Closing>,
+    /// By their keys.
+    resealings: BTreeMap<Bytes, Resealing>,
 }
 
 impl<'a> Additions<'a> {
     pub fn to(view: &'a View) -> Self {
-        Self { view, added: BTreeMap::new(), closings: Vec::new() }
+        Self { view, added: BTreeMap::new(), closings: Vec::new(), resealings: BTreeMap::new() }
     }
 
     /// The partitions that have a new record or a new epoch.
@@ -174,7 +176,14 @@ impl<'a> Additions<'a> {
                 (keys::timeline(*shard, through), timeline.clone()),
             ]
         });
-        records.chain(epochs).map(|(key, value)| (key, Some(value))).collect()
+        let resealed = self.resealings.iter().flat_map(|(key, resealing)| {
+            let Resealing { shard, epoch, .. } = resealing;
+            [
+                (keys::epoch(*shard, epoch.span.through), encode(epoch).into()),
+                (key.clone(), encode(resealing).into()),
+            ]
+        });
+        records.chain(epochs).chain(resealed).map(|(key, value)| (key, Some(value))).collect()
     }
 }
 
@@ -199,5 +208,13 @@ impl Records for Additions<'_> {
 
     fn close(&mut self, closing: Closing) {
         self.closings.push(closing);
+    }
+
+    fn reseal(&mut self, resealing: Resealing) -> Result<()> {
+        let (shard, through) = (resealing.shard, resealing.epoch.span.through);
+        // A replay may just have closed the epoch again, with its first digest.
+        let first = self.view.resealing(shard, through)?.unwrap_or(resealing);
+        self.resealings.entry(keys::resealing(shard, through)).or_insert(first);
+        Ok(())
     }
 }

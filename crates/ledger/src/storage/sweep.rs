@@ -127,6 +127,7 @@ impl ShardSweep<'_> {
             if epoch.is_below(floor) {
                 writes.insert(keys::epoch(shard, epoch.span.through), None);
                 writes.insert(keys::timeline(shard, epoch.span.through), None);
+                writes.insert(keys::resealing(shard, epoch.span.through), None);
                 batches += epoch.batches as usize;
             }
         }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Floor, Result, Snapshot};
+use tallyfold_model::{Entry, Floor, Result, Snapshot, Table};
 
 use crate::rules::Epoch;
 
@@ -17,6 +17,12 @@ pub(crate) struct Mark {
     pub rows: u32,
     /// The highest floor under which it has not expired.
     pub outlasts: Floor,
+}
+
+impl Mark {
+    pub fn of(table: &Table, entry: &Entry) -> Self {
+        Self { snapshot: entry.snapshot, rows: entry.rows, outlasts: table.last_floor_of(entry) }
+    }
 }
 
 /// The batches of an epoch, in order.

@@ -300,13 +300,34 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
     assert_eq!(story.sealed_batches(), 0);
     let ledger = story.cluster.ledger(0);
     let table = ledger.catalog().tables[&story.shard.table].clone();
-    let empty_once_sealed = async |_, _| {
+    let empty_once_sealed = async |_, _, _| {
         while story.sealed_batches() == 0 {
             sleep(ms(100)).await;
         }
-        let (followed, manifested, attempts) = Default::default();
-        Ok(Inventory { followed, manifested, attempts })
+        Ok(Inventory::default())
     };
     let lost = ledger.find_lost(&table, story.shard.partition, empty_once_sealed);
     assert_eq!(lost.await.unwrap().entries.len(), 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_manifest_that_are_all_damaged_mend_each_other() {
+    let mut story = Story::new(None).await;
+    story.save(0..20, |_| 0).await;
+    sleep(ms(5000)).await;
+    for (quarters, holder) in (1..).zip(&story.holders) {
+        let disk = &story.cluster.nodes[holder].machine;
+        for (path, mut bytes) in
+            disk.image().files.extract_if(.., |it, _| it.starts_with("manifests/"))
+        {
+            let at = bytes.len() * quarters / 4;
+            bytes[at] ^= 1;
+            disk.create(&path).unwrap().write_at(0, &bytes).unwrap();
+        }
+    }
+    let ledger = story.cluster.ledger(0);
+    assert!(ledger.find(story.shard.table, &story.saved[0].batch).await.is_err());
+    ledger.reseal(story.shard, async |_, _, _| Ok(Inventory::default())).await.unwrap();
+    sleep(ms(60_000)).await;
+    story.check_entries(1).await;
 }

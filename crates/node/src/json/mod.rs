@@ -208,10 +208,12 @@ pub(crate) fn gap(missing: &Missing) -> Value {
 /// What a snapshot does without of some tables, and would otherwise still hold.
 pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
     let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
-    let felt =
-        losses.filter(|(table, it)| it.snapshot <= snapshot && it.amount(table.floor).batches > 0);
+    let felt = losses.filter(|(table, it)| {
+        it.snapshot <= snapshot && it.counted_amount(table.floor).batches > 0
+    });
     let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
-        let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+        let mut described =
+            outline(table, loss.partition, loss.counted_amount(table.floor), &loss.extent);
         described["since"] = json!(loss.snapshot);
         if loss.partition == Loss::BEFORE_RESTORE {
             described["partition"] = Value::Null;
@@ -225,7 +227,8 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
 pub fn lost(table: &Table, Lost { loss, entries, unlisted, .. }: &Lost) -> Value {
     let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
-    let mut described = outline(table, loss.partition, loss.amount(table.floor), &loss.extent);
+    let mut described =
+        outline(table, loss.partition, loss.counted_amount(table.floor), &loss.extent);
     described["listed"] = entries.iter().map(batch).collect();
     described["unlisted"] = unlisted.iter().map(epoch).collect();
     described

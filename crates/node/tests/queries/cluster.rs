@@ -286,7 +286,7 @@ impl Cluster {
     /// Where each batch of a table went, by its producer and number.
     pub async fn partitions_of(&self, table: &str) -> Result<BTreeMap<(String, u64), PartitionId>> {
         let (_, pages) = self.front().list(table, Snapshot::EMPTY, None).await?;
-        let batches = pages.try_concat().await?.into_iter();
+        let batches = pages.try_concat().await?.into_iter().filter(|batch| !batch.is_removed);
         Ok(batches.map(|batch| ((batch.producer, batch.seq), batch.partition)).collect())
     }
 

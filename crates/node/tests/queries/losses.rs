@@ -190,6 +190,7 @@ async fn lost_manifest() -> Result<()> {
     let mut scene = Scene::start().await?;
     scene.save(0..120).await?;
     scene.becomes_healthy().await?;
+    let listed = scene.cluster.partitions_of("t").await?;
     for replica in scene.replicas.clone() {
         let disk = &scene.cluster.machines[replica.0 as usize];
         let manifest = disk.image().files.into_keys().find(|it| it.starts_with("manifests/"));
@@ -200,17 +201,11 @@ async fn lost_manifest() -> Result<()> {
     }
     catch_up().await;
     ensure!(scene.expect(0..120).await?.is_empty());
-    ensure!(scene.cluster.partitions_of("t").await.is_err(), "the epoch cannot be listed");
-
-    let (table, lost) = scene.cluster.steward().lost("t").await?;
-    let [lost] = &lost[..] else { anyhow::bail!("{lost:?}") };
-    ensure!(lost.entries.is_empty() && lost.unlisted.len() == 1, "{lost:?}");
-    let batches = lost.loss.amount(table.floor).batches;
-    scene.cluster.steward().give_up("t", batches).await?;
+    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty(), "every row is there");
     scene.becomes_healthy().await?;
-    let left = scene.cluster.partitions_of("t").await?;
-    ensure!(left.len() as u64 == 120 - batches);
-    scene.expect(left.keys().map(|(_, seq)| *seq)).await.map(drop)
+    ensure!(scene.cluster.partitions_of("t").await? == listed);
+    ensure!(scene.save(0..120).await? == 0);
+    Ok(())
 }
 
 async fn waiting_query() -> Result<()> {
@@ -249,11 +244,21 @@ async fn retracted() -> Result<()> {
         scene.cluster.restart_from(replica, DiskImage::default()).await;
     }
     catch_up().await;
-    scene.cluster.steward().give_up("t", doomed.len() as u64).await?;
+    let counted = doomed.len() - retracted.len();
+    scene.cluster.steward().give_up("t", counted as u64).await?;
     scene.becomes_healthy().await?;
 
-    ensure!(scene.save(0..120).await? == doomed.len() - retracted.len());
-    scene.expect((0..120).filter(|seq| !retracted.contains(seq))).await?;
+    let mut new = 0;
+    for seq in 0..120 {
+        match scene.cluster.save("t", "p", seq, &format!("n\n{seq}")).await {
+            Ok(receipt) => new += usize::from(!receipt.duplicate),
+            // Its digest was lost with its manifest, so nothing shows that these are the same rows.
+            Err(error) => ensure!(error.code == Code::Conflict && retracted.contains(&seq)),
+        }
+    }
+    ensure!(new == counted);
+    let given_up = scene.expect((0..120).filter(|seq| !retracted.contains(seq))).await?;
+    ensure!(given_up[0]["batches"] == counted && given_up[0]["rows"] == counted, "{given_up:?}");
     scene.save(120..160).await?;
     let listed = scene.cluster.partitions_of("t").await?;
     let held = listed.values().filter(|&&partition| partition == scene.partition).count();

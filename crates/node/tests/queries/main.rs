@@ -37,6 +37,7 @@ mod darkness;
 mod dialect;
 mod erasure;
 mod frozen;
+mod given_up;
 mod joins;
 mod leader_loss;
 mod losses;
@@ -95,6 +96,7 @@ fn main() {
         ("erasure", erasure::STORIES),
         ("darkness", darkness::STORIES),
         ("losses", losses::STORIES),
+        ("given_up", given_up::STORIES),
     ] {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));

@@ -113,6 +113,7 @@ impl Contents {
             batches.map(|(batch, weight)| weight.saturating_sub(batch.rows)),
         ));
         out.counts(&self.stored_order);
+        self.listing.write_seqs(&mut out);
         out.into_bytes()
     }
 
@@ -125,6 +126,7 @@ impl Contents {
             listing.batches.iter().zip(excess).map(|(it, more)| it.rows.saturating_add(more));
         let weights = weights.collect();
         let stored_order = input.counts(count, count.saturating_sub(1))?;
+        let listing = listing.with_seqs(&mut input)?;
         input.finish().map(|()| Self { listing, weights, stored_order })
     }
 

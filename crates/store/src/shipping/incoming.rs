@@ -217,8 +217,8 @@ impl Checked {
         let counts = |batch: &&Batch| !floor.is_above(batch.times) && !is_given_up(&losses, batch);
         // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
         let comparable = |batch: &Batch| match self.erasure.may_have_trimmed(batch.id.snapshot) {
-            true => Batch { rows: 0, keys: Arc::default(), ..batch.clone() },
-            false => batch.clone(),
+            true => Batch { rows: 0, keys: Arc::default(), ..batch.without_seq() },
+            false => batch.without_seq(),
         };
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }

@@ -190,7 +190,7 @@ async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
 }
 
 #[tokio::test]
-async fn tombstones_leave_the_ledger_once_erased_and_still_count() {
+async fn tombstones_stay_in_the_ledger_once_erased_and_still_count() {
     let cluster = Cluster::with_settings(3, &["epoch_batches=2", "erase_within_ms=300"]);
     create(&cluster).await;
     let mut replaced = Vec::new();
@@ -200,8 +200,8 @@ async fn tombstones_leave_the_ledger_once_erased_and_still_count() {
     }
     wait_for_erasure(&cluster, json!([[true, []]])).await;
     let manifests = cluster.node(0).data_dir.join("manifests");
-    eventually("tombstones have manifests too", || {
-        fs::read_dir(&manifests).is_ok_and(|shards| shards.count() >= 2)
+    eventually("only the batches have manifests", || {
+        fs::read_dir(&manifests).is_ok_and(|shards| shards.count() == 1)
     });
 
     cluster.local.command(&["down"]).unwrap();

@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 
 use super::{
     manifest,
-    messages::{Found, ManifestId, Prove, ReadManifest, Search},
+    messages::{Found, ManifestId, Prove, ReadManifest, ReadManifestFile, Search},
 };
 use crate::{Epoch, cluster::Cluster, storage::frame};
 
@@ -102,6 +102,9 @@ impl Archive {
         cluster.serve(&archive, |archive, _, ReadManifest(shard, id)| async move {
             Ok(archive.on_disk(move |archive| archive.read(shard, id)).await)
         });
+        cluster.serve(&archive, |archive, _, ReadManifestFile(shard, through)| async move {
+            Ok(archive.on_disk(move |it| it.cluster.host.read(&path(shard, through))).await?)
+        });
         cluster.serve(&archive, |archive, _, search: Search| async move {
             archive.on_disk(|archive| archive.search(search)).await
         });
@@ -164,6 +167,13 @@ impl Archive {
         shelves.map(|(_, shelf)| (!shelf.is_cut).then(|| lacking(shelf))).sum()
     }
 
+    /// Whether some manifest of a shard's batches or tombstones is not held.
+    pub fn lacks_any(&self, shard: Shard) -> bool {
+        let known = self.known.lock();
+        let both = [shard, Shard { table: shard.table.tombstones(), ..shard }];
+        both.iter().any(|it| known.shelves.get(it).is_some_and(|shelf| !shelf.lacking.is_empty()))
+    }
+
     /// The snapshot through which a shard's epochs are known, and all their manifests are held.
     pub fn manifested(&self, shard: Shard) -> Snapshot {
         let known = self.known.lock();
@@ -188,10 +198,20 @@ impl Archive {
                     if let Some(entries) = self.on_disk(move |it| it.proven(shard, &epoch)).await {
                         return Ok((Span { after, ..epoch.span }, entries));
                     }
+                    if let Some(given_up) = self.given_up_after(shard, after) {
+                        return Ok((Span { after, ..given_up }, Vec::new()));
+                    }
                 }
             }
             advanced.await;
         }
+    }
+
+    /// The span of a loss that takes all batches just after a snapshot, which then need no manifest.
+    fn given_up_after(&self, shard: Shard, after: Snapshot) -> Option<Span> {
+        let known = self.known.lock();
+        let mut losses = known.table_of(&self.cluster, shard)?.losses_in(shard.partition);
+        losses.find_map(|loss| loss.span_with(Snapshot(after.0.saturating_add(1))))
     }
 
     /// How far a shard's epochs are known, and the first of them that ends after a snapshot.

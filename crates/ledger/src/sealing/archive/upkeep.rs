@@ -6,13 +6,16 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Archive, ROOT, folder, path};
 use crate::{
     Epoch,
-    sealing::messages::{MakeManifest, ReadManifest},
+    sealing::{
+        manifest,
+        messages::{MakeManifest, ReadManifest, ReadResealed},
+    },
     storage::frame,
 };
 
@@ -74,7 +77,7 @@ impl Archive {
         next
     }
 
-    async fn obtain(self: &Arc<Self>, shard: Shard, epoch: Epoch) -> Result<()> {
+    async fn obtain(self: &Arc<Self>, shard: Shard, mut epoch: Epoch) -> Result<()> {
         let through = epoch.span.through;
         // A killed process may have left a file whose name is not yet durable.
         let is_here = move |it: &Self| {
@@ -82,12 +85,18 @@ impl Archive {
                 && it.cluster.host.sync_folder(&folder(shard)).is_ok()
         };
         if !self.on_disk(is_here).await {
-            let file = frame::seal(&(epoch.digest, self.fetch(shard, epoch).await?));
+            let manifest;
+            (epoch, manifest) = match self.fetch(shard, epoch).await {
+                Ok(manifest) => (epoch, manifest),
+                Err(error) => self.fetch_resealed(shard, epoch).await.ok_or(error)?,
+            };
+            let file = frame::seal(&(epoch.digest, manifest));
             let write = move |it: &Self| it.cluster.host.replace(&path(shard, through), &file);
             // A write that fails may leave its draft behind.
             self.on_disk(write).await.inspect_err(|_| self.known.lock().is_untidy = true)?;
         }
         if let Some(shelf) = self.known.lock().shelves.get_mut(&shard) {
+            shelf.epochs.entry(through).and_modify(|known| *known = epoch);
             shelf.lacking.remove(&through);
         }
         self.advanced.notify_waiters();
@@ -97,9 +106,7 @@ impl Archive {
     async fn fetch(&self, shard: Shard, epoch: Epoch) -> Result<Bytes> {
         let cluster = &self.cluster;
         let layout = self.known.lock().layout.clone();
-        let keepers = layout.members.values().filter(|member| member.roles.keeps_ledger());
-        let mut ledgers = cluster.nearest_first(&layout, keepers.map(|it| it.id).collect());
-        ledgers.truncate(LEDGERS_ASKED);
+        let ledgers = self.nearest_ledgers();
         let mut peers = cluster.holders(&layout, shard);
         peers.retain(|&peer| peer != cluster.me.id);
         let from_ledger = cluster.fetch_manifest(ledgers, MakeManifest(shard, epoch), epoch);
@@ -112,6 +119,25 @@ impl Archive {
             false => from_peer.or_else(|_| from_ledger).await?,
         };
         Ok(bytes)
+    }
+
+    /// An epoch as the ledger has resealed it, if it has, and its new manifest.
+    async fn fetch_resealed(&self, shard: Shard, old: Epoch) -> Option<(Epoch, Bytes)> {
+        let prove = |reply: Option<(Epoch, Bytes)>| async move {
+            let (epoch, bytes) = reply.filter(|(epoch, _)| epoch.span == old.span)?;
+            let prove = move || manifest::prove(&epoch, &bytes).map(|_| (epoch, bytes));
+            self.cluster.host.compute(prove).await.ok()
+        };
+        let request = ReadResealed(shard, old.span.through);
+        self.cluster.ask_any(self.nearest_ledgers(), request, prove).await.ok()
+    }
+
+    fn nearest_ledgers(&self) -> Vec<NodeId> {
+        let layout = self.known.lock().layout.clone();
+        let keepers = layout.members.values().filter(|member| member.roles.keeps_ledger());
+        let mut ledgers = self.cluster.nearest_first(&layout, keepers.map(|it| it.id).collect());
+        ledgers.truncate(LEDGERS_ASKED);
+        ledgers
     }
 
     /// Deletes the files of shards that are not held, and of epochs that need no manifest any more.

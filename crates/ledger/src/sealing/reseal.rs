@@ -1,0 +1,120 @@
+//! Makes a manifest again that every holder has lost.
+//!
+//! Copies that are damaged in different places outvote each other's damage. Failing that, a worker's
+//! store lists its batches too. If those lists together have every batch of the epoch's
+//! timeline that still counts, they become its new manifest. That may lack expired and given-up
+//! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tallyfold_model::{Digest, Entry, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table};
+
+use super::{
+    Inventory,
+    losses::{Inventories, Listing},
+    manifest,
+    messages::{ReadManifestFile, TIMEOUT},
+};
+use crate::{
+    Epoch,
+    node::Node,
+    rules::{Command, Resealing},
+    storage::{Mark, frame},
+};
+
+impl Node {
+    /// See [`crate::Ledger::reseal`].
+    pub async fn reseal<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        shard: Shard,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
+    ) -> Result<()> {
+        let (layout, sealed) =
+            self.state(|state| (state.layout.clone(), state.seals(shard).sealed));
+        if sealed == Snapshot::EMPTY {
+            return Ok(());
+        }
+        let holders = self.cluster.holders(&layout, shard);
+        let heard =
+            Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
+        let mut rest = Span { after: heard.manifested(), through: sealed };
+        while !rest.is_empty() {
+            let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
+            rest.after = span.through;
+            let (Some(epoch), Some(table)) = (epoch, view.head.state.table(shard.table)) else {
+                break;
+            };
+            if view.resealing(shard, span.through)?.is_some() {
+                continue;
+            }
+            // The holders are still fetching from each other. They will say if they get no further.
+            let found = self.entries_anywhere(&view, shard, span, Some(epoch), &holders).await;
+            if let Ok(Listing::Whole(Some(_))) = found {
+                break;
+            }
+            let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
+            if entries.is_none() && !shard.table.is_of_tombstones() {
+                let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                let named = heard.entries().into_iter().filter(|(_, has_seq)| *has_seq);
+                let mut listed = Vec::from_iter(named.map(|(entry, _)| entry));
+                listed.retain(|entry| table.counts(shard.partition, entry));
+                let marks = view.timeline(shard, &epoch)?.0;
+                entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
+            }
+            if let Some(entries) = entries {
+                let epoch = Epoch { digest: manifest::digest(&entries), ..epoch };
+                let resealing = Resealing { shard, epoch, manifest: manifest::write(&entries) };
+                self.submit(vec![Command::Reseal(resealing)]).await?;
+                tracing::warn!(%shard, %span, "a manifest that no holder had has been made again");
+            }
+        }
+        Ok(())
+    }
+
+    /// An epoch's entries, if the bits that most of the holders' files agree on have its digest.
+    async fn outvote_damage(
+        &self,
+        shard: Shard,
+        epoch: &Epoch,
+        holders: &[NodeId],
+    ) -> Option<Vec<Entry>> {
+        let read =
+            |&it| self.cluster.call(it, ReadManifestFile(shard, epoch.span.through), TIMEOUT);
+        let files = Vec::from_iter(join_all(holders.iter().map(read)).await.into_iter().flatten());
+        let voted = (0..files.iter().map(Bytes::len).max()?).map(|at| {
+            let bytes = || files.iter().filter_map(|file| file.get(at));
+            let is_set =
+                |bit: &u8| 2 * bytes().filter(|&byte| byte & bit != 0).count() > bytes().count();
+            (0..u8::BITS).map(|shift| 1 << shift).filter(is_set).sum::<u8>()
+        });
+        let (_, bytes): (Digest, Bytes) = frame::unchecked_value(&Vec::from_iter(voted)).ok()?;
+        manifest::prove(epoch, &bytes).ok()
+    }
+}
+
+/// Whether these are just the batches of an epoch that count, to judge by their snapshots and rows.
+fn are_all(
+    entries: &[Entry],
+    marks: &[Mark],
+    table: &Table,
+    partition: PartitionId,
+    epoch: Span,
+) -> bool {
+    let losses = || table.losses_in(partition);
+    let mut surplus = BTreeMap::<(Snapshot, u32), i64>::new();
+    let mut add = |Mark { snapshot, rows, outlasts }, count| {
+        if table.floor <= outlasts && !losses().any(|loss| loss.has_all_of(snapshot)) {
+            *surplus.entry((snapshot, rows)).or_default() += count;
+        }
+    };
+    marks.iter().for_each(|&mark| add(mark, -1));
+    entries.iter().for_each(|entry| add(Mark::of(table, entry), 1));
+    for (&(snapshot, _), &(rows, outlasts)) in losses().flat_map(|loss| &loss.singles) {
+        if epoch.contains(snapshot) {
+            add(Mark { snapshot, rows, outlasts }, 1);
+        }
+    }
+    surplus.values().all(|&count| count == 0)
+}

@@ -1,0 +1,294 @@
+//! A give-up takes no row that survives, and brings back none that was removed.
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_host::DiskImage;
+use tallyfold_ingest::{Format, Receipt};
+use tallyfold_ledger::Clause;
+use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("manifests_are_made_again_after_removals_and_expiry", || manifests().boxed_local()),
+    ("old_disks_keep_their_part_of_an_epoch", || old_disks().boxed_local()),
+    ("removed_batches_stay_removed", || removed(&OPEN).boxed_local()),
+    ("removed_batches_stay_removed_without_manifests", || removed(&SEALED).boxed_local()),
+    ("deleted_rows_stay_deleted", || deleted(&OPEN).boxed_local()),
+    ("deleted_rows_stay_deleted_without_manifests", || deleted(&SEALED).boxed_local()),
+    ("a_replacement_and_a_batch_from_an_offset_are_sent_again", || clauses().boxed_local()),
+    ("batches_that_were_all_removed_need_no_operator", || all_removed().boxed_local()),
+    ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
+    ("a_tombstone_expires_with_its_batch", || tombstones().boxed_local()),
+    ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
+    ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
+];
+
+const OPEN: Setup = Setup {
+    name: "open",
+    nodes: 3,
+    sites: 3,
+    tune: |it| it.ingest.erase_within = Duration::from_secs(3),
+};
+const SEALED: Setup = Setup {
+    name: "sealed",
+    tune: |it| {
+        it.ingest.erase_within = Duration::from_secs(3);
+        it.ledger.epoch_batches = 6;
+        it.store.segment_batches = 4;
+        it.store.log_slack_bytes = 0;
+    },
+    ..OPEN
+};
+
+/// One partition, and a table in which each batch has its seq as its one row.
+struct Scene(Cluster);
+
+fn batch(seq: u64) -> BatchId {
+    BatchId { producer: "p".into(), seq }
+}
+
+async fn settle() {
+    sleep(Duration::from_secs(20)).await;
+}
+
+impl Scene {
+    async fn with(setup: &'static Setup, seqs: Range<u64>) -> Result<Self> {
+        let scene = Self(Cluster::start(setup).await);
+        scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
+        scene.fill(seqs).await.map(|()| scene)
+    }
+
+    async fn run(&self, sql: &str) -> Result<Snapshot> {
+        Ok(self.0.ask(sql, None).await?.snapshot)
+    }
+
+    async fn save(&self, seq: u64) -> tallyfold_model::Result<Receipt> {
+        self.0.save("t", "p", seq, &format!("n\n{seq}")).await
+    }
+
+    async fn save_with(&self, seq: u64, clause: Clause, csv: String) -> Result<Receipt> {
+        let intake = self.0.intake(0);
+        Ok(intake.save_with("t", batch(seq), Some(&clause), Format::Csv, csv.into()).await?)
+    }
+
+    async fn fill(&self, seqs: Range<u64>) -> Result<()> {
+        for seq in seqs {
+            self.save(seq).await?;
+        }
+        Ok(())
+    }
+
+    async fn retract(&self, seq: u64) -> Result<Snapshot> {
+        Ok(self.0.intake(0).retract("t", &batch(seq)).await?)
+    }
+
+    /// Restarts all nodes with those files of some disks that lie in these folders, and their own others.
+    async fn put_back(&mut self, folders: &[&str], disks: [DiskImage; 3]) {
+        let is_put_back = |path: &String| folders.iter().any(|folder| path.starts_with(folder));
+        (0..3).for_each(|node| self.0.kill(NodeId(node)));
+        for (node, old) in (0..).zip(disks) {
+            let mut disk = self.0.machines[node as usize].image();
+            disk.files.retain(|path, _| !is_put_back(path));
+            disk.files.extend(old.files.into_iter().filter(|(path, _)| is_put_back(path)));
+            self.0.restart_from(NodeId(node), disk).await;
+        }
+        settle().await;
+    }
+
+    async fn destroy_rows(&mut self) {
+        settle().await;
+        self.put_back(&["shards/", "manifests/"], Default::default()).await;
+    }
+
+    async fn give_up(&self, batches: u64) -> Result<()> {
+        self.0.steward().give_up("t", batches).await?;
+        settle().await;
+        self.is_healthy().await
+    }
+
+    async fn is_healthy(&self) -> Result<()> {
+        let status = self.0.steward().status().await;
+        ensure!(status.healthy, "{status:?}");
+        Ok(())
+    }
+
+    /// Checks both the rows and the listing.
+    async fn expect(&self, seqs: impl IntoIterator<Item = u64>) -> Result<()> {
+        let seqs = Vec::from_iter(seqs);
+        let rows = self.0.ask("SELECT n FROM t ORDER BY n", None).await?.rows.concat();
+        ensure!(json!(rows) == json!(seqs), "the rows are {rows:?}");
+        let listed = self.0.partitions_of("t").await?.into_keys().map(|(_, seq)| seq);
+        let listed = Vec::from_iter(listed);
+        ensure!(listed == seqs, "the listing has {listed:?}");
+        Ok(())
+    }
+}
+
+/// A batch whose one row has a time so many seconds after the cluster's start.
+fn timed(seq: u64, seconds: u64) -> String {
+    format!("n,ts\n{seq},2027-01-01 00:{:02}:{:02}", seconds / 60, seconds % 60)
+}
+
+async fn manifests() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..0).await?;
+    scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
+    scene.0.save("t", "p", 99, &timed(99, 20)).await?;
+    scene.0.save("t", "p", 0, "n\n0\n77").await?;
+    scene.fill(1..30).await?;
+    scene.run("DELETE FROM t WHERE n = 77").await?;
+    for seq in 10..25 {
+        scene.retract(seq).await?;
+    }
+    sleep(Duration::from_secs(60)).await;
+    scene.put_back(&["manifests/"], Default::default()).await;
+    ensure!(scene.0.steward().lost("t").await?.1.is_empty());
+    scene.is_healthy().await?;
+    let first = scene.0.save("t", "p", 0, "n\n0\n77").await?;
+    ensure!(first.duplicate && first.rows == 2 && scene.save(11).await?.duplicate);
+
+    scene.0.restart_from(NodeId(2), DiskImage::default()).await;
+    settle().await;
+    scene.is_healthy().await?;
+    scene.expect((0..10).chain(25..30)).await
+}
+
+async fn old_disks() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..8).await?;
+    settle().await;
+    let old = [0, 1, 2].map(|node| scene.0.machines[node].image());
+    scene.fill(8..20).await?;
+    settle().await;
+    scene.put_back(&["shards/", "manifests/"], old).await;
+    scene.give_up(12).await?;
+    scene.expect(0..8).await?;
+    ensure!(scene.save(7).await?.duplicate && !scene.save(8).await?.duplicate);
+    scene.expect(0..9).await
+}
+
+async fn removed(setup: &'static Setup) -> Result<()> {
+    let mut scene = Scene::with(setup, 0..8).await?;
+    let truncated = scene.run("TRUNCATE t").await?;
+    scene.fill(5000..5020).await?;
+    for seq in 5000..5015 {
+        scene.retract(seq).await?;
+    }
+    scene.destroy_rows().await;
+    scene.give_up(5).await?;
+    ensure!(scene.0.ask("SELECT count(*) FROM t", None).await?.given_up[0]["rows"] == 5);
+    let has_records = setup.name == OPEN.name;
+    for seq in (0..8).chain(5000..5015) {
+        match scene.save(seq).await {
+            Ok(receipt) => ensure!(receipt.duplicate, "{seq}"),
+            Err(error) => ensure!(error.code == Code::Conflict && !has_records, "{error}"),
+        }
+        let other_rows = scene.0.save("t", "p", seq, "n\n70\n80").await;
+        ensure!(other_rows.is_err_and(|error| error.code == Code::Conflict), "{seq}");
+    }
+    ensure!(!has_records || scene.retract(0).await? == truncated);
+    scene.fill(5015..5020).await?;
+    scene.expect(5015..5020).await
+}
+
+async fn deleted(setup: &'static Setup) -> Result<()> {
+    let mut scene = Scene::with(setup, 0..12).await?;
+    scene.run("DELETE FROM t WHERE n = 1").await?;
+    settle().await;
+    scene.fill(5000..5012).await?;
+    scene.destroy_rows().await;
+    scene.give_up(24).await?;
+    ensure!(scene.save(1).await.is_err_and(|error| error.code == Code::Conflict));
+    scene.fill(5000..5012).await?;
+    scene.expect(5000..5012).await
+}
+
+async fn clauses() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..0).await?;
+    for round in 0..2 {
+        scene.save_with(1, Clause::FromOffset(0), "n\n1".into()).await?;
+        scene.save(2).await?;
+        scene.save_with(3, Clause::Replaces(batch(2)), "n\n3".into()).await?;
+        scene.expect([1, 3]).await?;
+        if round == 0 {
+            scene.destroy_rows().await;
+            scene.give_up(2).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn all_removed() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..3).await?;
+    scene.run("TRUNCATE t").await?;
+    scene.destroy_rows().await;
+    scene.is_healthy().await?;
+    scene.fill(0..4).await?;
+    ensure!(scene.0.ask("SELECT count(*) FROM t", None).await?.given_up.is_empty());
+    scene.expect([3]).await
+}
+
+async fn dropped() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..3).await?;
+    scene.run("DROP TABLE t").await?;
+    scene.run("CREATE TABLE t (n INT)").await?;
+    scene.run("CREATE TABLE other (n INT)").await?;
+    scene.destroy_rows().await;
+    let status = json!(scene.0.steward().status().await);
+    ensure!(status["partitions"][0]["incomplete_tables"] == json!(["t"]), "{status}");
+    scene.give_up(3).await
+}
+
+async fn tombstones() -> Result<()> {
+    let scene = Scene::with(&SEALED, 0..0).await?;
+    scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
+    for seq in 0..13 {
+        scene.0.save("t", "p", seq, &timed(seq, 600)).await?;
+    }
+    scene.run("ALTER TABLE t SET (retention = '35 days')").await?;
+    for seq in 0..12 {
+        scene.retract(seq).await?;
+    }
+    settle().await;
+    scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
+    scene.0.save("t", "p", 99, &timed(99, 60)).await?;
+    sleep(Duration::from_secs(90)).await;
+    let ledger = &scene.0.ledger;
+    let partition = *scene.0.layout().partitions.keys().next().expect("there is one");
+    let removals = ledger.removals(ledger.catalog().table("t")?.id);
+    ensure!(removals.amount(partition, ledger.applied())?.batches == 12);
+    scene.expect([12]).await
+}
+
+async fn outlived() -> Result<()> {
+    let scene = Scene::with(&OPEN, 0..0).await?;
+    scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
+    scene.0.save("t", "p", 1, &timed(1, 20)).await?;
+    let replace = || scene.save_with(2, Clause::Replaces(batch(1)), timed(2, 3000));
+    let first = replace().await?;
+    sleep(Duration::from_secs(60)).await;
+    scene.run("ALTER TABLE t SET (retention = 'forever')").await?;
+    let again = replace().await?;
+    ensure!(again.duplicate && again.snapshot == first.snapshot);
+    Ok(())
+}
+
+async fn truncations() -> Result<()> {
+    let scene = Scene::with(&OPEN, 0..0).await?;
+    let mut truncations = Vec::new();
+    for seq in 0..3 {
+        scene.save(seq).await?;
+        truncations.push(scene.run("TRUNCATE t").await?);
+    }
+    settle().await;
+    for (seq, truncation) in (0..).zip(truncations) {
+        ensure!(scene.retract(seq).await? == truncation, "{seq}");
+    }
+    Ok(())
+}
