@@ -48,6 +48,8 @@ pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Ve
                 read_record_batch(&data, batch, schema.clone(), &dictionaries, None, &version);
             gatherer.push(&rows.map_err(|error| gatherer.unreadable(error))?)?;
         } else if let Some(dictionary) = message.header_as_dictionary_batch() {
+            // The library searches all the fields for the dictionary's.
+            claims.spend(schema.fields().len())?;
             dictionary
                 .data()
                 .map_or(Ok(()), |values| pay_for_buffers(values, &data, &mut claims))?;

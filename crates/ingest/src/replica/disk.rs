@@ -71,13 +71,18 @@ impl DiskHealth {
         bytes: usize,
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let _call = self.begin_call();
-        let outcome = write.await;
+        let outcome = self.wait_for(write).await;
         match &outcome {
             Ok(_) => _ = self.0.lock().failure.take_if(|failure| failure.bytes <= bytes),
             Err(error) => self.note_failure(bytes, error),
         }
         outcome
+    }
+
+    /// Runs a call to the disk, which counts as hung if it takes too long.
+    pub async fn wait_for<T>(&self, call: impl Future<Output = T>) -> T {
+        let _call = self.begin_call();
+        call.await
     }
 
     /// Notes that so many bytes could not be stored, if the disk is to blame.

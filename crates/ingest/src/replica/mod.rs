@@ -174,7 +174,7 @@ impl Replica {
 
     async fn scrub_round(&self, bytes_per_second: u64) {
         loop {
-            let step = self.store.scrub().await;
+            let step = self.disk.wait_for(self.store.scrub()).await;
             sleep(Duration::from_secs_f64(step.bytes as f64 / bytes_per_second as f64)).await;
             if step.round_ended {
                 return;

@@ -10,6 +10,8 @@ use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
 
 /// Evening out is never urgent, so it waits while this many partitions are on the move.
 const MOST_MOVING: usize = 8;
+/// A move that nothing forces goes only to a worker with room for so many times the partition.
+pub const ROOM_TO_GROW: u64 = 2;
 
 /// How a node has fared lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -201,8 +203,7 @@ impl<'a> Planner<'a> {
     fn even_out(&mut self, id: PartitionId, partition: &Partition) -> Option<Change> {
         let mut busiest_first = partition.replicas.clone();
         busiest_first.sort_by_key(|node| std::cmp::Reverse(self.loads[node]));
-        // A move that nothing forces must leave room for the partition to grow.
-        let fits = |node| self.has_room(node, 2 * self.size_kib(id));
+        let fits = |node| self.has_room(node, ROOM_TO_GROW * self.size_kib(id));
         let (from, to) = busiest_first.into_iter().find_map(|from| {
             let (to, neighbours_now) = self.best_instead_of(from, &partition.replicas, fits)?;
             let is_better = (to.neighbours, to.load + 1) < (neighbours_now, self.loads[&from]);

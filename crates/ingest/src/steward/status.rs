@@ -106,11 +106,13 @@ impl ClusterStatus {
         let nodes: Vec<_> = survey.layout.members.values().map(node).collect();
         let failing = survey.failing();
         let takes_batches = survey.layout.partitions.values().any(|it| is_writable(it, &failing));
+        let could_spread = survey.layout.partitions.keys().any(|&id| survey.could_spread(id));
         let problems = [
             (leader.is_none(), "the ledger has no leader"),
             (nodes.iter().any(|it| it.voter && !it.caught_up), "a voter has not caught up"),
             (!survey.are_seats_settled, "the ledger's seats have yet to be filled or moved"),
             (partitions.iter().any(|it| it.under_replicated), "a partition is under-replicated"),
+            (could_spread, "a partition has yet to be spread over more sites"),
             (copies > 0 && !takes_batches, "no partition has enough disks that take batches"),
         ];
         let problems = problems.into_iter().filter(|&(is_so, _)| is_so);

@@ -16,6 +16,8 @@ use tallyfold_ledger::Ledger;
 use tallyfold_model::{Layout, Member, NodeId, PartitionId, Shard, Snapshot};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
+use super::plan::ROOM_TO_GROW;
+
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a worker how many batches it lacks in each of these partitions, through these snapshots.
@@ -144,6 +146,20 @@ impl Survey {
     /// The workers that answer, but whose disks take no copies.
     pub fn failing(&self) -> BTreeSet<NodeId> {
         self.answers.iter().filter(|(_, it)| it.is_disk_failing).map(|(&node, _)| node).collect()
+    }
+
+    /// Whether two of a partition's replicas share a site, while another site has a worker for it.
+    pub fn could_spread(&self, partition: PartitionId) -> bool {
+        let replicas = &self.layout.partitions[&partition].replicas;
+        let sites = BTreeSet::from_iter(replicas.iter().filter_map(|&node| self.layout.site(node)));
+        let could_take = |member: &Member| {
+            member.roles.worker
+                && !member.retiring
+                && !sites.contains(member.site.as_str())
+                && self.answers.get(&member.id).is_some_and(|it| !it.is_disk_failing)
+                && self.room_kib(member.id) > Some(ROOM_TO_GROW * self.size_kib(partition))
+        };
+        sites.len() < replicas.len() && self.layout.members.values().any(could_take)
     }
 
     /// About how much room a partition takes on a replica that has all of it.

@@ -69,3 +69,13 @@ async fn a_partition_is_not_moved_to_a_disk_that_is_too_small_for_it() {
     seconds(20).await;
     assert!(cluster.replicas(0).contains(&6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_hangs_is_noticed_while_nothing_is_saved() {
+    let cluster = Cluster::of(3).await;
+    cluster.save(0..10).await;
+    seconds(5).await;
+    cluster.machine(4).slow_disk(Duration::from_secs(100_000));
+    seconds(60).await;
+    assert!(cluster.status(0).await.nodes[4].disk_failing);
+}

@@ -182,3 +182,17 @@ async fn a_worker_that_was_alone_in_its_site_is_replaced_in_the_end() {
     seconds(30).await;
     assert_eq!(cluster.count(5, held), 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_not_healthy_until_its_partitions_are_in_all_the_sites_that_it_has() {
+    let mut cluster = Cluster::of(2).await;
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(20).await;
+    cluster.heal().await;
+    cluster.start(5, MemoryMachine::new(5)).await;
+    while !cluster.status(0).await.nodes.iter().any(|node| node.id == "n5" && node.alive) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.heal().await;
+    assert!(cluster.replicas(0).contains(&5) && cluster.replicas(1).contains(&5));
+}

@@ -78,6 +78,7 @@ impl State {
                 "without {node} only {left} of the {fewest} {what} would be left; add a node first"
             )))
         };
+        require(|roles| roles.gateway, 1, "gateways that clients need")?;
         require(|roles| roles.worker, Partition::REPLICAS, "workers that a partition needs")?;
         require(Roles::keeps_ledger, FEWEST_SAFE_SEATS, "voters or gateways that the ledger needs")
     }
