@@ -23,7 +23,7 @@ use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::{
     sync::{Mutex as AsyncMutex, SetOnce},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -37,6 +37,7 @@ const FOLDER: &str = "ledger";
 pub(crate) const WITNESS_FOLDER: &str = "witness";
 const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(20);
 const SEEK_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,6 +129,8 @@ impl<M: Message> Request for Stamped<M> {
 pub(crate) struct Card {
     pub id: ClusterId,
     pub replicas: Vec<Member>,
+    /// The node that says so.
+    pub speaker: Member,
 }
 
 /// Asks which cluster a node belongs to. If none, it takes the one offered.
@@ -141,8 +144,18 @@ impl Request for Hello {
 
 /// Asks a replica to make the sender a member, if it is not one, and shows what the sender has seen.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Join(pub Member, pub Landmark);
+pub(crate) struct Join {
+    pub member: Member,
+    pub seen: Landmark,
+    /// Whether it has started on a folder of this cluster's. Only then may it have a new address.
+    pub has_folder: bool,
+}
 message!(Join => (), 7, Upkeep, cancellable: true);
+
+/// Tells a worker where the replicas are now.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Introduce(pub Vec<Member>);
+message!(Introduce => (), 38, Upkeep, cancellable: true);
 
 pub(crate) struct Cluster {
     pub host: Host,
@@ -152,6 +165,12 @@ pub(crate) struct Cluster {
     pub seeds: Vec<String>,
     pub witness: Witness,
     has_rows: bool,
+    /// See [`Join::has_folder`].
+    has_folder: bool,
+    /// When this node will next say that no seed answers.
+    next_warning: Mutex<Instant>,
+    /// The former address of each seed that has moved, for as long as the layout may still have that.
+    former_addresses: Mutex<BTreeMap<NodeId, String>>,
     /// Whether the cluster has called this node a member since it started.
     has_joined: AtomicBool,
     pub id: SetOnce<ClusterId>,
@@ -177,6 +196,9 @@ impl Cluster {
             me,
             seeds,
             has_rows: config.has_rows,
+            has_folder: id.is_some(),
+            next_warning: Mutex::new(Instant::now() + WARN_EVERY),
+            former_addresses: Mutex::default(),
             has_joined: AtomicBool::new(false),
             id: SetOnce::new_with(id),
             adopting: AsyncMutex::default(),
@@ -197,9 +219,13 @@ impl Cluster {
                     let message = "its folder has rows, so it founds no cluster: put back its `ledger`, or give it seeds or an empty folder";
                     return Err(Error::new(Code::AlreadyExists, message).at(cluster.me.id));
                 }
-                Ok(cluster.id.get().map(|&id| Card { id, replicas: cluster.replicas() }))
+                Ok(cluster.id.get().map(|&id| cluster.card(id)))
             }
         });
+    }
+
+    fn card(&self, id: ClusterId) -> Card {
+        Card { id, replicas: self.replicas(), speaker: self.me.clone() }
     }
 
     /// Becomes part of a cluster, durably. Fails if this node belongs to another.
@@ -245,13 +271,18 @@ impl Cluster {
         let answers = join_all(self.seeds.iter().map(ask)).await;
         let is_foreign = |error: &&Error| error.code == Code::AlreadyExists;
         let foreign = answers.iter().filter_map(|it| it.as_ref().err()).filter(is_foreign).count();
+        let is_silent = !answers.is_empty() && answers.iter().all(Result::is_err);
         let mut cards: Vec<Card> = answers.into_iter().flatten().flatten().collect();
         let ids: Vec<_> = cards.iter().map(|card| card.id).collect();
         cards.sort_by_key(|card| Reverse(ids.iter().filter(|&&id| id == card.id).count()));
         for card in &cards {
-            if let Err(error) = self.adopt(card).await {
-                tracing::debug!(%error, "a seed's cluster was not adopted");
+            match self.adopt(card).await {
+                Ok(()) => self.hear_from_seed(&card.speaker),
+                Err(error) => tracing::debug!(%error, "a seed's cluster was not adopted"),
             }
+        }
+        if is_silent {
+            self.warn_of_silence();
         }
         if let Some(ours) = self.id.get()
             && foreign > self.seeds.len() / 2
@@ -261,6 +292,40 @@ impl Cluster {
                 format!("this node's data is of cluster {:08x}, and its seeds are not", ours.0);
             self.refuse(Error::new(Code::AlreadyExists, message));
         }
+    }
+
+    /// A seed knows its own address better than a ledger that cannot record it until its voters have met.
+    fn hear_from_seed(&self, seed: &Member) {
+        let mut replicas = self.replicas.lock();
+        if let Some(known) = replicas.get_mut(&seed.id).filter(|known| known.peer != seed.peer)
+            && seed.id != self.me.id
+            && self.seeds.contains(&seed.peer)
+        {
+            let former = std::mem::replace(&mut known.peer, seed.peer.clone());
+            self.former_addresses.lock().insert(seed.id, former);
+            self.net.learn(seed);
+        }
+    }
+
+    fn warn_of_silence(&self) {
+        let mut next_warning = self.next_warning.lock();
+        if !self.has_joined() && Instant::now() >= *next_warning {
+            *next_warning = Instant::now() + WARN_EVERY;
+            tracing::warn!(seeds = ?self.seeds, "no seed answers; if they have been retired, name the present voters");
+        }
+    }
+
+    /// Whether a member is no longer at its address, so that its id may be had at another.
+    pub async fn has_left_address(&self, member: &Member) -> bool {
+        let there = self.net.call_address(&member.peer, &Hello(None), HELLO_TIMEOUT).await;
+        !there.is_ok_and(|card| {
+            card.is_some_and(|it| it.speaker.id == member.id && it.speaker.peer == member.peer)
+        })
+    }
+
+    /// Whether this node is the member with its id, as another knows that.
+    pub async fn is_me(&self, known: &Member) -> bool {
+        known.peer == self.me.peer || (self.has_folder && self.has_left_address(known).await)
     }
 
     /// Whether this node's own cluster is there. A seed that has lost its disk may have founded another.
@@ -294,8 +359,12 @@ impl Cluster {
     }
 
     pub async fn join_through(&self, replica: NodeId) -> Result<()> {
-        let joined =
-            self.call(replica, Join(self.me.clone(), self.witness.seen()), JOIN_TIMEOUT).await;
+        let join = Join {
+            member: self.me.clone(),
+            seen: self.witness.seen(),
+            has_folder: self.has_folder,
+        };
+        let joined = self.call(replica, join, JOIN_TIMEOUT).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }
@@ -336,9 +405,20 @@ impl Cluster {
 
     /// Notes where every member is.
     pub fn learn(&self, layout: &Layout) {
-        layout.members.values().for_each(|member| self.net.learn(member));
-        let replicas = layout.members.values().filter(|member| member.roles.keeps_ledger());
-        self.replicas.lock().extend(replicas.map(|member| (member.id, member.clone())));
+        self.learn_of(layout.members.values());
+    }
+
+    /// Notes where some members are, by the ledger's word.
+    pub fn learn_of<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
+        let mut replicas = self.replicas.lock();
+        let mut former_addresses = self.former_addresses.lock();
+        for member in members {
+            if former_addresses.get(&member.id) != Some(&member.peer) {
+                former_addresses.remove(&member.id);
+                self.net.learn(member);
+                replicas.extend(member.roles.keeps_ledger().then(|| (member.id, member.clone())));
+            }
+        }
     }
 
     /// Answers one kind of message, from nodes of this cluster only.

@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     Config, Fences, Outdated,
-    cluster::{Cluster, Hello},
+    cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
     sealing::Archive,
     witness::{AskWorker, given_up},
@@ -105,6 +105,7 @@ impl Hurries {
 #[derive(Default)]
 struct Known {
     seen: Option<Snapshot>,
+    heard: Option<Instant>,
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
     fences: Arc<Fences>,
@@ -116,6 +117,10 @@ impl Follower {
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
         cluster.serve(&cluster, |cluster, _, AskWorker| async move { Ok(cluster.witness.seen()) });
+        cluster.serve(&cluster, |cluster, _, Introduce(replicas)| async move {
+            cluster.learn_of(&replicas);
+            Ok(())
+        });
         if !config.me.roles.keeps_ledger() {
             cluster.serve_hello();
         }
@@ -133,6 +138,11 @@ impl Follower {
     /// The number that tells this cluster from others, once this node belongs to one.
     pub fn cluster_id(&self) -> Option<u32> {
         self.0.cluster.id.get().map(|id| id.0)
+    }
+
+    /// Whether no replica has answered lately.
+    pub fn is_adrift(&self) -> bool {
+        self.0.known.lock().heard.is_none_or(|at| at.elapsed() > 2 * HOLD)
     }
 
     /// The catalog of the last update.
@@ -316,6 +326,7 @@ impl Follower {
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.seen = Some(through);
+        known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;
         all_removals.extend(removals);
         all_removals.retain(|table, _| catalog.tables.contains_key(table));

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::{
     Advance, Clause, Commit, Config, Fences, Inventory, LedgerHead, Lost, Offsets, Outcome,
     Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
-    cluster::{Card, Cluster, ClusterId, Hello, Join},
+    cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
     node::Node,
     retention,
@@ -35,6 +35,7 @@ use crate::{
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
 const FOUNDERS_ASKED_AT_ONCE: usize = 32;
+const INTRODUCE_TIMEOUT: Duration = Duration::from_secs(1);
 const REJOIN_EVERY: Duration = Duration::from_secs(1);
 /// A producer's name is part of a key in the index, which takes only so much. The intake holds new
 /// batches to less, but a look-up may come with any name.
@@ -61,9 +62,9 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join(member, seen)| async move {
+        node.serve(|node, _, Join { member, seen, has_folder }| async move {
             node.hear_witness(member.id, seen).await?;
-            Self(node).admit(member).await
+            Self(node).admit(member, has_folder).await
         });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
@@ -99,7 +100,11 @@ impl Ledger {
         stream::iter(ids).map(check).buffered(FOUNDERS_ASKED_AT_ONCE).try_collect::<()>().await?;
 
         let replicas = founders.into_iter().filter(|founder| founder.roles.keeps_ledger());
-        let card = Card { id: ClusterId(host.random() as u32), replicas: replicas.collect() };
+        let card = Card {
+            id: ClusterId(host.random() as u32),
+            replicas: replicas.collect(),
+            speaker: config.me.clone(),
+        };
         consensus::found(&self.0, card.id, layout).await?;
         self.0.has_just_founded.store(true, Relaxed);
         cluster.adopt(&card).await?;
@@ -586,8 +591,24 @@ impl Ledger {
         self.change(Change::Release { partition, epoch, node }).await
     }
 
+    /// Tells a worker where the replicas are, in case all that it knows of have gone.
+    pub async fn introduce_to(&self, worker: NodeId) -> Result<()> {
+        let layout = self.layout();
+        let replicas = layout.members.values().filter(|member| member.roles.keeps_ledger());
+        self.0.cluster.call(worker, Introduce(replicas.cloned().collect()), INTRODUCE_TIMEOUT).await
+    }
+
     /// This replica must be up to date.
-    async fn admit(&self, member: Member) -> Result<()> {
+    async fn admit(&self, member: Member, has_folder: bool) -> Result<()> {
+        if let Some(known) = self.layout().members.get(&member.id)
+            && has_folder
+            && (&known.site, known.roles) == (&member.site, member.roles)
+            && known.peer != member.peer
+            && self.0.cluster.has_left_address(known).await
+        {
+            self.once(Change::Move { node: member.id, peer: member.peer.clone() }).await?;
+            tracing::info!(node = %member.id, from = known.peer, to = member.peer, "a node has moved");
+        }
         if self.0.state(|state| state.has_member(&member))? {
             return Ok(());
         }

@@ -148,6 +148,7 @@ impl Replica {
                     incomplete,
                     files_set_aside: shards.map(|it| self.store.files_set_aside(it)).sum(),
                     is_disk_failing: self.disk.is_failing(),
+                    is_adrift: self.follower.is_adrift(),
                     free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
                     used_kib: duties.iter().map(|&(id, _)| self.used_kib(id)).collect(),
                 });

@@ -153,7 +153,9 @@ impl Steward {
 
         let changes =
             plan(layout, &self.facts(survey, standings)).into_iter().map(|it| self.make(it));
-        let all = futures::future::join(join_all(orphans), join_all(changes));
+        let adrift = survey.answers.iter().filter(|(_, answer)| answer.is_adrift);
+        let adrift = Vec::from_iter(adrift.map(|(&worker, _)| self.ledger.introduce_to(worker)));
+        let all = futures::future::join3(join_all(orphans), join_all(changes), join_all(adrift));
         // Whatever fails or is late is planned again after the next survey.
         drop(timeout(LEDGER_TIMEOUT, all).await);
     }

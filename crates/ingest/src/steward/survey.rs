@@ -38,6 +38,8 @@ pub struct Report {
     pub incomplete: Vec<Shard>,
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
+    /// Whether it has heard nothing of the ledger lately.
+    pub is_adrift: bool,
     /// How much room its disk has, if that is known.
     pub free_kib: Option<u64>,
     /// How much each partition asked about takes of it.
@@ -75,6 +77,7 @@ pub struct Answer {
     pub is_disk_failing: bool,
     pub files_set_aside: u64,
     pub is_ledger_behind: bool,
+    pub is_adrift: bool,
     pub free_kib: Option<u64>,
     pub used_kib: BTreeMap<PartitionId, u64>,
 }
@@ -192,6 +195,7 @@ async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
         incomplete: report.as_ref().map(|report| report.incomplete.clone()).unwrap_or_default(),
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
         files_set_aside: report.as_ref().map_or(0, |report| report.files_set_aside),
+        is_adrift: report.as_ref().is_some_and(|report| report.is_adrift),
         is_ledger_behind: has_recovered == Some(false),
         free_kib: report.as_ref().and_then(|report| report.free_kib),
         used_kib: probe.0.iter().map(|&(id, _)| id).zip(used_kib).collect(),

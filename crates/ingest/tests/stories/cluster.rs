@@ -25,6 +25,8 @@ pub struct Cluster {
     pub wires: MemoryNetwork,
     pub config: Config,
     pub store_config: StoreConfig,
+    /// For the nodes that start from now on.
+    pub seeds: Vec<String>,
     nodes: BTreeMap<u32, Node>,
 }
 
@@ -72,7 +74,8 @@ impl Cluster {
         let config = Config { replace_after: REPLACE_AFTER, ..Config::default() };
         let store_config =
             StoreConfig { segment_batches: 8, log_slack_bytes: 0, ..Default::default() };
-        let mut cluster = Self { wires, config, store_config, nodes: BTreeMap::new() };
+        let seeds = (0..GATEWAYS).map(|id| member(id).peer).collect();
+        let mut cluster = Self { wires, config, store_config, seeds, nodes: BTreeMap::new() };
         let ids = 0..GATEWAYS + workers;
         for id in ids.clone() {
             cluster.start(id, MemoryMachine::new(id.into())).await;
@@ -88,8 +91,7 @@ impl Cluster {
         let host = Host::new(machine.clone());
         let config = &Config { url: Some(id.to_string()), ..self.config.clone() };
         let net = self.wires.attach(&me, host.clone());
-        let seeds = (0..GATEWAYS).map(|id| member(id).peer).collect();
-        let joining = tallyfold_ledger::Config::new(me, seeds);
+        let joining = tallyfold_ledger::Config::new(me, self.seeds.clone());
         let node = if id < GATEWAYS {
             let ledger = Ledger::start(joining, host.clone(), net.clone(), Storage::Plain);
             let ledger = ledger.await.unwrap();

@@ -196,3 +196,16 @@ async fn a_cluster_is_not_healthy_until_its_partitions_are_in_all_the_sites_that
     cluster.heal().await;
     assert!(cluster.replicas(0).contains(&5) && cluster.replicas(1).contains(&5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_whose_seeds_have_all_gone_is_told_where_the_ledger_is() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..5).await;
+    cluster.seeds = vec!["retired:1".into()];
+    for id in 3..6 {
+        let machine = cluster.kill(id);
+        cluster.start(id, machine).await;
+    }
+    cluster.heal().await;
+    cluster.assert_holds(5).await;
+}

@@ -161,6 +161,14 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     if is_alone(me, &[(me, life.report().await?.report)].into()) {
         node.cluster.ask_seeds().await;
     }
+    // A copy of a running node's folder must not poll, since its claim would supersede that node.
+    let recorded = life.report().await?.replicas.into_iter().find(|known| known.id == me);
+    while let Some(known) = &recorded
+        && known.peer != node.config.me.peer
+        && !node.cluster.has_left_address(known).await
+    {
+        sleep(Duration::from_millis(PAUSE_MS)).await;
+    }
     let mut raise = None;
     loop {
         let asked = raise.take();
@@ -278,8 +286,9 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
     while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
         let Ok(Polled { report, replicas, incarnation, known }) = answer else { continue };
         node.cluster.hear_of(&replicas);
-        // To whoever knows this id at another address, we are not that node.
-        if from != me.id && replicas.iter().any(|known| known.id == me.id && known.peer != me.peer)
+        // To whoever knows this id at another address, we are not that node, unless we have moved.
+        if let Some(known) = replicas.iter().find(|known| known.id == me.id && from != me.id)
+            && !node.cluster.is_me(known).await
         {
             continue;
         }

@@ -55,6 +55,12 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn move_member(&mut self, at: Snapshot, node: NodeId, peer: String) {
+        if let Some(member) = self.layout.members.get(&node).cloned() {
+            self.set_member(at, node, Some(Member { peer, ..member }));
+        }
+    }
+
     pub(super) fn retire(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
         let member = self.layout.members.get(&node).cloned();
         let member = member

@@ -149,6 +149,7 @@ pub(crate) enum Change {
     ReserveTable { spec: TableSpec, now_micros: i64 },
     CorrectTime { correction_micros: i64 },
     RetireIfSpare(NodeId),
+    Move { node: NodeId, peer: String },
 }
 
 /// What a command answers.
@@ -362,6 +363,7 @@ impl State {
                 self.require_successors(node)?;
                 self.retire(at, node)?
             }
+            Change::Move { node, peer } => self.move_member(at, node, peer),
             Change::Remove(node) => self.remove(at, node)?,
             Change::AddPartition { partition, replicas } => {
                 self.add_partition(at, partition, replicas)?;

@@ -136,3 +136,36 @@ async fn no_cluster_is_founded_over_rows() {
     let refusal = cluster.ledger(0).init(founders).await.unwrap_err();
     assert!(refusal.message.contains("n1: its folder has rows"), "{refusal}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_keep_their_folders_may_change_their_addresses() {
+    let mut cluster = Cluster::new(21, 4, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    // First one voter, and then all nodes at once.
+    for (round, moving) in [(1, 1..2), (2, 0..4)] {
+        for i in moving.clone() {
+            cluster.kill(i);
+            cluster.nodes.get_mut(&i).unwrap().config.me.peer = format!("moved{i}:{round}");
+        }
+        let peers = Vec::from_iter(cluster.nodes.values().map(|node| node.config.me.peer.clone()));
+        for i in moving {
+            cluster.nodes.get_mut(&i).unwrap().config.seeds = peers[..3].to_vec();
+            cluster.restart(i).await;
+        }
+        step(&cluster.nodes[&3].follower, &mut Cursor::new()).await;
+        until(|| cluster.ledger(0).layout().members.values().map(|it| &it.peer).eq(&peers)).await;
+        cluster.settle().await;
+        cluster.save(1, 5 * round..5 * round + 5).await;
+        cluster.check(0..3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
+    let mut cluster = Cluster::new(22, 3, 3, |_| {}).await;
+    cluster.add(TWIN, Member { peer: "elsewhere:1".into(), ..member(2, 3) }, |_| {}).await;
+    cluster.restart_from(TWIN, cluster.nodes[&2].machine.image()).await;
+    assert!(soon(cluster.ledger(TWIN).refused()).await.message.contains("n2 at host2:1"));
+    cluster.save(2, 0..5).await;
+    cluster.check(0..3).await;
+}
