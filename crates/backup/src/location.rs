@@ -82,7 +82,7 @@ impl Location {
 
     /// `own` has the settings of this process, which fill in for those that the location lacks.
     fn builder(&self, own: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder> {
-        check_label("the bucket", bucket)?;
+        check_label("the bucket", bucket, "-._")?;
         let mut given = Vec::new();
         for (name, value) in &self.s3_settings {
             let known =
@@ -90,7 +90,7 @@ impl Location {
             let key = known.and_then(|name| name.parse::<AmazonS3ConfigKey>().ok());
             let key = key.ok_or_else(|| refused(format!("a backup takes no setting {name:?}")))?;
             if name.ends_with("_REGION") {
-                check_label(name, value)?;
+                check_label(name, value, "-_")?;
             }
             given.push((key, value));
         }
@@ -113,8 +113,8 @@ impl Location {
 }
 
 /// A bucket's name and a region become parts of a host's name, and must not lead to another host.
-fn check_label(what: &str, text: &str) -> Result<()> {
-    match text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte)) {
+fn check_label(what: &str, text: &str, signs: &str) -> Result<()> {
+    match text.chars().all(|it| it.is_ascii_alphanumeric() || signs.contains(it)) {
         true => Ok(()),
         false => Err(refused(format!("{what} cannot be {text:?}"))),
     }
@@ -167,7 +167,7 @@ mod tests {
             assert_eq!(token_sent("b", &[elsewhere, keys[0], keys[1]]), Ok(None));
         }
         assert!(token_sent("b", &[("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "/secret")]).is_err());
-        assert!(token_sent("b", &[("AWS_REGION", "example.com/")]).is_err());
+        assert!(token_sent("b", &[("AWS_REGION", "other.service")]).is_err());
         assert!(token_sent("example.com#", &[]).is_err());
         for name in FORWARDED_VARIABLES {
             assert!(token_sent("b", &[(name, "x"), keys[0], keys[1]]).is_ok(), "{name}");
